@@ -263,8 +263,15 @@ def main():
     )
     parser.add_argument("trials", nargs="*", metavar="TRIAL", help=", ".join(TRIALS))
     parser.add_argument("--tollgate", type=Path, default=ROOT / "target/release/tollgate")
+    # Taking turns makes two builds comparable on a shared host; that gain was not measured. It is
+    # off by default because it needs a second binary. Turn it on to judge any change to speed, as
+    # in journal/shared-dissections.md.
     parser.add_argument("--baseline", type=Path, help="another build's binary")
     parser.add_argument("--runs", type=int, default=3)
+    # Drops the backlog and the later trade, to save time; the saving is not recorded in the
+    # journal. It is off by default because such a run says nothing about two million pending
+    # answers. Turn it on for a quick comparison of storms, as in journal/storm-third-pass.md. See
+    # docs/benchmarks.md.
     parser.add_argument("--short", action="store_true", help=shorten.__doc__)
     args = parser.parse_args()
     if unknown := set(args.trials) - set(TRIALS):

@@ -181,7 +181,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Bonded parties cannot get in at {{ $labels.instance }}, so it holds log time"
-          action: If parties_crowded_out rises, there are too many. If not, filter the flood, and see that the replica can dial its own port.
+          action: If parties_crowded_out rises, there are too many. If not, filter the flood, which may be of buyers' accounts, and see that the replica can dial its own port.
 
       - alert: NoAuditor
         expr: max by (job) (tollgate_judge_models_without_auditor) > 0

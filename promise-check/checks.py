@@ -162,11 +162,14 @@ def moves_survive(r):
         facts += [{"challenger": a["key"], "rounds": a["act"][2] + 1 if a["act"][0] == "pick" else 0, "winner": None, "by": None, "back": a["back"]}
                   for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
         for challenger, facts in grouped(facts, "challenger").items():
-            furthest, decided = Best(facts, lambda f: f["rounds"]), Best(facts, lambda f: bool(f["winner"]))
+            furthest, decided = Best(facts, lambda f: f["rounds"]), Best(facts, lambda f: (f.get("resumptions", 0), bool(f["winner"])))
             for read in reads:
                 if (earlier := furthest.before(read["sent"])) and not read["pruned"]:
                     game, verdict = next((g for g in read["games"] if g["challenger"] == challenger), None), decided.before(read["sent"])
-                    yield unless(game and game["rounds"] >= earlier["rounds"] and (not verdict["winner"] or (game["winner"], game["by"]) == (verdict["winner"], verdict["by"])),
+                    # A timeout that has been played on from shows as a resumption. Only a watcher asks for one.
+                    resumed = game.get("resumptions", 0) - verdict.get("resumptions", 0) if game else -1
+                    stands = not verdict["winner"] or ((verdict["winner"], verdict["by"]) == ("server", "timeout") if resumed else (game["winner"], game["by"]) == (verdict["winner"], verdict["by"]))
+                    yield unless((resumed == 0 or resumed > 0 and r.role(challenger) == "watcher") and game["rounds"] >= earlier["rounds"] and stands,
                                  lambda: f"{r.when(read)} showed {r.named[challenger]}'s game on answer {read['no']} as {game}, after {earlier['rounds']} rounds and the verdict {verdict['winner']}")
 
 
@@ -267,11 +270,11 @@ def right_stands(r):
 
 @check("10, 11, 12")
 def watchers_never_lose(r):
-    """An honest watcher challenges no right claim, loses no game and keeps its seat."""
+    """An honest watcher challenges no right claim, loses no game, not even one that it resumes, and keeps its seat."""
     for end in r.ends.values():
         for game in end["games"]:
             if r.role(game["challenger"]) == "watcher":
-                yield unless(game["winner"] != "server" and not r.is_right(end), lambda: f"a watcher lost, or challenged a right claim: {r.tell(end)}")
+                yield unless(game["winner"] != "server" and not game.get("resumptions") and not r.is_right(end), lambda: f"a watcher lost, or challenged a right claim: {r.tell(end)}")
     for name, account in r.ledger["accounts"].items() if r.ledger else []:
         if r.parties[name]["role"] == "watcher":
             yield unless(not any((account["record"] or {}).values()), lambda: f"{name} has the record {account['record']}")
@@ -549,7 +552,7 @@ def money(r):
         if audit and audit["status"] == "passed":
             due[r.named[audit["auditor"]]] += audit["price"]
             payer = r.named[audit["refunded_by"]] if audit.get("refunded_by") else user
-            due[payer if audit["ordered"] else server] -= audit["price"]
+            due[payer if audit["ordered"] and end["status"] == "final" else server] -= audit["price"]
         for game in end["games"]:
             burned += game["fees"]
             if game["winner"] == "server":
@@ -663,8 +666,45 @@ def restore_shows(r):
 @check("41, 42")
 def memory(r):
     """In a flood, no node takes more memory than its guide gives it."""
-    for got in r.of["memory"]:
+    for got in r.of["memory"] + [max(samples, key=lambda s: s["peak_mib"]) for samples in grouped(r.of["resident"], "node").values()]:
         yield unless(got["peak_mib"] <= got["limit_mib"], lambda: f"{got['node']} took {got['peak_mib']} MiB, and has {got['limit_mib']}")
+
+
+@check("41, 42")
+def levels_off(r):
+    """In the last third of a long attack, no node's memory passes its earlier peak by more than a twentieth of its limit.
+
+    A server's cache of runs must keep to its own limit. Where the attack is too short to fill it, its measured growth is excused."""
+    caches = grouped(r.of["cache"], "node")
+    for name, samples in caches.items():
+        most = max(s["mib"] for s in samples)
+        yield unless(most <= samples[0]["limit_mib"], lambda: f"the cache of {name} took {most:.0f} MiB")
+    for span in r.of["long-attack"]:
+        third = (span["start"] + 2 * span["end"]) / 3
+        for name, samples in grouped(r.of["resident"], "node").items():
+            def excused(time):
+                """Only growth that was read within the last third, and that is still there."""
+                readings = [s for s in caches.get(name, []) if s["may_grow"] and s["at"] <= time]
+                late = [s for s in readings if s["at"] >= third]
+                if not late or time - late[-1]["at"] > 10:
+                    return 0
+                return max(0, late[-1]["mib"] - max(s["mib"] for s in readings if s["at"] <= late[0]["at"]))
+            earlier = max(s["peak_mib"] for s in samples if s["at"] <= third or s is samples[0])
+            # Each new peak, with the cache as it was when that was reached.
+            peaks = {s["peak_mib"]: s["at"] for s in reversed(samples) if s["at"] <= span["end"]}
+            later = max((peak - excused(at) for peak, at in peaks.items()), default=earlier)
+            yield unless(later - earlier <= samples[0]["limit_mib"] / 20, lambda: f"{name} still grew from {earlier} to {later:.0f} MiB")
+
+
+@check("41")
+def clock_moves(r):
+    """In a long attack, log time gains a round in the longest time that a crowd at the door may make one take."""
+    latest = Best(r.of["status"], lambda s: s["log_time_ms"])
+    for span in r.of["long-attack"]:
+        for start in range(int(span["start"]) + 1, int(span["end"] - span["longest_round"])):
+            a, b = latest.before(start), latest.before(start + span["longest_round"])
+            yield unless(a and b["log_time_ms"] >= a["log_time_ms"] + span["round_ms"],
+                         lambda: f"log time gained under {span['round_ms']} ms in {span['longest_round']} s, from {start - r.zero:.0f} s")
 
 
 @check("41, 50")

@@ -290,7 +290,9 @@ class Clients:
             status, got = get(node.http, "/v1/status", 1)
             if status == 200:
                 self.note("status", at=node.name, sent=sent, back=now(), **{key: got.get(key) for key in (
-                    "replica", "role", "term", "applied", "log_time_ms", "largest_check_bytes", "metered_check_us", "snapshots_installed")})
+                    "replica", "role", "term", "applied", "log_time_ms", "largest_check_bytes", "metered_check_us", "snapshots_installed",
+                    "door_held_clock_ms", "absence_held_clock_ms", "uncalled_held_clock_ms", "backlog_holds", "parties_told_to_wait", "parties_crowded_out",
+                    "parties_refused", "seats_taken")})
             time.sleep(0.25)
 
     def read_clock(self):
@@ -315,7 +317,7 @@ class Clients:
         if not got:
             return self.note("hole", no=no, at=judge.name, sent=judge.sent, back=now())
         assert got["games"]["next"] is None, "more games than one page holds"
-        games = [{"challenger": g["challenger"], "rounds": g["rounds"], "fees": g["fees"], "by": g["verdict"] and BY[g["verdict"]["by"]],
+        games = [{"challenger": g["challenger"], "rounds": g["rounds"], "fees": g["fees"], "resumptions": g["resumptions"], "by": g["verdict"] and BY[g["verdict"]["by"]],
                   "winner": g["verdict"] and ["server", "challenger"][g["verdict"]["winner"] - 1]} for g in got["games"]["items"]]
         view = {"at": judge.name, "sent": judge.sent, "back": now(), **got["receipt"], "status": STATUSES[got["status"]],
                 "by": BY.get(got["status"] - 2), "games": games, "refunded_by": got["refunded_by"], "pruned": bool(got["pruned"]),

@@ -19,6 +19,10 @@ def reread(r, condition=lambda end: True):
     return next(e for e in r.of["census"] if not e["pruned"] and condition(e) and any(x["status"] == e["status"] and x["back"] < e["sent"] and "games" in x for x in r.reads[e["id"]]))
 
 
+def pests_timeouts(r, read):
+    return [g for g in read["games"] if r.role(g["challenger"]) == "pest" and g["by"] == "timeout"]
+
+
 def delivered(r, condition=lambda attempt, purchase: True):
     return next(a for a in r.of["attempt"] if a["outcome"] == "ok" and r.is_right(r.claims[a["ids"][0]]) and condition(a, r.purchases[a["n"]]))
 
@@ -45,6 +49,7 @@ spoils("claims-survive", "a claim is gone at the end")(lambda r, events: events.
 edit("moves-survive", "games vanish", lambda r: reread(r, lambda e: e["games"]), games=[])
 edit("moves-survive", "a pick is undone", lambda r: reread(r, lambda e: e["games"] and e["games"][0]["rounds"])["games"][0], rounds=0)
 edit("moves-survive", "a verdict changes", lambda r: reread(r, lambda e: e["games"] and e["status"] == "final")["games"][0], winner="challenger")
+edit("moves-survive", "a timeout is undone unasked", lambda r: next(iter(pests_timeouts(r, reread(r, lambda e: pests_timeouts(r, e))))), resumptions=1)
 edit("status-forward", "a status goes back", reread, status="pending")
 edit("status-forward", "final turns to overturned", lambda r: reread(r, lambda e: e["status"] == "final"), status="overturned")
 edit("status-forward", "a refund is taken back", lambda r: reread(r, lambda e: e["refunded"]), refunded=False)
@@ -57,6 +62,7 @@ spoils("one-judge", "states differ")(lambda r, events: r.of["hashes"][0]["hashes
 edit("right-stands", "a right answer falls", lambda r: end_of(r, "server", "final"), status="overturned")
 edit("right-stands", "an honest server's root is wrong", lambda r: r.reference(end_of(r, "server", "final")["id"]), root="00")
 edit("watchers-never-lose", "a watcher loses", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["challenger"]) == "watcher"), winner="server")
+edit("watchers-never-lose", "a watcher times out and resumes", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["challenger"]) == "watcher"), resumptions=1)
 edit("watchers-never-lose", "a watcher loses its seat", lambda r: r.ledger["accounts"]["watcher-0"]["record"], seats_lost=1)
 edit("wrong-falls", "a lie becomes final", lambda r: end_of(r, "cheater", "overturned", lambda e: r.is_right(e) is False), status="final")
 edit("allowance-kept", "a party with no fault spends allowance", lambda r: r.of["allowance"][-1], left=0)
@@ -88,6 +94,10 @@ edit("check-cost", "a large check", lambda r: r.of["status"][0], largest_check_b
 spoils("damage-stops", "damage aborts a replica")(lambda r, events: events.append({"kind": "stop", "node": "judge-0", "code": -6, "said": "disk"}))
 spoils("restore-shows", "a mirror follows a restore")(lambda r, events: events.append({"kind": "restore", "mirror": r.of["mirror"][0]["state"]}))
 spoils("memory", "a replica takes too much")(lambda r, events: events.append({"kind": "memory", "node": "judge-0", "peak_mib": 1025, "limit_mib": 1024}))
+spoils("levels-off", "a replica keeps growing")(lambda r, events: events.extend([{"kind": "long-attack", "start": -90, "end": 0, "round_ms": 750, "longest_round": 40}] + [
+    {"kind": "resident", "node": "judge-9", "at": at, "peak_mib": 500 + 2 * at, "limit_mib": 1024} for at in range(-90, 1)]))
+spoils("clock-moves", "log time stands still")(lambda r, events: events.append(
+    {"kind": "long-attack", "start": (last := r.of["status"][-1]["back"]), "end": last + 60, "round_ms": 750, "longest_round": 40}))
 spoils("bystanders", "a bystander is refused")(lambda r, events: events.append({**delivered(r), "kind": "bystander", "outcome": "error"}))
 spoils("money", "a credit is created")(lambda r, events: funds(r, "watcher-0").update(balance=funds(r, "watcher-0")["balance"] + 1))
 

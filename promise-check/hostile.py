@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import logging
 import resource
 import ssl
 import struct
@@ -22,7 +23,7 @@ DATA, HEADERS, RESET, SETTINGS, PING, WINDOW = 0, 1, 3, 4, 6, 8
 END_STREAM = ACK = 1
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 ENDED = OSError, asyncio.IncompleteReadError
-done = Counter()
+done, tries = Counter(), Counter()
 
 
 def frame(kind, flags, stream, body=b""):
@@ -105,11 +106,17 @@ class Connection:
             self.room.pop(stream, None)
         return kind, flags, stream, body
 
-    async def call(self, method, request, is_whole):
-        stream, data = next(self.streams), message(request)
+    def open(self, method):
+        stream = next(self.streams)
         self.room[stream] = self.first_room
         self.write(headers(stream, {":method": "POST", ":scheme": "https" if self.tls else "http", ":path": f"/tollgate.v1.Judge/{method}",
                                     ":authority": "judge", "content-type": "application/grpc", "te": "trailers"}))
+        return stream
+
+    async def call(self, method, request, is_whole):
+        return await self.send(self.open(method), message(request), is_whole)
+
+    async def send(self, stream, data, is_whole=False):
         at = 0
         while at < len(data) and stream in self.room:
             if (size := min(self.room[0], self.room[stream], 16384, len(data) - at)) <= 0:
@@ -122,15 +129,18 @@ class Connection:
         return at == len(data)
 
 
-async def keep_dialling(cluster, target, signer, attack):
+async def keep_dialling(cluster, target, signer, attack, source=None):
     """`target` is a replica's number, or a mirror's host."""
     address = cluster["replicas"][int(target)]["parties"].split(":") if target.isdigit() else (target, 8470)
     while True:
         with contextlib.suppress(*ENDED):
-            connection = Connection(*await asyncio.open_connection(*address))
+            tries["dials"] += 1
+            connection = Connection(*await asyncio.open_connection(*address, local_addr=source and (source, 0)))
+            tries["connections"] += 1
             with contextlib.closing(connection.writer):
                 if target.isdigit():
                     await connection.secure(cluster, int(target), signer)
+                tries["handshakes"] += 1
                 connection.write(PREFACE)
                 connection.greet()
                 await attack(connection)
@@ -163,6 +173,65 @@ async def ask(cluster, replica, *seeds):
     await asyncio.gather(*(keep_dialling(file, replica, wire.Signer(bytes.fromhex(seed)), attack) for seed in seeds))
 
 
+async def sit(cluster, replica, *seeds):
+    """Each key keeps four idle connections, which only answer pings."""
+    async def attack(connection):
+        await connection.next_frame()
+        done["connections"] += 1
+        while True:
+            await connection.next_frame()
+    file = tomllib.loads(Path(cluster).read_text())
+    await asyncio.gather(*(keep_dialling(file, replica, signer, attack) for seed in seeds for signer in [wire.Signer(bytes.fromhex(seed))] * 4))
+
+
+def submitting(data):
+    """An attack that sends these submissions again and again, as fast as they are read."""
+    async def attack(connection):
+        stream = connection.open("Submit")
+        while await connection.send(stream, data):
+            kind, _, _, body = await connection.next_frame()
+            done["bytes of replies"] += len(body) * (kind == DATA)
+    return attack
+
+
+async def submit_nothing(cluster, replica, *seeds):
+    """Bonded keys send submissions of no bytes, each of which gets a refusal."""
+    file, attack = tomllib.loads(Path(cluster).read_text()), submitting(message(b"") * 3200)
+    await asyncio.gather(*(keep_dialling(file, replica, wire.Signer(bytes.fromhex(seed)), attack) for seed in seeds))
+
+
+async def crowd(cluster, replica, network):
+    """Strangers at 1,500 addresses of this /16 do the same."""
+    file, attack = tomllib.loads(Path(cluster).read_text()), submitting(message(b"") * 800)
+    await asyncio.gather(*(keep_dialling(file, replica, None, attack, f"{network}.{n // 250}.{n % 250 + 1}") for n in range(1500)))
+
+
+async def refused_acts(cluster):
+    """A key with no account sends every replica large proofs, and well-signed contradictions, of an answer that does not exist."""
+    file, signer, answer = tomllib.loads(Path(cluster).read_text()), wire.Signer(b"\7" * 32), 1 << 40
+    name, excerpt = bytes.fromhex(file["genesis"]["cluster"]), bytes(32) + struct.pack("<III", 0, 1, 7)
+    excerpt += signer.public + signer.sign(wire.derive("tollgate 1 excerpt", name + signer.public + excerpt))
+    proofs, contradictions = [struct.pack("<BQIII4070x", 4, answer, 0, 0, 4070)] * 8, [struct.pack("<BQ", 5, answer) + excerpt + b"\0"] * 218
+    attacks = [submitting(message(field(1, 1) + field(2, signer.batch(name, acts))) * 8) for acts in (proofs, contradictions)]
+    await asyncio.gather(*(keep_dialling(file, replica, None, attack) for replica in "01234" for attack in attacks))
+
+
+async def crumbs(cluster, replica):
+    """Twelve strangers fill a stream with refused proofs, and then send frames of one byte between large ones that are ignored."""
+    file, signer = tomllib.loads(Path(cluster).read_text()), wire.Signer(b"\7" * 32)
+    batch = signer.batch(bytes.fromhex(file["genesis"]["cluster"]), [struct.pack("<BQIII4070x", 4, 1 << 40, 0, 0, 4070)] * 8)
+
+    async def attack(connection):
+        stream = connection.open("Submit")
+        await connection.send(stream, message(field(1, 1) + field(2, batch)) * 170)
+        while True:
+            connection.write((frame(DATA, 0, stream, b"\0") + frame(0xEE, 0, 0, bytes(16000))) * 100)
+            await connection.writer.drain()
+            done["crumbs"] += 100
+            await asyncio.sleep(0.25)
+    await asyncio.gather(*(keep_dialling(file, replica, None, attack) for _ in range(12)))
+
+
 def post(key, length):
     return f"POST /v1/completions HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {key}\r\nContent-Length: {length}\r\n\r\n".encode()
 
@@ -179,6 +248,21 @@ async def hold_uploads(gateway, key):
                     await reader.read(1)
             await asyncio.sleep(2)
     await asyncio.gather(*(hold() for _ in range(1100)))
+
+
+async def large_bodies(gateway, key):
+    """Requests of nearly 2 MiB, made of the shortest items, 32 at a time."""
+    body = b'{"model":"tiny","prompt":"x","stop":[' + b"[0]," * 500_000 + b"[0]]}"
+
+    async def send():
+        while True:
+            with contextlib.suppress(*ENDED):
+                reader, writer = await asyncio.open_connection(gateway, 8400)
+                with contextlib.closing(writer):
+                    writer.write(post(key, len(body)) + body)
+                    done[f"status {(await reader.readexactly(12))[9:].decode()}"] += 1
+            await asyncio.sleep(1)
+    await asyncio.gather(*(send() for _ in range(32)))
 
 
 async def abandon(gateway, key, server):
@@ -238,12 +322,33 @@ async def drip():
     await listen(serve)
 
 
+async def lying_upstream():
+    """Answers every call of a mirror or a watcher with one message of 32 MiB that is nothing but empty items."""
+    log, feed, pulses = field(6, field(1) * 16_000_000), field(4) * 16_000_000, field(15) * 11_000_000
+
+    async def serve(reader, writer):
+        connection = Connection(reader, writer)
+        await connection.read(len(PREFACE))
+        connection.greet()
+        while True:
+            kind, _, stream, body = await connection.next_frame()
+            if kind == DATA and (request := body[5:]):
+                connection.room[stream] = connection.first_room
+                connection.write(headers(stream, {":status": "200", "content-type": "application/grpc"}))
+                done["lies"] += 1
+                await connection.send(stream, message(pulses if request == field(1, 1) else feed if request[0] == 0x12 else log))
+    await listen(serve)
+
+
 async def main(program, *arguments):
+    # Its warnings of lost connections would follow the last report.
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
+
     async def report():
         while not await asyncio.sleep(1):
-            if +done:
-                print("reached", dict(done), flush=True)
-    programs = {it.__name__.replace("_", "-"): it for it in (hold_calls, ask, hold_uploads, abandon, relay, drip)}
+            print(*("reached", dict(done)) if +done else ("no reply yet", dict(tries)), flush=True)
+    programs = {it.__name__.replace("_", "-"): it for it in (
+        hold_calls, ask, sit, submit_nothing, crowd, refused_acts, crumbs, hold_uploads, large_bodies, abandon, relay, drip, lying_upstream)}
     await asyncio.gather(programs[program](*arguments), report())
 
 

@@ -19,6 +19,9 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 BINARY = str(Path(os.environ.get("TOLLGATE", HERE.parent / "target/release/tollgate")).resolve())
 CREDITS = 10**13
+CACHE_MIB = 256
+# The guides give a replica 1 GiB and a mirror 2. They name no figure for a party, whose budgets are shares of what it has.
+MEMORY_MIB = {"judge": 1024, "mirror": 2048, "server": 1024, "cheater": 1024, "watcher": 1024, "standby": 1024, "gateway": 1024}
 now = time.monotonic
 
 
@@ -65,7 +68,7 @@ class Node:
 class Market:
     def __init__(self, directory, note):
         self.dir, self.note, self.nodes, self.judges, self.parties = directory, note, {}, [], {}
-        self.rules, self.has_names = 100, False
+        self.rules, self.has_names, self.has_limits = 100, False, False
         self.watching = threading.Event()  # The recorded clients wait while this is clear.
         self.watching.set()
         for name in "logs", "data", "old", "keys":
@@ -96,7 +99,21 @@ class Market:
         self.nodes[name].data.mkdir()
         if self.has_names:
             self.give_hosts_file(self.nodes[name])
+        if self.has_limits and role in MEMORY_MIB:
+            self.give_limit(self.nodes[name])
         return self.nodes[name]
+
+    def give_limit(self, node):
+        """It reads its limit where a control group's would be, and `keep_limits` enforces that. The machine's own groups are left alone."""
+        script = 'mount -t tmpfs none /sys/fs/cgroup && echo "$0" > /sys/fs/cgroup/memory.max && exec "$@"'
+        node.program = ["unshare", "--mount", "sh", "-c", script, MEMORY_MIB[node.role] << 20, *node.program]
+
+    def give_network(self, node):
+        """Every address of a /16 becomes this host's."""
+        network = f"10.{100 + list(self.nodes).index(node.name)}"
+        ip(f"route add local {network}.0.0/16 dev lo", inside=node.name)
+        ip(f"route add {network}.0.0/16 via {node.host}")
+        return network
 
     def give_hosts_file(self, node):
         path = shutil.copy("/etc/hosts", self.dir / f"keys/{node.name}.hosts")
@@ -116,8 +133,13 @@ class Market:
         node.argv = ["judge", "--cluster", self.cluster_file(node), "--secrets", self.dir / f"keys/replica-{replica}.key",
                      "--data", node.data, *self.judge_flags]
 
-    def found(self, terms, judge_flags=(), names=False, hangs=False):
-        """With `names`, the cluster file has host names, which each node resolves by itself. With `hangs`, the replicas' disks can hang."""
+    def found(self, terms, judge_flags=(), names=False, hangs=False, limits=False, cache_mib=CACHE_MIB):
+        """With `names`, the cluster file has host names, which each node resolves by itself. With `hangs`, the replicas' disks can hang.
+        With `limits`, each node has only the memory of its role."""
+        self.has_limits, self.cache_mib = limits, cache_mib
+        if limits:
+            threading.Thread(target=self.keep_limits, daemon=True).start()
+            threading.Thread(target=self.watch_caches, daemon=True).start()
         self.judges, self.judge_flags = [self.host(f"judge-{i}", "judge") for i in range(5)], judge_flags
         for judge in self.judges if hangs else []:
             self.prepare_hang(judge)
@@ -158,7 +180,7 @@ class Market:
         node.argv = [role, "--cluster", self.cluster_file(node), "--http", f"{node.host}:8412", *flags]
         if role in ("server", "cheater", "watcher", "standby"):
             node.key = self.account(node.name, role, **more)
-            node.argv += ["--key", self.dir / f"keys/{node.name}.key", "--threads", 2, "--cache-mib", 256]
+            node.argv += ["--key", self.dir / f"keys/{node.name}.key", "--threads", 2, "--cache-mib", self.cache_mib if role == "server" else CACHE_MIB]
         if role in ("server", "cheater"):
             node.argv += ["--name", node.name, "--listen", f"{node.host}:8420", "--stake", stake or CREDITS // 2]
         if role == "watcher":
@@ -205,6 +227,26 @@ class Market:
     def note_memory(self, node, limit_mib):
         status = Path(f"/proc/{node.process.pid}/status").read_text()
         self.note("memory", node=node.name, peak_mib=int(status.split("VmHWM:")[1].split()[0]) >> 10, limit_mib=limit_mib)
+
+    def keep_limits(self):
+        """Notes what each node holds, and kills one that has ever held more than its limit, as the kernel would have."""
+        while not time.sleep(1):
+            for node in self.of(*MEMORY_MIB):
+                with contextlib.suppress(AttributeError, IndexError, OSError):  # It is not running.
+                    status = Path(f"/proc/{node.process.pid}/status").read_text()
+                    mib, peak = (int(status.split(name)[1].split()[0]) >> 10 for name in ("VmRSS:", "VmHWM:"))
+                    self.note("resident", node=node.name, at=now(), mib=mib, peak_mib=peak, limit_mib=MEMORY_MIB[node.role])
+                    if peak > MEMORY_MIB[node.role]:
+                        node.process.kill()
+
+    def watch_caches(self):
+        """Notes what each server says that its cache of runs holds. That fills for as long as no window closes."""
+        while not time.sleep(1):
+            for node in self.of("server"):
+                for line in (get(node.http, "/metrics")[1] or "").splitlines():
+                    if line.startswith("tollgate_cached_bytes "):
+                        self.note("cache", node=node.name, at=now(), mib=float(line.split()[1]) / 2**20, limit_mib=self.cache_mib,
+                                  may_grow=self.cache_mib == CACHE_MIB)
 
     def ready(self, nodes):
         for node in self.live(nodes):
@@ -340,7 +382,9 @@ class Market:
             yield
         for node in nodes:
             self.note("attack", node=node.name, said=(said := self.last_line(node)))
-            assert said.startswith("reached"), f"{node.name} did not reach its target: {said}"
+            # The run has failed, but it goes on to its end, so that verdicts and money are still checked.
+            if not said.startswith("reached"):
+                self.note("recorder-error", at=now(), trace=f"   {node.name} did not reach its target: {said}")
 
     def throttled(self, nodes, share):
         over = threading.Event()

@@ -22,7 +22,7 @@ import checks
 import doctor
 from clients import Judge
 from market import BINARY, CREDITS, Market, Stuck, get, now, until
-from scenarios import LIMITS, OPEN_BUGS, SCENARIOS, Stage
+from scenarios import ALONE, LIMITS, OPEN_BUGS, SCENARIOS, Stage
 from wire import field
 
 
@@ -54,7 +54,7 @@ def record(name, seed, directory):
                 runs.add((fields["n"], fields["seed"]))
 
     def play():
-        script, setup = {**SCENARIOS, **LIMITS, **OPEN_BUGS}[name]
+        script, setup = {**SCENARIOS, **ALONE, **LIMITS, **OPEN_BUGS}[name]
         stage, judge = Stage(market, seed, note, **setup), Judge(market)
         note("setup", scenario=name, seed=seed, parties=market.parties, credits=CREDITS, cores=len(os.sched_getaffinity(0)),
              graph=judge.ask(field(2))["models"]["models"][0]["graph"], seat_bond=judge.ask(field(10))["staffing"]["models"][0]["seat_bond"],
@@ -136,7 +136,10 @@ def judge_record(path, more=""):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", action="append", choices=[*SCENARIOS, *LIMITS, *OPEN_BUGS], help="may be repeated; default: all but the limits and the open bugs")
+    # Some scenarios are off unless named; there is no gain to measure. `combined-attack` needs 8
+    # cores to itself, 8 GB and seven minutes, and the others go beyond a limit or show an open bug.
+    # Name them to test those cases. See README.md here, and journal/eleventh-check.md.
+    parser.add_argument("--scenario", action="append", choices=[*SCENARIOS, *ALONE, *LIMITS, *OPEN_BUGS], help="may be repeated; default: all but the combined attack, the limits and the open bugs")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a fresh one")
     parser.add_argument("--jobs", type=int, default=max(2, min(8, len(os.sched_getaffinity(0)) // 2)), help="scenarios at a time")
     parser.add_argument("--out", type=Path, help="where to keep records and logs; default: a new temporary directory")

@@ -3,6 +3,7 @@ and some watcher is at work for about a third of every window or more. So the ch
 import contextlib
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
 import damage
@@ -11,9 +12,13 @@ from clients import Challenger, Clients, Judge
 from market import get, now, until
 
 SCENARIOS, LIMITS, OPEN_BUGS = {}, {}, {}
+ALONE = {}  # These need the cores to themselves, and run only if named.
 LIES = "anywhere first last weights input stop output".split()
 PLAYS = "prompt last_moment silent garbage scatter".split()
 WINDOW, RESPONSE, ALLOWANCE = 25, 3, 25
+# By security.md, a round of log time is a quarter of a response window. It is held for 12 s, for 100 ms for each of some 80 keys that have no seat,
+# and for 12 s if one does not come for its turn. It may then run at a tenth of its pace, for 7.5 s. The recorder's readings take the last half second.
+ROUND = {"round_ms": RESPONSE * 250, "longest_round": 40}
 
 
 def scenario(table=SCENARIOS, **setup):
@@ -89,6 +94,19 @@ class Stage:
         with self.m.paused(self.watchers):
             self.c.buy_at_once(60, **{"from": [self.cheaters[0].name], "words": 100, "tokens": 100})
         sleep(self.r.uniform(0.05, 0.4))
+
+    def bond_flooders(self, count):
+        """The secrets of so many new keys, each with the least stake."""
+        seeds = [self.r.randbytes(32).hex() for _ in range(count)]
+
+        def bond(i):
+            signer = wire.Signer(bytes.fromhex(seeds[i]))
+            self.m.account(f"flooder-{i}", "flooder", signer.public.hex())
+            batch = signer.batch(self.pest.cluster, [wire.act("stake", 100_000)])
+            until("a stake", lambda: Judge(self.m).line().submit(batch, 10)["outcomes"])
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(bond, range(count)))
+        return seeds
 
     def wake(self, old):
         """A process that has been replaced is running again. It is read at like any replica, and must not say that it is ready."""
@@ -825,6 +843,58 @@ def dripping_server(s):
     s.relay.argv = relaying
     m.start([s.relay])
     s.recover()
+
+
+@scenario(ALONE, hosts={"limits": True}, servers=3, watchers=3, users=5, relayed=True, rate=10, window=30, allowance=30, plays=["prompt", "scatter"],
+          shape={"from": ["server-1", "server-2"]})
+def combined_attack(s):
+    """Every flood at once for four minutes, beside trade, a storm and a siege. Each node has only the memory of its role."""
+    m, (dripper, besieged, other), cluster = s.m, s.servers, s.m.dir / "keys/cluster.toml"
+    seeds = s.bond_flooders(512 + 60)
+    liar, misled = m.add_hostile("lying-upstream"), [m.add("mirror"), m.add("watcher")]
+    for node, flag in zip(misled, ("--upstream", "--mirror")):
+        node.argv += [flag, f"http://{liar.host}:8420"]
+    leader, *followers = s.roles()
+    crowds = [m.add_hostile("crowd", cluster, judge.replica) for judge in (leader, followers[0])]
+    for node in crowds:
+        node.argv.append(m.give_network(node))
+    attacks = [liar, s.relay, *crowds, m.add_hostile("refused-acts", cluster), m.add_hostile("hold-calls", cluster, s.mirror.host, "Feed"),
+               m.add_hostile("sit", cluster, leader.replica, *seeds[:512]), m.add_hostile("submit-nothing", cluster, leader.replica, *seeds[512:]),
+               *(m.add_hostile("hold-calls", cluster, judge.replica, method) for judge, method in zip([leader, *followers], ["Feed", "Ask"] * 3)),
+               *(m.add_hostile("ask", cluster, judge.replica, *seeds[:100]) for judge in followers),
+               m.add_hostile("crumbs", cluster, followers[1].replica),
+               m.add_hostile("hold-uploads", s.gateways[0].host, "sk-user-4"), m.add_hostile("large-bodies", s.gateways[1].host, "sk-user-4"),
+               m.add_hostile("abandon", s.gateways[0].host, "sk-user-4", dripper.name)]
+
+    s.c.buy_at_once(20, **{"from": [dripper.name]})
+    s.c.buy_at_once(400, **{"from": [besieged.name], "words": 30})
+    m.kill([s.relay])
+    relaying, s.relay.argv = s.relay.argv, ["drip"]
+    more = [s.c.buy_steadily(5, **{"from": [cheater.name for cheater in s.cheaters]}),
+            s.c.buy_steadily(1, schema={"type": "string", "maxLength": 280}, words=2, tokens=4, **{"from": [other.name]})]
+    with contextlib.ExitStack() as attacked:
+        with m.paused(s.watchers):
+            s.c.buy_at_once(1200, **{"from": [s.cheaters[0].name], "words": 30})
+            attacked.enter_context(m.attacked("flood", attacks))
+            m.start(misled)
+            sleep(3)
+        start = now()
+        for _ in range(12):
+            s.pest.besiege(besieged)
+            sleep(20)
+        s.note("long-attack", start=start, end=now(), **ROUND)
+        # As in `dripping-server`, the abandoned orders must not be placed later.
+        with m.down(s.gateways[:1]):
+            pass
+    for purchases in more:
+        purchases.set()
+    s.relay.argv = relaying
+    m.start([s.relay])
+    s.recover()
+
+
+# The same with servers' caches that fill early, so no growth is excused. Only this one shows that a server's memory levels off.
+ALONE["combined-attack-full-cache"] = ALONE["combined-attack"][0], {**ALONE["combined-attack"][1], "hosts": {"limits": True, "cache_mib": 32}}
 
 
 @scenario(LIMITS, watchers=1, window=15, allowance=10, pests=0.5)

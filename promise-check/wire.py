@@ -35,7 +35,7 @@ SCHEMA = {
     "Receipt": "1 id hex, 2 no int, 3 root hex, 6 price int, 7 claimed_at int, 8 closes int",
     "Lengths": "1 prompt int, 2 output int",
     "GamePage": "1 items *Game, 2 next ?int",
-    "Game": "1 challenger hex, 2 rounds int, 4 verdict Verdict, 5 fees int",
+    "Game": "1 challenger hex, 2 rounds int, 4 verdict Verdict, 5 fees int, 6 resumptions int",
     "Verdict": "1 winner int, 2 by int",
     "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex, 7 refunded_by ?hex",
     "StoryReply": "1 story Story",
@@ -272,10 +272,14 @@ def _compress(chain, block, counter, flags):
     return struct.pack("<8I", *(v[i] ^ v[i + 8] for i in range(8)))
 
 
-def _blake3(key, data, flags):
-    assert 0 < len(data) <= 1024, "only one chunk is implemented"
+def _blake3(key, data, flags, chunk=0, root=8):
+    assert data, "the empty input is not implemented"
+    if len(data) > 1024:
+        left = 1024 << ((len(data) - 1) // 1024).bit_length() - 1
+        halves = _blake3(key, data[:left], flags, chunk, 0) + _blake3(key, data[left:], flags, chunk + left // 1024, 0)
+        return _compress(key, halves, 0, flags | 4 | root)
     for at in range(0, len(data), 64):
-        key = _compress(key, data[at:at + 64], 0, flags | (at == 0) | (at + 64 >= len(data)) * 10)
+        key = _compress(key, data[at:at + 64], chunk, flags | (at == 0) | (at + 64 >= len(data)) * (2 | root))
     return key
 
 
@@ -318,10 +322,13 @@ class Signer:
     def batch(self, cluster, acts, secret=None):
         body, secret = struct.pack("<I", len(acts)) + b"".join(acts), secret or os.urandom(16)
         message = derive("tollgate 2 batch", cluster + self.public + body) + derive("tollgate 2 batch secret hash", secret)[:16]
+        return body + secret + self.public + self.sign(message)
+
+    def sign(self, message):
         r = int.from_bytes(hashlib.sha512(self.prefix + message).digest(), "little") % _L
         point = _times_base(r)
         h = int.from_bytes(hashlib.sha512(point + self.public + message).digest(), "little")
-        return body + secret + self.public + point + ((r + h * self.scalar) % _L).to_bytes(32, "little")
+        return point + ((r + h * self.scalar) % _L).to_bytes(32, "little")
 
     def ticket(self, replica, replica_key, hello):
         """What a bonded party sends ahead of its TLS hello."""

@@ -8,7 +8,8 @@ use tollgate_fuzz::auditing::pass;
 use tollgate_fuzz::courtroom::*;
 use tollgate_fuzz::toy::{OUTPUT, PROMPT, Run, TOY, task};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, Contradiction, Credits, Excerpt, Offer, Refusal, Settings, Terms, encode,
+    Act, AnswerNo, Batch, Contradiction, Credits, Excerpt, Offer, Refusal, Settings, Terms, Total,
+    encode,
 };
 
 const PARTIES: u8 = 6;
@@ -68,6 +69,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (USER, Act::Contradict(evidence)),
         (USER, Act::Stake { total: Credits(5) }),
         (RIVAL, Act::Unstake { total: Credits(5) }),
+        (USER, Act::Raise { total: Total::Staked, from: Credits(0), to: Credits(5), id: 1 }),
         (SERVER, Act::Offer { version: 1, offer: Some(Box::new(offer)) }),
         (SERVER, Act::NameStandby { version: 1, standby: Some(RIVAL.key()) }),
         (OPERATOR, Act::Issue { to: STRANGER.key(), total: Credits(5) }),

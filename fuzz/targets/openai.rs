@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
 use openai::request::{Endpoint, Prompt, Request};
-use openai::stop::Stopper;
+use openai::stop::Stops;
 use tollgate_catalog::{Catalog, ModelName, Tokenizer};
 use tollgate_gateway::{buyer, directory};
 
@@ -38,8 +38,8 @@ fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
         };
         // The prompt stands in for an output.
         let text = tokens.and_then(|tokens| TOKENIZER.decode(&tokens)).unwrap_or_default();
-        let mut stopper = Stopper::new(request.stop.clone());
-        let shown: String = text.chars().map(|letter| stopper.push(&letter.to_string())).collect();
+        let mut stopper = Stops::new(request.stop.clone(), |_| false);
+        let shown: String = text.chars().map(|letter| stopper.push(&letter.to_string(), true)).collect();
         let shown = shown + &stopper.flush();
         assert!(text.starts_with(&shown) && request.stop.iter().all(|stop| !shown.contains(stop)));
     }

@@ -137,6 +137,7 @@ impl Cluster {
             consensus: tokio::runtime::Handle::current(),
             boot: Boot(self.boots),
             started_us: self.boots,
+            wall_clock_s: None,
             relocation: None,
         };
         let genesis = self.genesis.clone();

@@ -47,7 +47,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let (now, events) = (room.rules.now(), room.rules.events());
     let outcomes = vec![Ok(Done::Arrived { ahead: 3, sequence: None }), Err(Refusal::Busy { retry_after_ms: 5 })];
     let mut messages = vec![
-        Message::Bulletin(Bulletin { cursor: Cursor(1), now, gap: false, events }),
+        Message::Bulletin(Bulletin { cursor: Cursor::at(1), now, gap: false, events }),
         Message::Ack(Ack { id: 1, credit: Some(7), response: Response::Outcomes(outcomes), entry: None }),
     ];
     messages.extend(queries.iter().map(|query| Message::Reply(room.rules.query(query))));

@@ -49,7 +49,7 @@ fuzz_target!(init: sow(), |input: &[u8]| {
 fn sow() {
     let bulletin = |events: &[Event]| {
         let events = events.to_vec();
-        Message::Bulletin(Bulletin { cursor: Cursor(1), now: LogTime(1), gap: false, events })
+        Message::Bulletin(Bulletin { cursor: Cursor::at(1), now: LogTime(1), gap: false, events })
     };
     let honest = [&[], &MARKET.claims[..1], &MARKET.claims[1..]];
     let honest = join(honest.map(|events| bulletin(events).encode()));

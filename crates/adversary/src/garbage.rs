@@ -43,9 +43,11 @@ fn botched(due: &Act) -> Act {
         Act::Claim(_)
         | Act::Challenge { .. }
         | Act::ChallengeMany { .. }
+        | Act::Resume { .. }
         | Act::Contradict(_)
         | Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Raise { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Confine { .. }

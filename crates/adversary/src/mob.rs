@@ -70,6 +70,10 @@ impl Mob {
 }
 
 impl Strategy for Mob {
+    fn resumes(&self) -> bool {
+        false
+    }
+
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
         self.cheat.honest.trace(transcript)
     }

@@ -35,6 +35,10 @@ impl Shirker {
 }
 
 impl Strategy for Shirker {
+    fn resumes(&self) -> bool {
+        false
+    }
+
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
         match self.shirk {
             Shirk::Accomplice => self.cheat.trace(transcript),

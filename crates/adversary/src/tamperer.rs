@@ -92,8 +92,10 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         Act::Claim(_)
         | Act::Challenge { .. }
         | Act::ChallengeMany { .. }
+        | Act::Resume { .. }
         | Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Raise { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Confine { .. }

@@ -116,3 +116,61 @@ impl Cache {
         Some(item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_model::{Engine, Model, Replay, Run};
+    use tollgate_protocol::{AnswerId, LogTime, PartyKey, Sampling, Task};
+    use tollgate_vm::{MAX_STEERING, tokens_root};
+
+    use super::*;
+
+    /// What a server keeps of a sale with so many tokens of prompt and words of steering.
+    fn sold(engine: &Engine, answer: u64, prompt: u32, steering: u32) -> (Transcript, Replay) {
+        let input = [vec![1; prompt as usize], vec![0; steering as usize]].concat();
+        let task = Task {
+            prompt_len: prompt,
+            steering_len: steering,
+            prompt_root: tokens_root(&input),
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens: 1,
+        };
+        let run = Run::new(engine.model(), task.clone(), input.clone()).unwrap();
+        let mut trace = Replay::of_run(engine, run);
+        let transcript = Transcript {
+            answer: AnswerNo(answer),
+            id: AnswerId([0; 32]),
+            server: PartyKey([0; 32]),
+            model: engine.model().root(),
+            task,
+            prompt: input,
+            output: trace.output().to_vec(),
+            root: trace.cache_root(),
+            window_closes_at: LogTime(0),
+        };
+        (transcript, trace)
+    }
+
+    #[test]
+    fn answers_that_stay_pending_keep_to_the_budget_in_allocated_bytes() {
+        const BUDGET_BYTES: usize = 1 << 20;
+        let engine = Engine::single_threaded(Model::tiny().into());
+        for (prompt, steering, sales) in [(1, MAX_STEERING as u32, 50), (100, 0, 300), (1, 0, 3000)]
+        {
+            // The engine keeps its scratch.
+            sold(&engine, 0, prompt, steering);
+            let mut cache = Cache::new(BUDGET_BYTES);
+            let heap = allocation_counter::measure(|| {
+                for answer in 0..sales {
+                    let (transcript, trace) = sold(&engine, answer, prompt, steering);
+                    cache.put(transcript.into(), Box::new(trace), Need::Possible);
+                }
+            });
+            assert!(cache.items.len() < sales as usize, "the cache never filled");
+            // The maps' spare room and the headers of lists are not charged.
+            let held = heap.bytes_current as usize;
+            assert!(held < BUDGET_BYTES / 8 * 9, "{held} bytes, with {steering} words of steering");
+        }
+    }
+}

@@ -20,7 +20,7 @@ pub(crate) enum Message<D> {
     Fetched,
     Outcomes(PartyNo, Vec<(Act, Outcome)>),
     Duties(PartyNo, Scope, Vec<Duty>),
-    Status(AnswerNo, Status),
+    Status(AnswerNo, Status, LogTime),
 }
 
 /// It needs no bound: all but calls and news are replies to what its shard has asked for.

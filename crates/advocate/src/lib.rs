@@ -127,6 +127,16 @@ impl Advocate<Prosecution> {
         };
         self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));
     }
+
+    /// Has a lone challenger challenge an answer that an earlier process found wrong. It needs no worker.
+    /// The game is [inherited](Notice::Inherited), so the answer is replayed only for its moves.
+    pub fn inherit_challenge(&self, transcript: Arc<Transcript>) {
+        let solver = &self.0.shared.solver;
+        if !solver.has_inherited(transcript.answer) {
+            solver.inherit(transcript.answer);
+            self.challenge(transcript, vec![PartyNo(0)]);
+        }
+    }
 }
 
 impl<D: Docket + 'static> Advocate<D> {

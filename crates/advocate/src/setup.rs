@@ -157,7 +157,7 @@ pub enum Notice {
     /// One of the challengers has lost its game. This is not said if the feed skips it.
     Dismissed(AnswerNo, PartyKey, By),
     /// A lone challenger had a game on this answer when the advocate started, so an earlier process may
-    /// have moved in it. This is said before the advocate does.
+    /// have moved in it. Or it challenges on that process's word. This is said before the advocate moves.
     Inherited(AnswerNo),
     /// An auditor has replayed an answer, and is about to pass it or to challenge it.
     Audited {

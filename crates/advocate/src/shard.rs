@@ -168,9 +168,11 @@ impl<D: Docket + 'static> Shard<D> {
                 }
                 self.docket.handle_duties(party, &scope, duties);
             }
-            Message::Status(_, Status::Pending) => {}
-            Message::Status(answer, status) => {
-                self.notify(Notice::Settled(answer, status));
+            Message::Status(answer, status, now) => {
+                self.docket.handle_status(answer, status, now);
+                if status != Status::Pending {
+                    self.notify(Notice::Settled(answer, status));
+                }
             }
         }
     }
@@ -282,7 +284,7 @@ impl<D: Docket + 'static> Shard<D> {
             // The feed may have skipped the verdict.
             Request::Close(answer, None) => self.ask(async move {
                 if let Some(view) = shared.client.answer(AnswerRef::No(answer)).await {
-                    shared.inboxes.send(answer, Message::Status(answer, view.status));
+                    shared.inboxes.send(answer, Message::Status(answer, view.status, view.now));
                 }
             }),
             Request::Report(party, answer, refusal) => {
@@ -304,3 +306,6 @@ impl<D: Docket + 'static> Shard<D> {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;

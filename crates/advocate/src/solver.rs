@@ -41,7 +41,7 @@ pub(crate) struct Solver {
 struct State {
     scheduler: Scheduler,
     spare: SpareQueue,
-    /// The answers on which a lone challenger had games at the start.
+    /// The answers on which a lone challenger had games at the start, or that an earlier process found wrong.
     inherited: FxHashSet<AnswerNo>,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,
@@ -129,6 +129,10 @@ impl Solver {
         (self.notify)(Notice::Inherited(answer));
     }
 
+    pub fn has_inherited(&self, answer: AnswerNo) -> bool {
+        self.lock().inherited.contains(&answer)
+    }
+
     pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
         self.lock().scheduler.keep(transcript, trace);
     }
@@ -141,7 +145,7 @@ impl Solver {
         trace: Option<Box<dyn Trace>>,
         gives_way: bool,
     ) -> Check {
-        if self.lock().inherited.contains(&transcript.answer) {
+        if self.has_inherited(transcript.answer) {
             return Check::Challenged;
         }
         if gives_way && !self.lock().scheduler.begin_check(transcript.answer) {

@@ -65,18 +65,22 @@ impl Speeds {
         if has_standby || !engine.is_on_device() {
             return own;
         }
-        let Self { opening, most, .. } = measure(&Engine::single_threaded(engine.model().clone()));
-        Self { opening: opening.min(own.opening), most: most.min(own.most), ..own }
+        // It may still be held to what it declared when it had a standby, and must then take on nothing new.
+        let left = measure(&Engine::single_threaded(engine.model().clone()));
+        Self { by_clock: own.by_clock, ..own.min(left) }
     }
 
     /// Opponents choose the kind of work.
     fn slowest(time: impl Fn(Trial) -> Self) -> Self {
-        let [plain, steered] = [Trial::Plain, Trial::Steered].map(time);
+        time(Trial::Plain).min(time(Trial::Steered))
+    }
+
+    fn min(self, other: Self) -> Self {
         Self {
-            opening: plain.opening.min(steered.opening),
-            most: plain.most.min(steered.most),
-            measured: plain.measured.min(steered.measured),
-            by_clock: plain.by_clock.min(steered.by_clock),
+            opening: self.opening.min(other.opening),
+            most: self.most.min(other.most),
+            measured: self.measured.min(other.measured),
+            by_clock: self.by_clock.min(other.by_clock),
         }
     }
 
@@ -149,7 +153,7 @@ mod tests {
         let measure = |engine: &Engine| speeds(if engine.is_on_device() { 900 } else { 30 });
         let Speeds { opening, most, measured, .. } =
             Speeds::outlasting_device(&engine, false, measure);
-        assert_eq!([opening, most, measured].map(Speed::floors), [30, 30, 900]);
+        assert_eq!([opening, most, measured].map(Speed::floors), [30, 30, 30]);
         assert_eq!(Speeds::outlasting_device(&engine, true, measure), speeds(900));
     }
 }

@@ -10,7 +10,9 @@
 //!
 //! An [`Archive`] reads the file, from any process. Each of its methods does bounded work.
 
+mod checkpoints;
 mod checksums;
+mod pages;
 mod read;
 mod records;
 mod schema;
@@ -28,7 +30,13 @@ pub use crate::write::{Batch, Flush, Recorder, State};
 pub enum Error {
     /// SQLite has failed.
     #[error("the archive has failed: {0}")]
-    Database(#[from] rusqlite::Error),
+    Database(#[source] rusqlite::Error),
+    /// Its files are not as they were written.
+    #[error(
+        "the archive is damaged; stop the mirror, move archive.sqlite and the files beside it with \
+         that name aside, and the mirror starts another"
+    )]
+    Damaged,
     /// Its directory or its thread could not be made.
     #[error("the archive has failed: {0}")]
     Io(#[from] std::io::Error),
@@ -37,7 +45,9 @@ pub enum Error {
     Absent,
     /// It was written for another cluster, or in another format.
     #[error(
-        "the archive belongs to another cluster or version; give the mirror an empty directory"
+        "the archive belongs to another cluster or version; use the cluster file and the release \
+         that wrote it, or else move the directory aside and keep it, since it may hold the last \
+         copy of games that the judge has pruned"
     )]
     Foreign,
     /// An earlier write has failed, for this reason.
@@ -59,7 +69,17 @@ impl Error {
             },
             Self::Io(error) => error.kind(),
             Self::Stopped(kind, _) => *kind,
-            Self::Absent | Self::Foreign => ErrorKind::Other,
+            Self::Absent | Self::Damaged | Self::Foreign => ErrorKind::Other,
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DatabaseCorrupt) => Self::Damaged,
+            Some(rusqlite::ErrorCode::NotADatabase) => Self::Foreign,
+            _ => Self::Database(error),
         }
     }
 }

@@ -195,6 +195,8 @@ pub struct Game {
     pub picks: Vec<Pick>,
     /// How the challenger has lost, if it has.
     pub lost_by: Option<By>,
+    /// How often it has timed out before, and been resumed.
+    pub resumptions: u8,
 }
 
 impl Game {

@@ -9,19 +9,22 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use tollgate_protocol::{AuditStatus, By, Genesis, Status, Token, encode};
 
+use crate::checkpoints::{self, Mark};
 use crate::checksums::{self, SCHEMA, checked};
-use crate::{Error, Head, Result};
+use crate::{Error, Head, Result, pages};
 
 const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Opens the archive in `directory` for writing, and makes it if there is none.
-pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> {
+pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<(Connection, Mark)> {
     std::fs::create_dir_all(directory)?;
-    let mut db = Connection::open(directory.join(FILE))?;
+    let path = directory.join(FILE);
+    let mark = Mark::beside(&path);
+    let mut db = pages::open(&path, OpenFlags::default())?;
     db.busy_timeout(BUSY_TIMEOUT)?;
     checksums::define(&db)?;
     db.set_prepared_statement_cache_capacity(32);
@@ -33,11 +36,12 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
          PRAGMA journal_size_limit = 134217728;",
     )?;
     if format(&db)? == 0 {
+        mark.set(0)?;
         let first = db.transaction()?;
         first.execute_batch(SCHEMA)?;
         first.execute(
-            "INSERT INTO singles VALUES ('genesis', ?), ('head', ?)",
-            (encode(genesis), encode(&Head::default())),
+            "INSERT INTO singles VALUES ('genesis', ?), ('head', ?), ('checkpoints', ?)",
+            (encode(genesis), encode(&Head::default()), encode(&0_u64)),
         )?;
         first.pragma_update(None, "user_version", FORMAT)?;
         first.commit()?;
@@ -46,7 +50,8 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
         return Err(Error::Foreign);
     }
     checksums::guard_updates(&db)?;
-    Ok(db)
+    checkpoints::resume(&db, &mark)?;
+    Ok((db, mark))
 }
 
 /// Opens it for reading, in a transaction that lasts as long as the connection.
@@ -56,13 +61,14 @@ pub fn open_to_read(directory: &Path) -> Result<Connection> {
         return Err(Error::Absent);
     }
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let db = Connection::open_with_flags(path, flags)?;
+    let mark = Mark::beside(&path).read()?;
+    let db = pages::open(&path, flags)?;
     db.busy_timeout(BUSY_TIMEOUT)?;
     checksums::define(&db)?;
     db.execute_batch("BEGIN")?;
     match format(&db)? {
         0 => Err(Error::Absent),
-        FORMAT => Ok(db),
+        FORMAT => checkpoints::require_count(&db, mark).map(|()| db),
         _ => Err(Error::Foreign),
     }
 }

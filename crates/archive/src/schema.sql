@@ -114,7 +114,8 @@ CREATE TABLE games (
     started_at INTEGER,
     rounds INTEGER NOT NULL DEFAULT 0,
     lost_by INTEGER,
-    checksum INTEGER AS (checksum(answer, challenger, started_at, rounds, lost_by)) STORED,
+    resumptions INTEGER NOT NULL DEFAULT 0,
+    checksum INTEGER AS (checksum(answer, challenger, started_at, rounds, lost_by, resumptions)) STORED,
     PRIMARY KEY (answer, challenger)
 ) WITHOUT ROWID;
 CREATE INDEX games_by_challenger ON games (challenger, answer);

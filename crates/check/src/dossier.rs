@@ -74,6 +74,13 @@ impl<'h> Dossier<'h> {
         self.views.first().map(|(_, view)| view.server)
     }
 
+    /// The attempts to resume a game that may have taken effect.
+    pub fn resumptions(&self) -> impl Iterator<Item = &Attempt<'h>> {
+        let resumptions =
+            self.attempts.iter().filter(|it| matches!(it.act.deed, Deed::Resume { .. }));
+        resumptions.filter(|it| it.refusal().is_none())
+    }
+
     pub fn is_wrong(&self) -> bool {
         self.contest.is_some_and(|contest| contest.lie.is_some())
     }

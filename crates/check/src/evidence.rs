@@ -153,6 +153,7 @@ fn dossiers(log: &Log) -> BTreeMap<AnswerNo, Dossier<'_>> {
         if let Deed::Challenge { answer, .. }
         | Deed::Dissect { answer, .. }
         | Deed::Pick { answer, .. }
+        | Deed::Resume { answer, .. }
         | Deed::Prove { answer }
         | Deed::Pass { answer }
         | Deed::Contradict { answer } = attempt.act.deed

@@ -102,7 +102,7 @@ impl Epochs {
         }
     }
 
-    pub(crate) fn handle_cursor(&mut self, replica: ReplicaId, Cursor(index): Cursor) {
+    pub(crate) fn handle_cursor(&mut self, replica: ReplicaId, Cursor { index, .. }: Cursor) {
         if Some(self.pulsed[replica as usize]) <= self.current {
             self.fed = self.fed.max(index);
         }
@@ -216,7 +216,10 @@ mod tests {
             assert_eq!(second_witness(term, |_| {}), Age::Current);
             assert_eq!(second_witness(term, acknowledged), Age::New);
         }
-        assert_eq!(second_witness(TERMS_PER_EPOCH, |it| it.handle_cursor(0, Cursor(11))), Age::New);
+        assert_eq!(
+            second_witness(TERMS_PER_EPOCH, |it| it.handle_cursor(0, Cursor::at(11))),
+            Age::New
+        );
         assert_eq!(second_witness(2 * TERMS_PER_EPOCH, |_| {}), Age::New);
     }
 

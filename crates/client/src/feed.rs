@@ -11,6 +11,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use tollgate_protocol::{Event, LogTime, Topics};
 use tollgate_wire::{Bulletin, Cursor, Pace};
 
+use crate::landmarks::Landmark;
 use crate::line::Line;
 use crate::{Client, RETRY_PAUSE};
 
@@ -184,6 +185,10 @@ impl Follower {
         if !self.client.0.router.handle_bulletin(line.replica, cursor, now, self.era) {
             return;
         }
+        if self.cursor.is_some_and(|last| last.is_at_odds_with(cursor)) {
+            self.client.0.router.handle_undoing();
+        }
+        self.client.0.router.handle_claim(line, Landmark::in_events(&events));
         self.silent_rests = 0;
         let gap = (gap || self.cursor.is_none()).then_some(News::Gap { now });
         for news in gap.into_iter().chain([News::Events { now, events }]) {

@@ -13,9 +13,12 @@ mod detours;
 mod dialling;
 mod epoch;
 mod feed;
+mod landmarks;
 mod line;
 mod listening;
+mod owed;
 mod party;
+mod patience;
 mod plan;
 mod query;
 mod queues;
@@ -30,19 +33,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tollgate_protocol::{
     Batch, ClusterId, Done, Genesis, Identity, Lane, LogTime, Outcome, Refusal,
 };
-use tollgate_wire::{
-    Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, ReplicaId, Response,
-};
+use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Response};
 
 use crate::credit::Slot;
 use crate::detours::Work;
 pub use crate::feed::{Feed, News};
-pub use crate::party::{Listener, Party};
+pub use crate::landmarks::Landmark;
+use crate::owed::Turns;
+pub use crate::party::{Listener, Party, Unraised};
+use crate::patience::Backlog;
 pub use crate::relayed::Relay;
 use crate::routes::{Route, Router};
 use crate::stats::Counters;
@@ -61,7 +65,8 @@ struct Shared {
     genesis: Genesis,
     router: Arc<Router>,
     counters: Counters,
-    queries: Semaphore,
+    turns: Turns,
+    backlog: Backlog,
     runtime: Handle,
     lines: Arc<JoinSet<()>>,
 }
@@ -115,8 +120,9 @@ impl Client {
 
     fn over(genesis: Genesis, router: Arc<Router>, lines: Arc<JoinSet<()>>) -> Self {
         let (counters, runtime) = (Counters::default(), Handle::current());
-        let queries = Semaphore::new(MAX_QUERIES);
-        Self(Arc::new(Shared { genesis, router, counters, queries, runtime, lines }))
+        let turns = Turns::new();
+        let backlog = Backlog::default();
+        Self(Arc::new(Shared { genesis, router, counters, turns, backlog, runtime, lines }))
     }
 
     /// The cluster's keys and settings.
@@ -163,8 +169,18 @@ impl Client {
     /// Whoever keeps answers' numbers or deadlines needs this, since a restored judge gives the same
     /// numbers to other answers. Any other client goes on in the new epoch: its clock goes back, and
     /// its feeds tell of a gap.
+    ///
+    /// A judge that has lost entries counts as having left the epoch. Some losses are found only by
+    /// asking for a [`Landmark`], which this future does while it is polled.
     pub fn keep_to_epoch(&self) -> impl Future<Output = ()> + use<> {
-        self.0.router.keep_to_epoch()
+        let (outlived, client) = (self.0.router.keep_to_epoch(), self.clone());
+        async move {
+            tokio::select! {
+                biased;
+                () = outlived => {}
+                () = client.find_lost_claim() => client.0.router.handle_undoing(),
+            }
+        }
     }
 
     /// The replica that was last said to lead.

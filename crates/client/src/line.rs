@@ -136,7 +136,7 @@ impl Line {
         if bytes >= flow.0 + FLOW_BYTES {
             *flow = (bytes, Some(Instant::now()));
         }
-        !self.submissions.is_closed() && flow.1.is_some_and(|at| at.elapsed() < span)
+        !self.is_closed() && flow.1.is_some_and(|at| at.elapsed() < span)
     }
 
     pub(crate) fn is_flowing(&self) -> bool {
@@ -158,6 +158,10 @@ impl Line {
     /// Ends its stream of submissions.
     pub(crate) fn close(&self) {
         self.submissions.close_channel();
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.submissions.is_closed()
     }
 
     /// Waits for leave to send one batch in `lane`.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{LogTime, Settings};
 use tollgate_wire::{Judge, Pace, Pulse, ReplicaId, Response};
 
+use crate::landmarks::Landmark;
 use crate::line::Line;
 use crate::routes::Router;
 
@@ -89,6 +90,7 @@ pub(crate) async fn listen(
                     vigil.quick_pulses = QUICK_PULSES;
                 }
                 ack.entry.inspect(|&entry| router.handle_entry(entry));
+                router.handle_claim(line, Landmark::in_response(&ack.response));
                 line.handle_ack(ack, router.now());
                 vigil.handle_word();
             }

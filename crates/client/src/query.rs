@@ -1,18 +1,26 @@
 //! Asking the judge. Every reply is linearizable, and every call waits until it has one.
 
-use tokio::time::sleep;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page,
-    PartyKey, PurchaseView, Query, Receipt, Reply, Scope, Staffing, Story, Transcript,
+    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, LogTime, Manifest, Overview,
+    Page, PartyKey, PurchaseView, Query, Receipt, Reply, Scope, Signed, Staffing, Story,
+    Transcript,
 };
 use tollgate_wire::ReplicaId;
 
 use crate::detours::Work;
+use crate::landmarks::Landmark;
+use crate::line::Line;
 use crate::routes::Route;
 use crate::{Client, RETRY_PAUSE};
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
+/// How long a third replica has to settle a difference, before the first two are asked again.
+const THIRD_WORD: Duration = Duration::from_secs(2);
 
 /// Asks until the reply is of the query's kind, which a replica's always is.
 macro_rules! ask {
@@ -31,7 +39,7 @@ impl Client {
     /// Asks one replica after another. A query that is late is not given up, since it would only go to
     /// the back of the line. Others are asked as well.
     pub async fn query(&self, query: Query) -> Reply {
-        self.query_apart_from(None, query).await.1
+        self.query_apart_from(&[], query).await.1
     }
 
     /// Whether a second replica agrees that `server` has made the claim with this `receipt`. The first is
@@ -42,20 +50,98 @@ impl Client {
         server: PartyKey,
         signer: Option<ReplicaId>,
     ) -> bool {
-        let witness_apart_from = async |barred| {
+        self.second_word(receipt, server, signer).await.is_some()
+    }
+
+    /// The same, and the receipt under the second replica's signature. That is not checked, since it is
+    /// only to be saved, and it is missing if that replica gave none.
+    pub async fn second_word(
+        &self,
+        receipt: &Receipt,
+        server: PartyKey,
+        signer: Option<ReplicaId>,
+    ) -> Option<Option<Signed<Receipt>>> {
+        let witness_apart_from = async |barred: &[ReplicaId]| {
             let (answer, games_from) = (AnswerRef::Id(receipt.id), Query::NO_GAMES);
             match self.query_apart_from(barred, Query::Answer { answer, games_from }).await {
-                (replica, Reply::Answer(Some(view))) => {
-                    (view.receipt == *receipt && view.server == server).then_some(replica)
-                }
+                (line, Reply::Answer(Some(view))) => (view.receipt == *receipt
+                    && view.server == server)
+                    .then_some((line.replica, view.signature)),
                 _ => None,
             }
         };
         let first = match signer {
-            Some(signer) => Some(signer),
-            None => witness_apart_from(None).await,
+            Some(signer) => signer,
+            None => witness_apart_from(&[]).await?.0,
         };
-        first.is_some() && witness_apart_from(first).await.is_some()
+        let (second, signature) = witness_apart_from(&[first]).await?;
+        let signer = self.genesis().replicas[second as usize];
+        Some(signature.map(|signature| Signed { body: receipt.clone(), signer, signature }))
+    }
+
+    /// An answer as two replicas show it, so that one stolen key makes nobody pay again or give up.
+    /// Only its games and its time are one replica's word.
+    pub async fn agreed_answer(&self, answer: AnswerRef) -> Option<AnswerView> {
+        let gist = |view: &AnswerView| {
+            let (games, now) = (Page { items: vec![], next: None }, LogTime(0));
+            AnswerView { games, now, signature: None, ..view.clone() }
+        };
+        let read = |reply| if let Reply::Answer(view) = reply { view } else { None };
+        let query = Query::Answer { answer, games_from: 0 };
+        self.agreed(query, read, |a, b| a.as_ref().map(gist) == b.as_ref().map(gist)).await
+    }
+
+    /// Whether either of two replicas shows the answer. The second is not asked if the first does.
+    pub async fn either_shows(&self, answer: AnswerRef) -> bool {
+        let query = Query::Answer { answer, games_from: Query::NO_GAMES };
+        let (line, first) = self.query_apart_from(&[], query.clone()).await;
+        matches!(first, Reply::Answer(Some(_)))
+            || matches!(
+                self.query_apart_from(&[line.replica], query).await.1,
+                Reply::Answer(Some(_))
+            )
+    }
+
+    /// Like [`agreed_answer`](Self::agreed_answer), an answer's transcript, unless that has been pruned.
+    pub async fn agreed_transcript(&self, answer: AnswerNo) -> Option<Transcript> {
+        let read = |reply| match reply {
+            Reply::Transcripts(mut page) => page.items.pop(),
+            _ => None,
+        };
+        self.agreed(Query::Transcripts(Scope::Only(vec![answer])), read, PartialEq::eq).await
+    }
+
+    /// Likewise the answer that has used up the purchase that `id` is for.
+    pub async fn agreed_spending(&self, user: PartyKey, id: AnswerId) -> Option<AnswerId> {
+        let read = |reply| if let Reply::Purchase(view) = reply { view.spent_on } else { None };
+        self.agreed(Query::Purchase { user, id }, read, PartialEq::eq).await
+    }
+
+    /// Asks until two replicas' replies are the same. Two that differ may both be honest, since the
+    /// state moves on, so a third is asked only for a while.
+    async fn agreed<T>(
+        &self,
+        query: Query,
+        read: impl Fn(Reply) -> T,
+        is_same: impl Fn(&T, &T) -> bool,
+    ) -> T {
+        let ask = async |barred: &[ReplicaId]| {
+            let (line, reply) = self.query_apart_from(barred, query.clone()).await;
+            (line.replica, read(reply))
+        };
+        loop {
+            let (a, first) = ask(&[]).await;
+            let (b, second) = ask(&[a]).await;
+            if is_same(&first, &second) {
+                return second;
+            }
+            if let Ok((_, third)) = timeout(THIRD_WORD, ask(&[a, b])).await
+                && (is_same(&third, &first) || is_same(&third, &second))
+            {
+                return third;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Whether two replicas show `answer` in a state that `holds`.
@@ -63,37 +149,41 @@ impl Client {
         let mut barred = None;
         for _ in 0..2 {
             let query = Query::Answer { answer: AnswerRef::No(answer), games_from: 0 };
-            match self.query_apart_from(barred, query).await {
-                (replica, Reply::Answer(Some(view))) if holds(&view) => barred = Some(replica),
+            match self.query_apart_from(barred.as_slice(), query).await {
+                (line, Reply::Answer(Some(view))) if holds(&view) => barred = Some(line.replica),
                 _ => return false,
             }
         }
         true
     }
 
-    /// The reply of any replica but `barred`, and whose it is.
-    async fn query_apart_from(
+    /// The reply of any replica but the `barred`, and the line that it came on.
+    pub(crate) async fn query_apart_from(
         &self,
-        barred: Option<ReplicaId>,
+        barred: &[ReplicaId],
         query: Query,
-    ) -> (ReplicaId, Reply) {
-        let _turn = self.0.queries.acquire().await;
+    ) -> (Arc<Line>, Reply) {
+        let read = self.0.backlog.enter();
+        let _place = self.0.turns.place().await;
         let (router, query) = (&self.0.router, &query);
         loop {
+            let turn = self.0.turns.take().await;
             let route = router.route_apart_from(barred).await;
             let first = self.ask_once(&route, query);
             let spare = |route: Route| async move {
-                let route = Some(route).filter(|it| Some(it.line.replica) != barred)?;
+                let route = Some(route).filter(|it| !barred.contains(&it.line.replica))?;
                 self.ask_once(&route, query).await
             };
             let (way, term) = (route.line.replica, route.term);
             if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
+                read.handle_reply();
+                turn.handle_reply();
                 return reply;
             }
         }
     }
 
-    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(ReplicaId, Reply)> {
+    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(Arc<Line>, Reply)> {
         let mut asking = route.line.judge.query(query.clone());
         let reply = match self.0.router.while_good(route, &mut asking).await {
             Some(reply) => reply,
@@ -103,12 +193,26 @@ impl Client {
             tracing::debug!(replica = route.line.replica, %why, "a query was turned away");
             sleep(RETRY_PAUSE).await;
         }
-        Some((route.line.replica, reply.ok()?))
+        let reply = reply.ok()?;
+        self.0.router.handle_claim(&route.line, Landmark::in_reply(&reply));
+        Some((route.line.clone(), reply))
     }
 
     /// The clock, the settings and the totals.
     pub async fn overview(&self) -> Overview {
         ask!(self, Query::Overview => Overview)
+    }
+
+    /// The same, and the line that it came on.
+    pub(crate) async fn overview_with_line(&self) -> (Arc<Line>, Overview) {
+        loop {
+            if let (line, Reply::Overview(overview)) =
+                self.query_apart_from(&[], Query::Overview).await
+            {
+                return (line, overview);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// The registered models.

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{AnswerNo, Event, Overview, Root, Token, Topics, Transcript};
 use tollgate_wire::{Bulletin, Dial, Pace};
 
-use crate::{Client, Feed, News};
+use crate::{Client, Feed, Landmark, News};
 
 /// A claim waits for at most two confirmations, so a mirror can use up an eighth of its window.
 const PATIENCES_PER_WINDOW: u64 = 16;
@@ -141,9 +141,9 @@ impl Follower {
         loop {
             let mut asking = std::pin::pin!(async {
                 sleep(rest).await;
-                self.client.overview().await
+                self.client.overview_with_line().await
             });
-            let overview = loop {
+            let (line, overview) = loop {
                 tokio::select! {
                     biased;
                     overview = &mut asking => break overview,
@@ -152,6 +152,7 @@ impl Follower {
             };
             let events = timeout(self.patience, waiting.confirm(&overview)).await;
             let events = events.map_err(|_| Fault::Late)??;
+            self.client.0.router.handle_claim(&line, Landmark::in_events(&events));
             self.relay.is_in_use.store(true, Relaxed);
             self.tell(News::Events { now: overview.now, events }).await;
         }

@@ -1,5 +1,6 @@
 //! Choosing a replica, and noticing when the choice has gone bad.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tollgate_wire::{Cursor, Pace, Position, Pulse, ReplicaId};
 
 use crate::detours::Detours;
 use crate::epoch::{Age, Epochs};
+use crate::landmarks::{Landmark, Landmarks};
 use crate::line::{Awaited, Line};
 use crate::lock;
 use crate::plan::{self, BUSY_REQUESTS, Look, Needs};
@@ -100,12 +102,15 @@ pub(crate) struct Router {
     settings: Settings,
     /// Whether the judge has left the epoch that the client keeps to. Nothing is routed after that.
     is_outlived: watch::Sender<bool>,
+    /// Changes when a landmark may have come into doubt.
+    doubts: watch::Sender<()>,
 }
 
 struct Known {
     survey: Survey,
     epochs: Epochs,
     keeps_to_epoch: bool,
+    landmarks: Landmarks,
     /// These three are by replica.
     lines: Vec<Option<Arc<Line>>>,
     shunned_until: Vec<Option<Instant>>,
@@ -124,6 +129,7 @@ impl Router {
             survey: Survey::new(replicas, settings),
             epochs: Epochs::new(replicas, &settings),
             keeps_to_epoch: false,
+            landmarks: Landmarks::default(),
             lines: vec![None; replicas as usize],
             shunned_until: vec![None; replicas as usize],
             spares: vec![0; replicas as usize],
@@ -144,6 +150,7 @@ impl Router {
             detours: Detours::new(replicas, &settings),
             settings,
             is_outlived: watch::Sender::default(),
+            doubts: watch::Sender::default(),
         }
     }
 
@@ -173,6 +180,51 @@ impl Router {
         lock(&self.known).epochs.handle_entry(entry);
     }
 
+    /// Takes the last claim in a message from `line`, before anybody else hears of it.
+    pub(crate) fn handle_claim(&self, line: &Line, landmark: Option<Landmark>) {
+        let Some(landmark) = landmark else { return };
+        let mut known = lock(&self.known);
+        if known.keeps_to_epoch && line.is_closed() {
+            known.landmarks.in_doubt.insert(landmark);
+            self.doubts.send_replace(());
+        } else if known.keeps_to_epoch {
+            known.landmarks.handle_claim(line.replica, landmark);
+        }
+    }
+
+    pub(crate) fn landmarks(&self) -> BTreeSet<Landmark> {
+        lock(&self.known).landmarks.all()
+    }
+
+    pub(crate) fn place(&self) -> Option<Cursor> {
+        lock(&self.known).landmarks.place
+    }
+
+    /// Waits until there is one.
+    pub(crate) async fn landmark_in_doubt(&self) -> Landmark {
+        let mut doubts = self.doubts.subscribe();
+        loop {
+            if let Some(&landmark) = lock(&self.known).landmarks.in_doubt.last() {
+                return landmark;
+            }
+            doubts.changed().await.expect("the router outlives those who wait on it");
+        }
+    }
+
+    /// It stays in doubt if the line that has borne it out has ended too.
+    pub(crate) fn handle_borne_out(&self, landmark: Landmark) {
+        lock(&self.known).landmarks.handle_borne_out(landmark);
+    }
+
+    /// The judge has lost something that the client was told, though no pulse has shown it.
+    pub(crate) fn handle_undoing(&self) {
+        let known = lock(&self.known);
+        if known.keeps_to_epoch {
+            self.is_outlived.send_replace(true);
+            self.publish(&known);
+        }
+    }
+
     /// Takes the time from a feed that began in `era`, and says whether that is still the judge's.
     pub(crate) fn handle_bulletin(
         &self,
@@ -185,6 +237,10 @@ impl Router {
         let is_current = known.epochs.era() == era;
         if is_current {
             known.epochs.handle_cursor(replica, cursor);
+            // Of two seals at one index, the first stays.
+            if known.landmarks.place.is_none_or(|place| place.index < cursor.index) {
+                known.landmarks.place = Some(cursor);
+            }
             self.handle_time(now);
         }
         is_current
@@ -273,6 +329,8 @@ impl Router {
     pub(crate) fn handle_loss(&self, replica: ReplicaId) {
         let mut known = lock(&self.known);
         known.epochs.handle_loss(replica);
+        known.landmarks.handle_loss(replica);
+        self.doubts.send_replace(());
         known.survey.handle_loss(replica);
         known.lines[replica as usize] = None;
         self.publish(&known);
@@ -379,9 +437,9 @@ impl Router {
     }
 
     /// As [`route`](Self::route) for a follower's work, which the replica `barred` must not do.
-    pub(crate) async fn route_apart_from(&self, barred: Option<ReplicaId>) -> Route {
+    pub(crate) async fn route_apart_from(&self, barred: &[ReplicaId]) -> Route {
         let route = self.route(Prefer::Follower).await;
-        if Some(route.line.replica) != barred {
+        if !barred.contains(&route.line.replica) {
             return route;
         }
         drop(route);
@@ -389,7 +447,7 @@ impl Router {
         self.want_witness();
         let find = |routes: &Routes| {
             let mut lines = routes.lines().chain(&routes.shunned);
-            let line = lines.find(|it| Some(it.replica) != barred)?;
+            let line = lines.find(|it| !barred.contains(&it.replica))?;
             let _awaited = Awaited::new(line);
             Some(Route { _awaited, line: line.clone(), term: routes.term, is_spare: true })
         };

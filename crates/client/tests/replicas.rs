@@ -2,9 +2,9 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tollgate_client::Client;
+use tollgate_client::{Client, Unraised};
 use tollgate_judge::LocalJudge;
-use tollgate_protocol::{Batch, Credits, PartyKey, Refusal, Settings, Terms};
+use tollgate_protocol::{Batch, Credits, PartyKey, Refusal, Settings, Terms, Total};
 use tollgate_wire::{MAX_REQUEST_BYTES, new_identity};
 
 async fn judge() -> (LocalJudge, Client, tempfile::TempDir) {
@@ -31,6 +31,29 @@ async fn every_act_takes_effect_once_though_two_leaders_die_under_them() {
         }
     }
     assert_eq!(client.overview().await.issued, Credits(ACTS.into()));
+}
+
+#[tokio::test]
+async fn of_two_equal_raises_just_one_is_confirmed_though_two_leaders_die_under_them() {
+    const PAIRS: u32 = 10_000;
+    let (mut judge, client, _dir) = judge().await;
+    let operators = [client.clone(), Client::connect(judge.cluster())]
+        .map(|client| client.party(judge.operator().clone()));
+    let pair = async |index: u32| {
+        let total = Total::Issued(PartyKey(std::array::from_fn(|at| index.to_le_bytes()[at % 4])));
+        let [a, b] = operators.each_ref().map(|it| it.raise(total, Credits(0), Credits(1)));
+        <[_; 2]>::from(tokio::join!(a, b))
+    };
+    let mut pairs: FuturesUnordered<_> = (0..PAIRS).map(pair).collect();
+    while let Some(outcomes) = pairs.next().await {
+        let expected = [Ok(()), Err(Unraised::Refused(Refusal::Overtaken))];
+        assert!(expected.iter().all(|it| outcomes.contains(it)), "{outcomes:?}");
+        if [PAIRS - 1, PAIRS / 2].contains(&(pairs.len() as u32)) {
+            let leader = judge.ready().await;
+            judge.stop(leader);
+        }
+    }
+    assert_eq!(client.overview().await.issued, Credits(PAIRS.into()));
 }
 
 #[tokio::test]

@@ -40,6 +40,19 @@ impl Layout {
         settings: Settings,
         terms: Terms,
     ) -> anyhow::Result<Self> {
+        Self::open_with(dir, program, ports, settings, terms, || Ok(()))
+    }
+
+    /// The same, but calls `before_founding` just before it writes a new cluster's files. No other
+    /// process has the directory then.
+    pub fn open_with(
+        dir: &Path,
+        program: PathBuf,
+        ports: &mut Ports,
+        settings: Settings,
+        terms: Terms,
+        before_founding: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
         let (dir, lock) = lock(dir)?;
         let mut address = || ports.take().map(|address| address.to_string());
         let replica =
@@ -52,6 +65,7 @@ impl Layout {
             cluster
         } else {
             let founding = tollgate_wire::found(replicas, settings, terms)?;
+            before_founding()?;
             founding.write(&dir)?;
             founding.cluster
         };

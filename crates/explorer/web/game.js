@@ -63,13 +63,13 @@ function headline({ winner, ruling, story, place }) {
   return [winner ? "Ended at " : "Narrowed to ", h("em", place)];
 }
 
-function figures({ story, nodes, rounds, round_bound, ruling, answer }) {
+function figures({ story, nodes, rounds, resumptions, round_bound, ruling, answer }) {
   const steps = story.find((round) => round.scale === "step");
   return h(
     "div.tiles",
     tile("The run", count(nodes), `nodes of ${harmless(answer.model.name)}`),
     tile("The node", steps ? count(steps.end) : "–", "steps at most"),
-    tile("The game", count(rounds), `rounds, of at most ${round_bound}`),
+    tile("The game", count(rounds), `rounds, of at most ${round_bound}${resumptions ? `; timeouts before it went on: ${resumptions}` : ""}`),
     ruling
       ? tile("The judge", count(ruling.proof_bytes), "bytes, for one instruction", "disputed")
       : tile("The judge", "–", "has run no instruction"),

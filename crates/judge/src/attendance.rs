@@ -16,6 +16,7 @@
 //! - A party that falls silent and then hangs up has **gone**. So has one whose line is closed without a
 //!   goodbye, or by a replica's restart. Those are absent only while there are several and nobody at all
 //!   is heard. But a party that hangs up because it cannot hear, or that keeps calling, has not gone.
+//! - A party whose replica is lost is [stranded](crate::sightings), and absent until another hears it.
 //! - A cheater that alone can still reach the judge does not outweigh two who cannot.
 //! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
 //!   as a party has an allowance.
@@ -35,6 +36,8 @@ use tokio::time::Instant;
 use tollgate_protocol::{LogTime, PartyKey, Settings};
 use tollgate_wire::Sign;
 
+use crate::position::Boot;
+
 /// Silence is counted in these, so that a replica which was paused or starved does not blame its parties.
 pub const BEAT: Duration = Duration::from_millis(50);
 /// A line is silent after a [rest](Settings::rest_ms), or after this if that is longer.
@@ -46,9 +49,9 @@ const QUICK_LINES: usize = 64;
 /// How many lines without a ticket a replica listens to. One that answers is enough.
 const ANONYMOUS_LINES: usize = 16;
 /// The name under which a roll has all guests.
-const GUESTS: u64 = 0;
+pub const GUESTS: u64 = 0;
 /// For how much log time a party that has fallen silent counts as absent.
-const MISSED_MS: u64 = 3000;
+pub const MISSED_MS: u64 = 3000;
 /// A replica that was stalled for this long finds lines that were given up or closed meanwhile.
 const STALL: Duration = Duration::from_secs(1);
 /// It has read the ends of those after so many beats.
@@ -73,9 +76,17 @@ pub(crate) struct Roll {
     pub calling: Arc<[u64]>,
     /// When the last of the absent fell silent. A replica that lags does not know how long ago that is.
     pub missed_at: LogTime,
+    /// Whether it was called lately. Otherwise it does not say who has left.
+    pub is_fresh: bool,
 }
 
 impl Roll {
+    /// Those of the absent that have not gone.
+    pub fn silent(&self) -> impl Iterator<Item = u64> {
+        let gone = BTreeSet::from_iter(&*self.gone);
+        self.absent.iter().copied().filter(move |name| !gone.contains(name))
+    }
+
     /// What it still shows after `age`, in which `log_ms` of log time have passed.
     pub fn aged(&self, age: Duration, log_ms: u64) -> Self {
         Self {
@@ -84,6 +95,7 @@ impl Roll {
             gone: if log_ms <= MISSED_MS { self.gone.clone() } else { Arc::default() },
             calling: if age <= FRESH { self.calling.clone() } else { Arc::default() },
             missed_at: self.missed_at,
+            is_fresh: self.is_fresh && age <= FRESH,
         }
     }
 }
@@ -94,28 +106,55 @@ pub(crate) struct Turnout {
     present: usize,
     absent: usize,
     has_guests: bool,
-    /// Each party that has fallen silent, with the place of the roll that says so.
-    silences: BTreeSet<(usize, u64)>,
+    silences: BTreeSet<Silence>,
+}
+
+/// What may begin an outage.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Silence {
+    /// A party has fallen silent, as the roll in this place says.
+    Party {
+        place: usize,
+        name: u64,
+    },
+    Stranded {
+        name: u64,
+    },
+    /// Its last roll may have been all that showed a guest, or a party that is absent elsewhere.
+    Replica(Boot),
 }
 
 impl Turnout {
     /// Nobody is counted unless somebody is missed.
-    pub fn of(rolls: impl Iterator<Item = Roll>) -> Self {
+    pub fn of(
+        rolls: impl Iterator<Item = Roll>,
+        stranded: impl Iterator<Item = u64>,
+        lost: impl Iterator<Item = Boot>,
+    ) -> Self {
         let rolls = Vec::from_iter(rolls);
+        let stranded = Vec::from_iter(stranded);
         let mut absent = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.absent));
         absent.remove(&GUESTS);
-        if absent.is_empty() {
+        if absent.is_empty() && stranded.is_empty() {
             return Self::default();
         }
         let mut present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
         if !present.is_empty() || absent.len() == 1 {
             let calling = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.calling));
-            let gone = rolls.iter().flat_map(|roll| &*roll.gone);
-            gone.filter(|name| !calling.contains(name)).for_each(|name| _ = absent.remove(name));
+            // The end of an old line says nothing of a newer one that is silent at another replica.
+            let silent = BTreeSet::from_iter(rolls.iter().flat_map(Roll::silent));
+            absent.retain(|&name| silent.contains(name) || calling.contains(name));
         }
+        // A replica that has restarted takes these for gone, though it has seen nobody hang up.
+        absent.extend(&stranded);
         let has_guests = present.remove(&GUESTS);
-        let silences =
-            (0..).zip(&rolls).flat_map(|(at, it)| it.absent.iter().map(move |&it| (at, it)));
+        let silences = (0..)
+            .zip(&rolls)
+            .flat_map(|(place, it)| {
+                it.absent.iter().map(move |&name| Silence::Party { place, name })
+            })
+            .chain(stranded.iter().map(|&name| Silence::Stranded { name }))
+            .chain(lost.map(Silence::Replica));
         Self {
             present: present.len(),
             absent: absent.difference(&present).count(),
@@ -171,8 +210,10 @@ struct Entry {
     silent_beats: u32,
     quiet_beats: u32,
     beats: u32,
-    /// Whether it has stayed, and answered pings. Otherwise its silence means nothing.
+    /// Whether it has stayed, and answered pings. Otherwise its end means nothing, nor does a plain line's silence.
     is_settled: bool,
+    /// One echo ends its party's absence. So its silence must begin another, however soon it comes.
+    has_echoed: bool,
 }
 
 /// One connection. It has ended once the door drops it.
@@ -256,6 +297,7 @@ impl Attendance {
             quiet_beats: 0,
             beats: 0,
             is_settled: false,
+            has_echoed: false,
         });
         Some(line)
     }
@@ -273,7 +315,8 @@ impl Attendance {
             let state = *entry.line.state.lock();
             let name = || entry.party.filter(|&party| is_bonded(party)).map_or(GUESTS, name_of);
             if has_ended {
-                let is_telling = entry.is_settled && *catching_up_beats == 0;
+                let was_in = entry.is_settled || (entry.has_echoed && state == State::GivingUp);
+                let is_telling = was_in && *catching_up_beats == 0;
                 has_losses |= is_telling && matches!(state, State::GivingUp | State::Echoing);
                 match state {
                     State::GivingUp if is_telling => missed.await_party(name(), now),
@@ -288,10 +331,12 @@ impl Attendance {
             let name = name();
             let is_through = matches!(state, State::Plain | State::Echoing | State::Leaving);
             entry.count_beat(has_spoken && is_through);
+            entry.has_echoed |= state == State::Echoing;
+            let is_missed = entry.is_settled || entry.has_echoed || !is_through;
             calling.extend((state == State::Calling).then_some(name));
             if is_through && !entry.is_silent() {
                 present.push(name);
-            } else if entry.quiet_beats == entry.silent_beats && (entry.is_settled || !is_through) {
+            } else if entry.quiet_beats == entry.silent_beats && is_missed {
                 missed.await_party(name, now);
                 has_losses |= name != GUESTS;
             }
@@ -311,6 +356,7 @@ impl Attendance {
             gone: gone.iter().copied().collect(),
             calling: calling.into(),
             missed_at: since.values().copied().max().unwrap_or(now),
+            is_fresh: true,
         };
         *self.roll.lock() = (Instant::now(), roll);
         if has_losses {
@@ -372,7 +418,7 @@ pub(crate) struct Reserve {
     /// For when nobody is. It is as long as a challenge window too.
     total: Bucket,
     grace: Duration,
-    silences: BTreeSet<(usize, u64)>,
+    silences: BTreeSet<Silence>,
     was_outage: bool,
     was_holding: bool,
     was_empty: bool,
@@ -434,6 +480,7 @@ impl Reserve {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sightings::Sightings;
 
     const SECOND: Duration = Duration::from_secs(1);
     const MINUTE: Duration = Duration::from_secs(60);
@@ -445,6 +492,9 @@ mod tests {
     /// Two replicas, and a clock that runs unless it is held.
     struct Market {
         replicas: [Attendance; 2],
+        /// The run of each, unless the leader no longer hears it.
+        boots: [Option<Boot>; 2],
+        sightings: Sightings,
         reserve: Reserve,
         now: LogTime,
         /// The lines that answer.
@@ -458,6 +508,8 @@ mod tests {
             let settings = settings();
             let mut market = Self {
                 replicas: [(); 2].map(|()| Attendance::new(&settings)),
+                boots: [Some(Boot(0)), Some(Boot(1))],
+                sightings: Sightings::default(),
                 reserve: Reserve::new(&settings),
                 now: LogTime(0),
                 heard: vec![],
@@ -483,13 +535,17 @@ mod tests {
         /// Each of `parties` has been echoing at the first replica for a while.
         async fn padded(parties: impl IntoIterator<Item = u8>) -> Self {
             let mut market = Self::of([]).await;
-            for party in parties {
-                let line = market.call(party, 0);
-                line.handle_sign(Sign::FirstPadding);
-                market.heard.push(line);
-            }
+            market.echo_at(0, parties);
             market.held_in(2 * SECOND).await;
             market
+        }
+
+        fn echo_at(&mut self, replica: usize, parties: impl IntoIterator<Item = u8>) {
+            for party in parties {
+                let line = self.call(party, replica);
+                line.handle_sign(Sign::FirstPadding);
+                self.heard.push(line);
+            }
         }
 
         /// Each silent line shows `signs`, and is closed from its own end.
@@ -505,11 +561,27 @@ mod tests {
             self.heard.clear();
             self.silent.clear();
             self.reserve = Reserve::new(&settings());
-            for replica in &mut self.replicas {
-                let kept = replica.after_a_crash(self.now);
-                *replica = Attendance::new(&settings());
-                replica.recall(kept);
+            (0..2).for_each(|replica| self.restart_replica(replica));
+            self.sightings = self.sightings.after_a_crash(self.now);
+        }
+
+        fn restart_replica(&mut self, id: usize) {
+            let kept = self.replicas[id].after_a_crash(self.now);
+            self.replicas[id] = Attendance::new(&settings());
+            self.replicas[id].recall(kept);
+            self.boots[id] = Some(Boot(2 + id as u64));
+        }
+
+        fn turnout(&mut self) -> Turnout {
+            let reports = self.boots.iter().zip(&self.replicas);
+            let (boots, rolls): (Vec<_>, Vec<_>) =
+                reports.filter_map(|(&boot, it)| Some((boot?, it.roll()))).unzip();
+            for (&boot, roll) in boots.iter().zip(&rolls) {
+                self.sightings.handle_roll(boot, roll, self.now);
             }
+            self.sightings.mark_lost(&boots);
+            let stranded = self.sightings.stranded(self.now);
+            Turnout::of(rolls.into_iter(), stranded, self.sightings.lost(self.now))
         }
 
         fn connect_without_ticket(&mut self, replica: usize) {
@@ -529,7 +601,8 @@ mod tests {
                 for replica in &self.replicas {
                     replica.handle_beat(self.now, |party| party.0[0] > 0);
                 }
-                match self.reserve.holds(Turnout::of(self.replicas.iter().map(Attendance::roll))) {
+                let turnout = self.turnout();
+                match self.reserve.holds(turnout) {
                     true => held += BEAT,
                     false => self.now = self.now.after(BEAT.as_millis() as u64),
                 }
@@ -707,6 +780,119 @@ mod tests {
         market.held_in(SECOND).await;
         market.restart();
         assert_eq!(market.held_in(MINUTE).await, 0);
+    }
+
+    /// W37.
+    #[tokio::test(start_paused = true)]
+    async fn parties_that_are_lost_with_their_replica_are_waited_for_as_long_as_the_reserve_lasts()
+    {
+        for (other, reserve) in [(0, 600), (4, 120)] {
+            let mut market = Market::padded(1..=3).await;
+            market.connect(other, 1);
+            market.boots[0] = None;
+            assert_eq!(market.held_in(reserve * SECOND).await, u64::from(reserve));
+            market.held_in(MINUTE).await;
+            assert_eq!(market.held_in(MINUTE).await, 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn they_add_up_with_those_who_fall_silent_at_other_replicas() {
+        let mut market = Market::of([1, 2]).await;
+        (3..=7).for_each(|party| market.connect(party, 1));
+        market.held_in(2 * SECOND).await;
+        market.cut(2);
+        market.boots[0] = None;
+        assert!(market.held_in(MINUTE).await >= 58);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_s_loss_begins_a_hold_for_those_whom_only_its_last_roll_showed() {
+        let mut market = Market::of([0]).await;
+        market.connect(1, 1);
+        market.held_in(2 * SECOND).await;
+        market.cut(1);
+        assert_eq!(market.held_in(2 * SECOND).await, 0);
+        market.boots[0] = None;
+        assert_eq!(market.held_in(MINUTE).await, 60);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stranded_parties_are_remembered_through_a_restart_of_their_replica_or_of_all() {
+        let mut market = Market::padded(1..=3).await;
+        market.connect(4, 1);
+        market.restart_replica(0);
+        assert_eq!(market.held_in(MINUTE).await, 60);
+        market.restart();
+        market.connect(4, 1);
+        assert_eq!(market.held_in(MINUTE).await, 60);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_are_those_that_had_fallen_silent_before_their_replica_was_lost() {
+        let mut market = Market::padded(1..=3).await;
+        market.cut(3);
+        market.held_in(10 * SECOND).await;
+        market.boots[0] = None;
+        assert_eq!(market.held_in(MINUTE).await, 60);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn parties_that_fail_over_cost_only_the_time_that_they_take_and_may_then_leave() {
+        for (delay, held) in [(0, 0), (1, 1)] {
+            let mut market = Market::padded(1..=3).await;
+            market.boots[0] = None;
+            market.held_in(delay * SECOND).await;
+            (1..=3).for_each(|party| market.connect(party, 1));
+            market.held_in(BEAT).await;
+            market.heard.clear();
+            assert!(market.held_in(MINUTE).await <= held);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_that_comes_back_says_who_has_left_meanwhile() {
+        let mut market = Market::padded(1..=3).await;
+        let boot = market.boots[0].take();
+        market.cut(3);
+        market.hang_up(&[Sign::Goodbye]);
+        assert_eq!(market.held_in(10 * SECOND).await, 10);
+        market.boots[0] = boot;
+        assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+    }
+
+    /// W44. The link is up for less time than a line takes to settle.
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_goes_on_after_its_link_has_come_back_for_a_moment() {
+        for (is_lost, gives_up) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut market = Market::padded(1..=3).await;
+            market.cut(3);
+            market.boots[0].take_if(|_| is_lost);
+            assert!(market.held_in(10 * SECOND).await >= 9);
+            market.silent.clear();
+            market.echo_at(usize::from(is_lost), 1..=3);
+            market.held_in(2 * BEAT).await;
+            market.cut(3);
+            if gives_up {
+                market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
+            }
+            assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+        }
+    }
+
+    /// W43. The first replica sees the old lines closed, and the second hears the new ones.
+    #[tokio::test(start_paused = true)]
+    async fn the_clock_waits_in_a_second_outage_that_follows_soon_after_the_first() {
+        let mut market = Market::padded(0..=3).await;
+        market.cut(3);
+        assert!(market.held_in(10 * SECOND).await >= 9);
+        market.hang_up(&[]);
+        market.echo_at(1, 1..=3);
+        market.held_in(3 * SECOND).await;
+        market.cut(3);
+        assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+        market.hang_up(&[]);
+        assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,8 @@
 //! too much it is **behind**, and says so in its soundings. Debts outlast pauses,
 //! or a follower that always answered just in time could serve a fraction of the rate.
 //!
+//! It is behind too while its [port](Port) is slow to read them.
+//!
 //! Any two followers may be sick, and their parties go elsewhere only as log time passes. So the leader
 //! waits for one or two only while they keep serving, and they can slow it only so far.
 
@@ -39,7 +41,12 @@ pub(crate) struct Backlog {
 struct State {
     debts: BTreeMap<Flow, Debt>,
     served_at: Instant,
+    /// For each [`Port`] that is behind, when it last said so.
+    ports: Vec<Option<Instant>>,
 }
+
+/// One of the lines in which bytes wait to be read.
+pub(crate) struct Port(Backlog, usize);
 
 struct Debt {
     waiting: usize,
@@ -48,7 +55,7 @@ struct Debt {
     counted: LogTime,
 }
 
-/// One batch at a follower. Dropping it counts as service.
+/// One batch at a follower. Dropping it pays its flow, which may only have withdrawn it.
 pub(crate) struct Wait {
     backlog: Backlog,
     flow: Flow,
@@ -57,7 +64,7 @@ pub(crate) struct Wait {
 
 impl Backlog {
     pub fn new(machine: Arc<Machine>) -> Self {
-        let state = State { debts: BTreeMap::new(), served_at: Instant::now() };
+        let state = State { debts: BTreeMap::new(), served_at: Instant::now(), ports: vec![] };
         Self { machine, state: Arc::new(state.into()) }
     }
 
@@ -70,7 +77,22 @@ impl Backlog {
         Wait { backlog: self.clone(), flow, paid_ms: paid_ms as i64 }
     }
 
+    pub fn port(&self) -> Port {
+        let ports = &mut self.state.lock().ports;
+        ports.push(None);
+        Port(self.clone(), ports.len() - 1)
+    }
+
     pub fn is_behind(&self) -> bool {
+        self.owes_batches() || self.is_slow_to_read()
+    }
+
+    /// A port that says nothing is stuck, and no move is known to wait there.
+    fn is_slow_to_read(&self) -> bool {
+        self.state.lock().ports.iter().flatten().any(|at| at.elapsed() <= STUCK)
+    }
+
+    fn owes_batches(&self) -> bool {
         let (settings, now) = (&self.machine.genesis.settings, self.machine.now());
         let debts = &mut self.state.lock().debts;
         debts.retain(|_, it| it.waiting > 0 || now.since(it.counted) < settings.response_window_ms);
@@ -81,7 +103,13 @@ impl Backlog {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.state.lock().served_at.elapsed() > STUCK
+        !self.is_slow_to_read() && self.state.lock().served_at.elapsed() > STUCK
+    }
+}
+
+impl Port {
+    pub fn note(&self, is_behind: bool) {
+        self.0.state.lock().ports[self.1] = is_behind.then(Instant::now);
     }
 }
 
@@ -94,11 +122,17 @@ impl Debt {
     }
 }
 
+impl Wait {
+    /// The batch has got on, which shows that this follower is not stuck.
+    pub fn note_progress(&self) {
+        self.backlog.state.lock().served_at = Instant::now();
+    }
+}
+
 impl Drop for Wait {
     fn drop(&mut self) {
         let Backlog { machine, state } = &self.backlog;
         let (now, mut state) = (machine.now(), state.lock());
-        state.served_at = Instant::now();
         let debt = state.debts.get_mut(&self.flow).expect("a debt with a wait is kept");
         debt.count(now);
         debt.waiting -= 1;

@@ -3,19 +3,23 @@
 //! The file is a header, and then the snapshot's parts as they come from a replica. Each part is
 //! followed by the hash of everything so far, so no row is used before it has been checked.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::future::ready;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
-use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher, TERMS_PER_EPOCH, encode};
+use tollgate_protocol::{ClusterId, Genesis, REPLICAS, Root, RowHasher, TERMS_PER_EPOCH, encode};
+use tollgate_rules::{GENESIS, Table, check_genesis};
 
 use crate::host::{Link, LogDisk, StateDisk, Vote};
-use crate::os::{FileLog, FileState, MAX_MESSAGE_BYTES, claim_directory};
+use crate::os::{
+    FileLog, FileState, MAX_MESSAGE_BYTES, claim_directory, create_directory, release_directory,
+};
 use crate::peer::{Peers, QUORUM, snapshot, unexpected};
 use crate::proto::{Nothing, SnapshotPart, request, response};
 use crate::rejoin::NOBODY;
@@ -27,6 +31,9 @@ const MAGIC: &[u8; 18] = b"tollgate backup 1\n";
 const HASHING_PATIENCE: Duration = Duration::from_secs(3600);
 /// An empty file that is in a data directory from the start of a restore until it has succeeded.
 const UNFINISHED: &str = "restore-unfinished";
+/// How the name begins of the folder in which one restore does its work.
+const DRAFT: &str = "restoring-";
+const FOLDERS: [&str; 2] = ["state", "log"];
 
 impl Peers {
     /// Copies the state of `replica` to `file`, from which it can be [restored](restore), and says
@@ -82,65 +89,151 @@ async fn write(
     Err(io::Error::other("the replica stopped before it had sent everything"))
 }
 
+/// Gives the whole backup in `draft` the name `file`, unless that would replace a later one.
+///
+/// A backup may stall for any length of time, and another may be confirmed meanwhile.
+pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
+    File::open(draft)?.sync_all()?;
+    let directory = File::open(std::path::absolute(file)?.parent().unwrap_or(file))?;
+    // Some network file systems lock no directory. There the look and the renaming are two steps.
+    // So they are if the lock is held for long, as by `flock` around this very command.
+    let is_held = || matches!(directory.try_lock(), Err(TryLockError::WouldBlock));
+    (0..500)
+        .take_while(|_| is_held())
+        .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+    let (cluster, position) = read_start(draft)?;
+    let found = match file.is_file().then(|| read_start(file)) {
+        Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => None,
+        found => found.transpose()?,
+    };
+    if let Some((_, later)) = found.filter(|found| found.0 == cluster && found.1 > position) {
+        return Err(io::Error::other(format!(
+            "it holds a backup of {later}, and this one is only of {position}; use another name"
+        )));
+    }
+    fs::rename(draft, file)?;
+    directory.sync_all()
+}
+
+/// Whose backup `file` is, and of which entry.
+fn read_start(file: &Path) -> io::Result<(ClusterId, Position)> {
+    let mut file = File::open(file)?;
+    if take(&mut file)? != *MAGIC {
+        return Err(damaged());
+    }
+    let cluster = ClusterId(take(&mut file)?);
+    let part = read_part(&mut file, &mut blake3::Hasher::new())?;
+    let at = part.position.or(part.end.and_then(|end| end.position)).ok_or_else(damaged)?;
+    Ok((cluster, Position { term: at.term, index: at.index }))
+}
+
 /// Makes `data` a replica's disk that holds the backup in `file`. It must be empty, or hold a
 /// restore that failed.
 ///
-/// No replica starts on what a failure leaves. An empty directory would not do, since five empty
-/// disks found a new judge.
+/// A failure leaves one empty file, on which no replica starts and over which any release restores.
+/// An empty directory would not do, since five empty disks found a new judge.
 ///
-/// The restored judge will hold its elections above `term`. That must exceed any term that the lost
-/// one reached, or the same term and index could name two entries.
-pub fn restore(cluster: ClusterId, file: &Path, data: &Path, term: u64) -> io::Result<Position> {
+/// The restored judge's terms must exceed any that the lost one reached, or the same term and index
+/// could name two entries. The disk is only put past the backup's epoch here. Its replica takes
+/// [a later one](Peers::epoch_by_clocks) once all five have met.
+pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Position> {
     let unfinished = data.join(UNFINISHED);
-    fs::create_dir_all(data)?;
-    if unfinished.exists() {
-        for folder in ["state", "log"].map(|name| data.join(name)) {
-            folder.exists().then(|| fs::remove_dir_all(folder)).transpose()?;
-        }
-    } else if fs::read_dir(data)?.next().is_some() {
+    let directory = begin_restore(data)?;
+    clear(data)?;
+    // The stores remove files by their paths. If this restore stalls, and `data` is moved aside and
+    // made anew, only a name of its own keeps it from the files of the next.
+    let draft = data.join(format!("{DRAFT}{:x}", u128::from_le_bytes(tollgate_wire::random())));
+    let position = unpack(genesis, file, &draft).and_then(|position| {
+        let [locked, named] =
+            [directory.metadata()?, fs::metadata(data)?].map(|it| (it.dev(), it.ino()));
+        let why = "its directory has been moved or removed meanwhile";
+        (locked == named).then_some(position).ok_or_else(|| io::Error::other(why))
+    });
+    // Whatever this leaves behind goes at the next restore.
+    let position = position.inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
+    FOLDERS.iter().try_for_each(|name| fs::rename(draft.join(name), data.join(name)))?;
+    fs::remove_dir(draft)?;
+    claim_directory(data)?;
+    fs::remove_file(unfinished)?;
+    directory.sync_all().map(|()| position)
+}
+
+/// Marks `data` so that no replica starts on it until a [`restore`] has succeeded there. It stays locked while the result lives.
+pub fn begin_restore(data: &Path) -> io::Result<File> {
+    let unfinished = data.join(UNFINISHED);
+    create_directory(data)?;
+    // One restore would clear away what another is about to confirm.
+    let directory = File::open(data)?;
+    if let Err(TryLockError::WouldBlock) = directory.try_lock() {
+        let why = format!("another restore into {} is running", data.display());
+        return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
+    }
+    // The root of a new volume has that folder.
+    let is_in_use =
+        fs::read_dir(data)?.any(|it| !it.is_ok_and(|it| it.file_name() == "lost+found"));
+    // A replica's files may have been put back beside the mark.
+    if is_in_use && (!unfinished.exists() || crate::os::has_been_run(data)?) {
         let why = format!("{} is not empty; move what is there aside, and keep it", data.display());
         return Err(io::Error::new(io::ErrorKind::DirectoryNotEmpty, why));
     }
-    File::create(&unfinished)?;
-    claim_directory(data)?;
-    let position = unpack(cluster, io::BufReader::new(File::open(file)?), data, term)?;
-    fs::remove_file(unfinished)?;
-    File::open(data)?.sync_all().map(|()| position)
+    File::create(unfinished)?;
+    Ok(directory)
+}
+
+/// Removes what an unfinished restore has written, whichever release it was.
+fn clear(data: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(data)? {
+        let name = entry?.file_name();
+        if name.to_str().is_some_and(|name| FOLDERS.contains(&name) || name.starts_with(DRAFT)) {
+            fs::remove_dir_all(data.join(name))?;
+        }
+    }
+    release_directory(data)
 }
 
 /// Fails if `data` is what a failed [`restore`] has left.
 pub(crate) fn refuse_unfinished_restore(data: &Path) -> io::Result<()> {
-    let why = "a restore into it has not finished; run `tollgate operator restore` again";
-    match data.join(UNFINISHED).try_exists()? {
-        true => Err(io::Error::new(io::ErrorKind::Unsupported, why)),
-        false => Ok(()),
+    if !data.join(UNFINISHED).try_exists()? {
+        return Ok(());
     }
+    let why = match crate::os::has_been_run(data)? {
+        true => "it has a replica's files and a failed restore's mark; remove `restore-unfinished`",
+        false => "a restore into it has not finished; run `tollgate operator restore` again",
+    };
+    Err(io::Error::new(io::ErrorKind::Unsupported, why))
 }
 
-fn unpack(cluster: ClusterId, file: impl Read, data: &Path, term: u64) -> io::Result<Position> {
+fn unpack(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Position> {
+    let file = io::BufReader::new(File::open(file)?);
     let state = FileState::open(&data.join("state"))?;
     let log = FileLog::open(&data.join("log"))?;
-    futures::executor::block_on(restore_onto(cluster, file, &state, &log, term))
+    futures::executor::block_on(restore_onto(genesis, file, &state, &log))
 }
 
 /// What [`restore`] does to a replica's two empty disks, whatever they are made of.
 pub async fn restore_onto(
-    cluster: ClusterId,
+    genesis: &Genesis,
     mut file: impl Read,
     state: &dyn StateDisk,
     log: &dyn LogDisk,
-    term: u64,
 ) -> io::Result<Position> {
     if take(&mut file)? != *MAGIC {
         return Err(io::Error::other("it is not a backup, or is one from another release"));
     }
-    if ClusterId(take(&mut file)?) != cluster {
+    if ClusterId(take(&mut file)?) != genesis.cluster {
         return Err(io::Error::other("it is a backup of another cluster"));
     }
     let mut staged = state.stage()?;
     let mut hasher = blake3::Hasher::new();
+    let mut is_ours = false;
     let position = loop {
         let part = read_part(&mut file, &mut hasher)?;
+        // This comes first, since another release's rows may look damaged to this one.
+        let mut singles = part.rows.iter().filter(|row| row.table == Table::Singles as u32);
+        if let Some(row) = singles.find(|row| row.key == GENESIS) {
+            check_genesis(&row.value, genesis).map_err(io::Error::other)?;
+            is_ours = true;
+        }
         let end = end(&part);
         let rows = part.rows.into_iter().map(snapshot::row).collect::<Option<_>>();
         staged.extend(rows.ok_or_else(damaged)?)?;
@@ -148,8 +241,11 @@ pub async fn restore_onto(
             break position;
         }
     };
+    if !is_ours {
+        return Err(damaged());
+    }
     // The term comes first, so that no crash leaves a state from later than the disk's last vote.
-    let term = term.max((position.term / TERMS_PER_EPOCH + 1) * TERMS_PER_EPOCH);
+    let term = (position.epoch() + 1) * TERMS_PER_EPOCH;
     log.save_vote(Vote { term, replica: NOBODY, elected: false })?;
     log.save_record(encode(&Record::of_backup(term)).into())?;
     log.sync().await?;
@@ -182,4 +278,160 @@ fn fill(file: &mut impl Read, bytes: &mut [u8]) -> io::Result<()> {
 
 fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "it is damaged or cut short; use another backup")
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_rules::FORMAT;
+
+    use super::*;
+    use crate::proto::snapshot_part::{End, Row};
+
+    fn genesis() -> Genesis {
+        let at = |n| format!("judge{n}:1");
+        let at = |n| tollgate_wire::Addresses { parties: at(n), peers: at(n), http: at(n) };
+        let founding =
+            tollgate_wire::found((0..5).map(at).collect(), <_>::default(), <_>::default());
+        founding.unwrap().cluster.genesis
+    }
+
+    /// Saves a backup as a release with `format` would, under `genesis`.
+    fn save(file: &Path, format: u32, genesis: &Genesis) {
+        save_at(file, format, genesis, 3);
+    }
+
+    fn save_at(file: &Path, format: u32, genesis: &Genesis, index: u64) {
+        let row = Row { table: 0, key: GENESIS.into(), value: encode(&(format, genesis)).into() };
+        let mut end = End::default();
+        end.position.get_or_insert_default().index = index;
+        let part = SnapshotPart { rows: vec![row], end: Some(end), ..<_>::default() };
+        let saved = write(genesis.cluster, stream::iter([Ok(part)]), File::create(file).unwrap());
+        futures::executor::block_on(saved).unwrap();
+    }
+
+    #[test]
+    fn a_backup_that_no_replica_could_run_is_refused_and_leaves_room_for_any_release() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+        let [file, data] = ["backup", "data"].map(|name| root.path().join(name));
+        let mut edited = ours.clone();
+        edited.settings.allowance_ms += 1;
+        for (format, genesis, why) in [
+            (FORMAT - 1, &ours, "another release wrote it"),
+            (FORMAT + 1, &edited, "another release wrote it"),
+            (FORMAT, &edited, "other settings"),
+        ] {
+            save(&file, format, genesis);
+            let refusal = restore(&ours, &file, &data).unwrap_err().to_string();
+            assert!(refusal.contains(why), "{refusal}");
+            let left = fs::read_dir(&data).unwrap().map(|it| it.unwrap().file_name());
+            assert_eq!(Vec::from_iter(left), [UNFINISHED]);
+        }
+        // An earlier release leaves its mark when it fails.
+        File::create(data.join("format-4")).unwrap();
+        save(&file, FORMAT, &ours);
+        assert_eq!(restore(&ours, &file, &data).unwrap().index, 3);
+        refuse_unfinished_restore(&data).unwrap();
+    }
+
+    /// L14. A replica takes it for an empty disk, so a refusal would let five found an empty judge.
+    #[test]
+    fn a_new_volume_takes_a_restore() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+        let [file, data] = ["backup", "data"].map(|name| root.path().join(name));
+        fs::create_dir_all(data.join("lost+found")).unwrap();
+        save(&file, FORMAT, &ours);
+        assert_eq!(restore(&ours, &file, &data).unwrap().index, 3);
+    }
+
+    /// L21.
+    #[test]
+    fn a_backup_is_kept_though_its_caller_has_locked_the_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
+        let held = File::open(&root).unwrap();
+        held.lock().unwrap();
+        save(&draft, FORMAT, &genesis());
+        keep_backup(&draft, &file).unwrap();
+    }
+
+    /// L14.
+    #[test]
+    fn a_replicas_files_beside_a_failed_restores_mark_are_kept() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+        let [file, data] = ["backup", "data"].map(|name| root.path().join(name));
+        save(&file, FORMAT, &ours);
+        begin_restore(&data).unwrap();
+        fs::create_dir(data.join("state")).unwrap();
+        for name in ["state/rows", "born-1"] {
+            File::create(data.join(name)).unwrap();
+        }
+        assert!(restore(&ours, &file, &data).is_err() && data.join("state/rows").exists());
+        assert!(refuse_unfinished_restore(&data).unwrap_err().to_string().contains("remove"));
+    }
+
+    #[test]
+    fn a_backup_that_has_stalled_does_not_replace_a_later_one() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+        let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
+        let index_after = |genesis, index| {
+            save_at(&draft, FORMAT, genesis, index);
+            let is_confirmed = keep_backup(&draft, &file).is_ok();
+            let (_, kept) = read_start(&file).unwrap();
+            assert_eq!(is_confirmed, kept.index == index);
+            kept.index
+        };
+        assert_eq!([5, 5, 9, 7].map(|index| index_after(&ours, index)), [5, 5, 9, 9]);
+        let other = genesis();
+        assert_eq!(index_after(&other, 2), 2);
+        fs::write(&file, "not a backup").unwrap();
+        assert_eq!(index_after(&other, 1), 1);
+    }
+
+    /// Starts a restore from a pipe, which stalls before the last byte of `file`. What is returned
+    /// lets it go on, with that byte or without.
+    fn stall(
+        genesis: &Genesis,
+        file: &Path,
+        data: &Path,
+    ) -> impl FnOnce(bool) -> io::Result<Position> + use<> {
+        let (pipe, bytes) = (file.with_extension("pipe"), fs::read(file).unwrap());
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let (genesis, from, to) = (genesis.clone(), pipe.clone(), data.to_owned());
+        let restoring = std::thread::spawn(move || restore(&genesis, &from, &to));
+        let mut pipe = File::options().write(true).open(pipe).unwrap();
+        // It reads past the header only once it has made a place for the rows.
+        let (header, rest) =
+            bytes[..bytes.len() - 1].split_at(MAGIC.len() + size_of::<ClusterId>());
+        for piece in [header, rest] {
+            pipe.write_all(piece).unwrap();
+            while rustix::io::ioctl_fionread(&pipe).unwrap() > 0 {
+                std::thread::yield_now();
+            }
+        }
+        move |is_whole| {
+            pipe.write_all(&bytes[bytes.len() - usize::from(is_whole)..]).unwrap();
+            drop(pipe);
+            restoring.join().unwrap()
+        }
+    }
+
+    #[test]
+    fn a_restore_that_has_stalled_never_harms_a_later_one() {
+        for is_whole in [false, true] {
+            let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+            let [file, data, aside] =
+                ["backup", "data", "aside"].map(|name| root.path().join(name));
+            save(&file, FORMAT, &ours);
+            let go_on = stall(&ours, &file, &data);
+            let refusal = restore(&ours, &file, &data).unwrap_err();
+            assert_eq!(refusal.kind(), io::ErrorKind::ResourceBusy);
+
+            fs::rename(&data, aside).unwrap();
+            restore(&ours, &file, &data).unwrap();
+            let first = go_on(is_whole);
+            let state = FileState::open(&data.join("state")).unwrap();
+            assert_eq!(state.position().unwrap().index, 3);
+            assert!(first.is_err());
+        }
+    }
 }

@@ -193,6 +193,7 @@ fn run(
         draw_secret: tollgate_wire::random(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
         started_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+        wall_clock_s: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()),
         relocation: cluster.relocations.iter().find(|it| it.replica == secrets.replica).cloned(),
     };
     crate::os::notice_copy(&data, &log, &*host.log).map_err(unusable)?;

@@ -50,6 +50,8 @@ async fn read(replica: &Replica, query: Query) -> Result<Reply, Failure> {
 async fn status(State(replica): State<Replica>) -> Json<Value> {
     let status = replica.status();
     let mut body = json!({
+        "cluster": replica.machine.genesis.cluster,
+        "format": crate::OUR_FORMAT,
         "replica": replica.id,
         "boot": format!("{:016x}", replica.host.boot.0),
         "role": status.role,
@@ -57,6 +59,8 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         "term": status.term,
         "leader": status.leader,
         "applied": status.applied,
+        "anchor": replica.machine.anchoring().borrow().index(),
+        "purged": replica.host.log.state().purged.index,
         "log_time_ms": status.now,
     });
     for Reading { name, value, .. } in status.readings {
@@ -197,6 +201,7 @@ fn describe_game(game: &GameView) -> Value {
     json!({
         "challenger": game.challenger,
         "rounds": game.rounds,
+        "resumptions": game.resumptions,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),
     })

@@ -129,6 +129,7 @@ impl Learner {
             boot,
             draw_secret,
             started_us: 0,
+            wall_clock_s: None,
             relocation: None,
         };
         let opening = cpu.run(Pool::Rules, {
@@ -282,7 +283,7 @@ fn describe<'a>(
                 }
             }
             Command::WallClock { unix_ms } => applied.unix_ms = Some(*unix_ms),
-            Command::HashState => {}
+            Command::HashState | Command::Checkpoint => {}
         }
     }
     applied

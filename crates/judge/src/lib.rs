@@ -8,9 +8,10 @@
 //! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
 //! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
 //! | `vetting` | what a follower checks before it takes a leader's entries |
+//! | `ceiling` | how high a term or an index may be in a peer's message |
 //! | `backlog` | when log time waits for batches that are still at a follower |
 //! | `soundings`, `abdication` | whether batches can reach the leader, and giving way if they cannot |
-//! | `attendance` | whether parties can get in |
+//! | `attendance`, `sightings` | whether parties can get in, and who was at a replica that is lost |
 //! | `roster` | which process counts as each replica |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `contradiction` | stopping a replica whose entries have been undone |
@@ -37,6 +38,7 @@ mod abdication;
 mod attendance;
 mod backlog;
 mod backup;
+mod ceiling;
 mod codec;
 mod comparison;
 mod config;
@@ -67,6 +69,7 @@ mod rejoin;
 mod replica;
 mod roster;
 mod serve;
+mod sightings;
 mod solo;
 mod soundings;
 mod state;
@@ -77,7 +80,7 @@ mod turns;
 mod vetting;
 mod witness;
 
-pub use backup::{restore, restore_onto};
+pub use backup::{begin_restore, keep_backup, restore, restore_onto};
 pub use config::Config;
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
@@ -87,7 +90,7 @@ pub use learner::{
 };
 pub use local::LocalJudge;
 pub use meters::Reading;
-pub use os::describe_footprint;
+pub use os::{OUR_FORMAT, describe_footprint};
 pub use peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};

@@ -25,6 +25,7 @@ use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
 use crate::peer::{Peers, others};
+use crate::position::Boot;
 use crate::raft::Leadership;
 use crate::soundings::Soundings;
 use crate::state::Machine;
@@ -60,9 +61,9 @@ struct Record {
 }
 
 impl Pings {
-    pub fn new(id: ReplicaId, machine: Arc<Machine>) -> Arc<Self> {
+    pub fn new(id: ReplicaId, boot: Boot, machine: Arc<Machine>) -> Arc<Self> {
         Arc::new(Self {
-            soundings: Soundings::new(id, machine.clone()).into(),
+            soundings: Soundings::new(id, boot, machine.clone()).into(),
             machine,
             records: Mutex::default(),
             asking_leader_since: Mutex::default(),
@@ -119,7 +120,8 @@ impl Pings {
         mut leadership: watch::Receiver<Leadership>,
     ) {
         loop {
-            let leader = leadership.borrow_and_update().leader;
+            let Leadership { term, leader } = *leadership.borrow_and_update();
+            self.soundings.handle_leading((leader == Some(id)).then_some(term));
             let pinging = async {
                 match leader {
                     Some(leader) if leader != id => {
@@ -241,7 +243,7 @@ mod tests {
         let judge = LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
         let leader = judge.ready().await;
         let follower = judge.replica((leader + 1) % REPLICAS as ReplicaId).unwrap();
-        let pings = Pings::new(follower.id, follower.machine.clone());
+        let pings = Pings::new(follower.id, Boot(0), follower.machine.clone());
         tokio::select! {
             () = pings.ping_leader(&follower.handover.peers, leader) => {}
             () = until(|| pings.records.lock()[leader as usize].is_answering) => {}

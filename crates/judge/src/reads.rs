@@ -10,7 +10,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{PartyKey, Query, Reply};
+use tollgate_protocol::{Identity, PartyKey, Query, Reply};
 use tollgate_wire::Unavailable;
 
 use crate::peer::{Peers, ReadIndexes};
@@ -44,6 +44,7 @@ pub(crate) enum Asker {
 
 pub(crate) struct Reads {
     id: ReplicaId,
+    identity: Identity,
     rejoin: Arc<Rejoin>,
     machine: Arc<Machine>,
     asking: mpsc::UnboundedSender<oneshot::Sender<Position>>,
@@ -56,6 +57,7 @@ impl Reads {
     /// The reads, and the task that asks the leader for them.
     pub fn new(
         id: ReplicaId,
+        identity: Identity,
         raft: Raft,
         peers: Peers,
         rejoin: Arc<Rejoin>,
@@ -100,7 +102,7 @@ impl Reads {
         let parties = Turns::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = Turns::new(RUNNING_FOR_HOLDERS);
-        (Self { id, rejoin, machine, asking, parties, holders, strangers }, task)
+        (Self { id, identity, rejoin, machine, asking, parties, holders, strangers }, task)
     }
 }
 
@@ -151,6 +153,7 @@ impl Reads {
             let mut turn = line.take(owner, query.weight()).await;
             self.machine.query(query, move || turn.begin()).await
         };
+        let is_for_receipt = matches!(query, Query::Answer { games_from: Query::NO_GAMES, .. });
         let reply = match asker {
             Asker::Party(owner) => in_turn(&self.parties, owner, query).await,
             Asker::Holder(key) => in_turn(&self.holders, Some(key), query).await,
@@ -159,7 +162,12 @@ impl Reads {
                 self.machine.query(query, move || _ = &place).await
             }
         };
-        reply.map_err(|_| self.unavailable("has stopped"))
+        let mut reply = reply.map_err(|_| self.unavailable("has stopped"))?;
+        if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
+            let signed = self.identity.sign(self.machine.genesis.cluster, view.receipt.clone());
+            view.signature = Some(signed.signature);
+        }
+        Ok(reply)
     }
 
     fn unavailable(&self, why: &str) -> Unavailable {

@@ -16,6 +16,7 @@ use tollgate_wire::{
 };
 
 use crate::abdication::Abdication;
+use crate::ceiling::Ceiling;
 use crate::comparison::Comparison;
 use crate::contradiction::Contradictions;
 use crate::halt::{Halt, Stopped};
@@ -34,7 +35,7 @@ use crate::state::{Command, Machine};
 use crate::takeover::Takeover;
 use crate::vetting::Vetting;
 use crate::witness::Witness;
-use crate::{Config, Host, Peers, Reading, ReplicaId};
+use crate::{Config, Disk, Host, Peers, Position, Reading, ReplicaId};
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -93,6 +94,7 @@ pub struct Parts {
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
     pub(crate) contradictions: Contradictions,
+    pub(crate) ceiling: Arc<Ceiling>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) intake: Arc<Intake>,
@@ -124,12 +126,10 @@ impl Replica {
         let (id, halt) = (config.id, Halt::default());
         let roster = Roster::open(&config, &host, &halt)?;
         host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
+        let ceiling = Ceiling::put_over(&mut host);
         let peers = Peers::new(host.network.clone());
-        let machine = host.cpu.run(Pool::Rules, {
-            let (config, host, halt) = (config.clone(), host.clone(), halt.clone());
-            move || Machine::open(&config, host, halt)
-        });
-        let machine = Arc::new(machine.await.map_err(|error| Stopped::Broken(error.to_string()))??);
+        let machine = Arc::new(open_machine(config.clone(), host.clone(), halt.clone()).await?);
+        refuse_empty_source(&machine, &host, &roster)?;
         // Only now is the disk known to be this judge's, and fit to be written to.
         roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
@@ -148,7 +148,7 @@ impl Replica {
             machine: machine.clone(),
             halt: halt.clone(),
         };
-        let pings = Pings::new(id, machine.clone());
+        let pings = Pings::new(id, host.boot, machine.clone());
         let intake = Arc::new(Intake::new(
             &config,
             &host,
@@ -161,6 +161,7 @@ impl Replica {
         intake.start(raft.clone(), peers.clone(), pings.clone());
         let (reads, reading) = Reads::new(
             id,
+            config.identity.clone(),
             raft.clone(),
             peers.clone(),
             rejoin.clone(),
@@ -206,6 +207,7 @@ impl Replica {
             raft,
             machine,
             contradictions,
+            ceiling,
             roster,
             rejoin,
             intake,
@@ -238,10 +240,11 @@ impl Replica {
         halt.spawn(raft::compact(
             raft.clone(),
             host.log.clone(),
-            machine.checkpoints(),
+            machine.clone(),
             transfers,
             retention_bytes,
         ));
+        halt.spawn(raft::order_checkpoints(raft.clone(), machine.clone(), retention_bytes));
         let peers = Peers::new(host.network.clone());
         let abdication = Abdication {
             id: self.id,
@@ -256,6 +259,7 @@ impl Replica {
         let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
         halt.spawn(self.vetting.clone().keep_time(raft.clone(), pings, leadership));
         halt.spawn(self.takeover.clone().run());
+        halt.spawn(self.ceiling.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
         let (halt, raft) = (halt.clone(), raft.clone());
@@ -334,6 +338,23 @@ impl Replica {
         let halt = self.halt.clone();
         items.take_until(async move { drop(halt.stopped().await) }).boxed()
     }
+}
+
+/// Fails on a restored disk that has lost its state. The others would copy it as the whole judge.
+fn refuse_empty_source(machine: &Machine, host: &Host, roster: &Roster) -> Result<(), Stopped> {
+    let is_empty = machine.progress().borrow().applied == Position::default()
+        && host.log.state().last == Position::default();
+    if is_empty && matches!(roster.disk(), (Disk::Source, 1..)) {
+        let why = "a backup was restored into the data directory, and its state is gone; move the \
+            directory aside, and run `tollgate operator restore` again";
+        return Err(Stopped::Misconfigured(why.to_owned()));
+    }
+    Ok(())
+}
+
+async fn open_machine(config: Config, host: Host, halt: Halt) -> Result<Machine, Stopped> {
+    let opening = host.cpu.clone().run(Pool::Rules, move || Machine::open(&config, host, halt));
+    opening.await.map_err(|error| Stopped::Broken(error.to_string()))?
 }
 
 impl Judge for Replica {

@@ -22,7 +22,7 @@ use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, Sna
 use crate::raft::{self, Commands, SnapshotData, Types, Wire};
 use crate::reads;
 use crate::state::Command;
-use crate::witness::Inquiry;
+use crate::witness::{Arrival, Inquiry};
 use crate::{Position, Replica, ReplicaId};
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
@@ -50,7 +50,8 @@ impl Replica {
         caller: Caller,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        self.roster.fence(caller != Caller::Operator, requests, |it| self.answer(caller, it))
+        let answer = |requests| self.answer(caller, self.ceiling.limit(requests));
+        self.roster.fence(caller != Caller::Operator, requests, answer)
     }
 
     fn answer(
@@ -95,17 +96,18 @@ impl Replica {
                 let Caller::Replica(follower) = caller else { return Err(unexpected()) };
                 return Ok(self.take_forwards(follower, only!(Asked::Forward, all(first))));
             }
-            Asked::Snapshot(SnapshotPart { position, end, .. }) => {
+            Asked::Snapshot(SnapshotPart { position, end, anchor_digest, .. }) => {
                 let Caller::Replica(sender) = caller else { return Err(unexpected()) };
                 let entry = Wire::required(position.or(end.and_then(|end| end.position)))?;
                 let parts = only!(Asked::Snapshot, all(first));
-                self.install(sender, raft::position(entry), parts).await?
+                self.install(sender, raft::position(entry), anchor_digest, parts).await?
             }
             Asked::Footing(_) => {
                 let footing = Footing {
                     earliest: self.witness.take_earliest(),
                     last: self.host.log.state().last,
                     admits_leader: self.rejoin.gate().admits_leader(),
+                    has_witness: self.witness.has_witness(),
                 };
                 Answer::Footing(encode(&footing).into())
             }
@@ -150,6 +152,7 @@ impl Replica {
                 Answer::Committed(raft::log_id(self.machine.applied()).encode())
             }
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
+            Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
             Asked::Sounding(it) => Answer::Echo(self.pings.soundings.handle_sounding(it)?),
             Asked::Survey(_) => {
                 Answer::Reached(self.pings.soundings.survey(&self.handover.peers).await)
@@ -234,20 +237,27 @@ impl Replica {
     async fn install(
         &self,
         sender: ReplicaId,
-        position: Position,
+        entry: Position,
+        anchor_digest: Option<u64>,
         parts: impl Stream<Item = SnapshotPart> + Unpin,
     ) -> io::Result<Answer> {
         self.admit_leader()?;
         tracing::info!("too far behind for the log; receiving a snapshot");
         let peers = Peers::new(self.host.network.clone());
-        let mut inquiry = Inquiry::new(peers, &self.witness, self.id, sender, position);
+        let mut inquiry = Inquiry::new(peers, &self.witness, self.id, sender, entry);
         let Received { staged, end, last_head, hash } = tokio::select! {
             biased;
             received = snapshot::receive(parts, &self.host, &self.halt) => received?,
             never = inquiry.gather() => match never {},
         };
+        let position = match anchor_digest {
+            Some(_) => raft::position(Wire::required(end.position)?).min(entry),
+            None => entry,
+        };
+        let has_anchors_digest = anchor_digest.map(|digest| digest == staged.digest());
+        let arrival = Arrival { hash: (position == entry).then_some(hash), has_anchors_digest };
         // Side by side, since each waits out the peers that are silent.
-        let rows = inquiry.confirm(hash, self.rejoin.gate().is_open());
+        let rows = inquiry.confirm(arrival, self.rejoin.gate().is_open());
         let head = OptionFuture::from(last_head.map(|head| self.comparison.admit(head)));
         if let Err(refusal) = try_join(rows, head.map(Option::transpose)).await {
             snapshot::discard(staged, &self.host);
@@ -345,6 +355,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Progress(_)
         | Asked::Vouch(_)
         | Asked::Salvage(_)
+        | Asked::UnixTime(_)
         | Asked::HashState(_)
         | Asked::StateHash(_)
         | Asked::HandOver(_)

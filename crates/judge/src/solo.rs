@@ -48,6 +48,7 @@ impl Solo {
             boot: Boot(0),
             draw_secret: [0; 32],
             started_us: 0,
+            wall_clock_s: None,
             relocation: None,
         };
         let config = Config {

@@ -9,6 +9,8 @@
 //! - A follower whose sounding is unanswered names no leader, so that its parties go elsewhere.
 //! - Each sounding carries its sender's [`Roll`], from which the leader knows who can get in.
 //! - It also says whether its sender is [behind](Backlog) with their batches.
+//! - Each echo begins with the leader's log time, by which a follower that lags dates a silence.
+//! - It ends with the leader's [`Sightings`], which the follower keeps for the next leader.
 
 use std::io;
 use std::sync::Arc;
@@ -19,14 +21,16 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{LogTime, PartyKey};
 use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
-use crate::attendance::{Attendance, Roll, Turnout};
+use crate::attendance::{Attendance, Missed, Roll, Turnout};
 use crate::backlog::{Backlog, Laggards};
 use crate::peer::{Peers, others, unexpected};
+use crate::position::Boot;
 use crate::proto::Sounding;
+use crate::sightings::Sightings;
 use crate::state::Machine;
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -51,33 +55,82 @@ pub(crate) struct Soundings {
     /// Told whenever [`Soundings::turnout`] may have fallen.
     pub absences: Notify,
     id: ReplicaId,
+    boot: Boot,
     machine: Arc<Machine>,
     /// On a follower: the log time at which its unanswered sounding began.
     sounding_since: Mutex<Option<LogTime>>,
+    /// On a follower: the log time in its last echo.
+    echoed: Mutex<LogTime>,
     /// On the leader: each follower's last sounding.
     calls: Mutex<[Option<Call>; REPLICAS]>,
+    /// The term in which this replica leads.
+    leading: Mutex<Option<u64>>,
+    sightings: Mutex<Sightings>,
 }
 
 struct Call {
     at: Instant,
     /// From when its absences age.
     log_time: LogTime,
+    boot: Option<Boot>,
     roll: Roll,
     is_behind: bool,
     is_stuck: bool,
 }
 
 impl Soundings {
-    pub fn new(id: ReplicaId, machine: Arc<Machine>) -> Self {
+    pub fn new(id: ReplicaId, boot: Boot, machine: Arc<Machine>) -> Self {
         Self {
             attendance: Attendance::new(&machine.genesis.settings),
             backlog: Backlog::new(machine.clone()),
             absences: Notify::new(),
             id,
+            boot,
             machine,
             sounding_since: Mutex::default(),
+            echoed: LogTime(0).into(),
             calls: Mutex::default(),
+            leading: Mutex::default(),
+            sightings: Mutex::default(),
         }
+    }
+
+    pub fn handle_leading(&self, term: Option<u64>) {
+        *self.leading.lock() = term;
+    }
+
+    /// Calls the roll.
+    pub fn handle_beat(&self, is_bonded: impl Fn(PartyKey) -> bool) {
+        let before = self.attendance.roll();
+        self.attendance.handle_beat(self.now(), is_bonded);
+        if self.leader_s_time().is_none() {
+            let after = self.attendance.roll();
+            self.sightings.lock().note_departures(&before, &after);
+        }
+    }
+
+    /// The log time, if this replica leads and has applied all that earlier leaders did. Until then it
+    /// would date sightings too early, and forget them as it caught up.
+    fn leader_s_time(&self) -> Option<LogTime> {
+        let leading = *self.leading.lock();
+        (leading == Some(self.machine.applied().term)).then(|| self.machine.now())
+    }
+
+    /// Whom this replica would miss if it were to start again now.
+    pub fn after_a_crash(&self) -> (Missed, Sightings) {
+        let now = self.now();
+        (self.attendance.after_a_crash(now), self.sightings.lock().after_a_crash(now))
+    }
+
+    /// Takes up what an earlier run has left.
+    pub fn recall(&self, missed: Missed, sightings: Sightings) {
+        self.attendance.recall(missed);
+        *self.sightings.lock() = sightings;
+    }
+
+    /// The latest log time that this replica has heard of. Its own state may be far behind.
+    pub fn now(&self) -> LogTime {
+        self.machine.now().max(*self.echoed.lock())
     }
 
     pub fn sounding_since(&self) -> Option<LogTime> {
@@ -91,12 +144,18 @@ impl Soundings {
         times[REPLICAS - REPLICAS / 2]
     }
 
-    /// The bonded parties at this replica, and at those that sound it.
+    /// The bonded parties at this replica, and at those that sound it, and at those that are lost.
     pub fn turnout(&self) -> Turnout {
+        let (own, mut sightings) = (self.attendance.roll(), self.sightings.lock());
+        if let Some(now) = self.leader_s_time().filter(|_| own.is_fresh) {
+            sightings.handle_roll(self.boot, &own, now);
+        }
         let (calls, now) = (self.calls.lock(), self.machine.now());
         let age = |call: &Call| call.roll.aged(call.at.elapsed(), now.since(call.log_time));
         let rolls = calls.iter().map(|call| call.as_ref().map(age).unwrap_or_default());
-        Turnout::of(rolls.chain([self.attendance.roll()]))
+        let fresh = calls.iter().flatten().filter(|call| age(call).is_fresh);
+        sightings.mark_lost(&Vec::from_iter(fresh.filter_map(|it| it.boot).chain([self.boot])));
+        Turnout::of(rolls.chain([own]), sightings.stranded(now), sightings.lost(now))
     }
 
     pub fn laggards(&self) -> Laggards {
@@ -114,34 +173,56 @@ impl Soundings {
         if !is_modest || !others(self.id).any(|peer| peer == caller) {
             return Err(unexpected());
         }
+        let (mut sightings, leader_s_time) = (self.sightings.lock(), self.leader_s_time());
+        if let Some(now) = leader_s_time
+            && let Some(offered) = Sightings::from_bytes(&sounding.sightings)
+        {
+            sightings.merge(offered, now);
+            self.absences.notify_one();
+        }
         // Only a sounding that follows an echo shows that both ways are open.
         if was_echoed {
             let has_absences = !absent.is_empty();
+            let boot = sounding.boot.map(Boot);
             let roll = Roll {
                 present: present.into(),
                 absent: absent.into(),
                 gone: gone.into(),
                 calling: calling.into(),
                 missed_at: LogTime(sounding.missed_at_ms),
+                is_fresh: boot.is_some(),
             };
+            if let Some((boot, now)) = boot.zip(leader_s_time) {
+                sightings.handle_roll(boot, &roll, now);
+            }
             let Sounding { is_behind, is_stuck, .. } = sounding;
             let log_time = self.machine.now().min(roll.missed_at);
-            let call = Call { at: Instant::now(), log_time, roll, is_behind, is_stuck };
+            let call = Call { at: Instant::now(), log_time, boot, roll, is_behind, is_stuck };
             self.calls.lock()[caller as usize] = Some(call);
             if has_absences {
                 self.absences.notify_one();
             }
         }
-        Ok(padding)
+        let mut echo = Vec::from(padding);
+        if let Some(start) = echo.first_chunk_mut() {
+            *start = self.machine.now().0.to_le_bytes();
+        }
+        if leader_s_time.is_some() {
+            echo.extend(sightings.to_bytes());
+        }
+        Ok(echo.into())
     }
 
     /// Never ends.
     pub async fn sound_leader(&self, peers: &Peers, leader: ReplicaId) {
         let ([shortest, longest], mut was_echoed) = (TIMEOUTS, false);
         let mut patience = shortest;
+        let mut is_offering = true;
         loop {
             self.sounding_since.lock().get_or_insert(self.machine.now());
-            let Roll { present, absent, gone, calling, missed_at } = self.attendance.roll();
+            let Roll { present, absent, gone, calling, missed_at, is_fresh } =
+                self.attendance.roll();
+            let offer = if is_offering { self.sightings.lock().to_bytes() } else { vec![] };
             let sounding = Sounding {
                 was_echoed,
                 present: present.to_vec(),
@@ -149,6 +230,8 @@ impl Soundings {
                 gone: gone.iter().copied().take(MOST_NAMES / 2).collect(),
                 calling: calling.to_vec(),
                 missed_at_ms: missed_at.0,
+                boot: is_fresh.then_some(self.boot.0),
+                sightings: offer.into(),
                 is_behind: self.backlog.is_behind(),
                 is_stuck: self.backlog.is_stuck(),
                 ..self.padded(PADDING_BYTES)
@@ -156,8 +239,16 @@ impl Soundings {
             let sent_at = Instant::now();
             let echo = timeout(patience, peers.sound(leader, sounding)).await;
             patience = (2 * sent_at.elapsed()).clamp(shortest, longest);
-            let is_echoed = matches!(echo, Ok(Ok(())));
-            if is_echoed {
+            let is_echoed = matches!(echo, Ok(Ok(_)));
+            // Parties may come and leave before the leader has another roll.
+            is_offering |= !is_echoed;
+            if let Ok(Ok(echo)) = echo {
+                *self.echoed.lock() =
+                    LogTime(echo.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)));
+                if let Some(sightings) = echo.get(PADDING_BYTES..).and_then(Sightings::from_bytes) {
+                    *self.sightings.lock() = sightings;
+                    is_offering = false;
+                }
                 self.handle_wait_over();
             }
             match (std::mem::replace(&mut was_echoed, is_echoed), is_echoed) {
@@ -169,6 +260,13 @@ impl Soundings {
         }
     }
 
+    #[cfg(test)]
+    pub fn sighted(&self) -> usize {
+        let mut sightings = self.sightings.lock().clone();
+        sightings.mark_lost(&[]);
+        sightings.stranded(self.now()).count()
+    }
+
     pub fn handle_wait_over(&self) {
         *self.sounding_since.lock() = None;
     }
@@ -177,7 +275,7 @@ impl Soundings {
     pub async fn survey(&self, peers: &Peers) -> u64 {
         let sound = async |peer| {
             let echo = peers.sound(peer, self.padded(SURVEY_PADDING.len()));
-            u64::from(matches!(timeout(SURVEY_TIMEOUT, echo).await, Ok(Ok(())))) << peer
+            u64::from(matches!(timeout(SURVEY_TIMEOUT, echo).await, Ok(Ok(_)))) << peer
         };
         join_all(others(self.id).map(sound)).await.into_iter().sum()
     }

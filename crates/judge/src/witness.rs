@@ -4,8 +4,11 @@
 //! for its own hash. Three that agree settle it, the sender among them.
 //!
 //! Three may not exist, since the receiver may itself be the third replica that is up. Then all who
-//! can say must agree. The sender's word alone is taken only if nobody else holds the entry, and the
-//! entry can yet have been committed: two laggards must get their state when the other two are down.
+//! can say must agree.
+//!
+//! Two laggards must get their state even when nobody but the sender holds it. They take the rows at
+//! its [anchor](crate::host::Anchor), if those still have the digest that a quorum had there. They do
+//! so only if nobody else holds the sender's latest entry, and that can yet have been committed.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -17,7 +20,7 @@ use futures::StreamExt;
 use futures::future::pending;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::Root;
 use tollgate_wire::REPLICAS;
 
@@ -28,7 +31,7 @@ use crate::{Position, ReplicaId};
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(50);
-/// The same before the sender's word alone is taken. A witness that is catching up moves meanwhile.
+/// The same before it is settled that there is no witness. A witness that is catching up moves meanwhile.
 const SECOND_THOUGHT: Duration = Duration::from_secs(1);
 /// A round lasts no longer than a silent witness is waited for.
 const ROUND: Duration = Duration::from_secs(1);
@@ -46,11 +49,19 @@ pub(crate) struct Witness {
     replays: Arc<Mutex<VecDeque<(Position, Testimony)>>>,
     /// How far past the last snapshot that this replica was sent its witnesses were.
     passed_to: Arc<Mutex<Position>>,
+    has_witness: Arc<Mutex<Option<bool>>>,
 }
 
 impl Witness {
     pub fn new(machine: Arc<Machine>, halt: Halt) -> Self {
-        Self { machine, halt, replays: Arc::default(), passed_to: Arc::default() }
+        let (replays, passed_to, has_witness) = Default::default();
+        Self { machine, halt, replays, passed_to, has_witness }
+    }
+
+    /// Whether any witness held the entry of the last snapshot, if that was refused. A leader may reach
+    /// other replicas than this one does, and cannot tell which of them hang.
+    pub fn has_witness(&self) -> Option<bool> {
+        *self.has_witness.lock()
     }
 
     /// The earliest entry for a snapshot. A leader may not reach the witnesses that this replica does.
@@ -124,11 +135,21 @@ impl Witness {
 /// What the receiver of one snapshot has heard from its witnesses.
 pub(crate) struct Inquiry {
     peers: Peers,
-    passed_to: Arc<Mutex<Position>>,
+    own: Witness,
     position: Position,
     began_at: Instant,
+    /// When a witness last said anything.
+    heard_at: Instant,
     /// Nothing for a witness that is silent.
     heard: Vec<(ReplicaId, Option<Testimony>)>,
+}
+
+/// The rows that have come.
+pub(crate) struct Arrival {
+    /// Nothing if they are of an earlier entry than the witnesses are asked about.
+    pub hash: Option<Root>,
+    /// Nothing unless the sender says that they are its anchor's.
+    pub has_anchors_digest: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,7 +169,8 @@ impl Inquiry {
         position: Position,
     ) -> Self {
         let heard = others(id).filter(|&peer| peer != sender).map(|peer| (peer, None)).collect();
-        Self { peers, passed_to: own.passed_to.clone(), position, began_at: Instant::now(), heard }
+        let began_at = Instant::now();
+        Self { peers, own: own.clone(), position, began_at, heard_at: began_at, heard }
     }
 
     /// Runs beside the transfer, so that the witnesses hash meanwhile and have forgotten nothing.
@@ -160,33 +182,22 @@ impl Inquiry {
         pending().await
     }
 
-    /// Fails unless rows with this `hash` may be installed. `is_open` is this replica's own standing.
-    pub async fn confirm(mut self, hash: Root, is_open: bool) -> io::Result<()> {
-        let until = Instant::now() + PATIENCE + 2 * self.began_at.elapsed();
-        let mut before = vec![];
-        let why = loop {
-            self.ask(Some(hash)).await;
-            let heard = Vec::from_iter(self.testimonies().flatten());
-            let is_late = Instant::now() >= until;
-            if !has_quorum(hash, &heard) && heard.contains(&Testimony::Working) && !is_late {
-                sleep(PAUSE).await;
-                continue;
-            }
-            match weigh(hash, &heard, is_open) {
-                Finding::BorneOut => return Ok(()),
-                Finding::Refused(why) => break why,
-                Finding::Unwitnessed => {}
-            }
-            if is_late || self.heard == before {
-                tracing::warn!("taking a snapshot that no other replica can bear out");
+    /// Fails unless the rows may be installed. `is_open` is this replica's own standing.
+    pub async fn confirm(mut self, arrival: Arrival, is_open: bool) -> io::Result<()> {
+        let finding = self.find(arrival.hash, is_open).await;
+        let why = match (finding, arrival.has_anchors_digest) {
+            (Finding::Refused(why), _) => why,
+            (_, Some(false)) => "its rows are no longer those that a quorum had",
+            (Finding::Unwitnessed, None) => "no other replica can bear it out",
+            (Finding::Unwitnessed, Some(true)) | (Finding::BorneOut, _) => {
+                *self.own.has_witness.lock() = None;
                 return Ok(());
             }
-            before.clone_from(&self.heard);
-            sleep(SECOND_THOUGHT).await;
         };
+        *self.own.has_witness.lock() = Some(finding != Finding::Unwitnessed);
         for testimony in self.testimonies() {
             if let Some(Testimony::Past(earliest)) = testimony {
-                let mut passed_to = self.passed_to.lock();
+                let mut passed_to = self.own.passed_to.lock();
                 *passed_to = earliest.max(*passed_to);
             }
         }
@@ -197,6 +208,27 @@ impl Inquiry {
         );
         tracing::warn!("{why}");
         Err(io::Error::other(why))
+    }
+
+    async fn find(&mut self, hash: Option<Root>, is_open: bool) -> Finding {
+        let until = Instant::now() + PATIENCE + 2 * self.began_at.elapsed();
+        let mut before = vec![];
+        loop {
+            self.ask(hash).await;
+            let heard = Vec::from_iter(self.testimonies().flatten());
+            let is_late = Instant::now() >= until;
+            if !self.is_settled(hash) && heard.contains(&Testimony::Working) && !is_late {
+                sleep(PAUSE).await;
+                continue;
+            }
+            let finding = weigh(hash, &heard, is_open);
+            if finding != Finding::Unwitnessed || is_late || self.heard == before {
+                return finding;
+            }
+            before.clone_from(&self.heard);
+            // The wait for those that are silent counts.
+            sleep_until(self.heard_at + SECOND_THOUGHT).await;
+        }
     }
 
     fn testimonies(&self) -> impl Iterator<Item = Option<Testimony>> {
@@ -226,6 +258,9 @@ impl Inquiry {
             && let Some((nth, testimony)) = open.next().await
         {
             self.heard[nth].1 = testimony;
+            if testimony.is_some() {
+                self.heard_at = Instant::now();
+            }
             if testimony == Some(Testimony::Working) && Instant::now() < until {
                 open.push(question(nth, self.heard[nth].0, true));
             }
@@ -241,13 +276,14 @@ fn has_quorum(hash: Root, heard: &[Testimony]) -> bool {
     1 + heard.iter().filter(|&&it| it == Testimony::Hash(hash)).count() >= QUORUM
 }
 
-fn weigh(hash: Root, heard: &[Testimony], is_open: bool) -> Finding {
+fn weigh(hash: Option<Root>, heard: &[Testimony], is_open: bool) -> Finding {
     let lacking = heard.iter().filter(|it| matches!(it, Testimony::Lacks { is_open: true, .. }));
-    if has_quorum(hash, heard) {
+    let is_other = |hash, it: &Testimony| matches!(*it, Testimony::Hash(other) if other != hash);
+    if hash.is_some_and(|hash| has_quorum(hash, heard)) {
         Finding::BorneOut
-    } else if heard.iter().any(|&it| matches!(it, Testimony::Hash(other) if other != hash)) {
+    } else if hash.is_some_and(|hash| heard.iter().any(|it| is_other(hash, it))) {
         Finding::Refused("a replica has other rows there, and no quorum has these")
-    } else if heard.contains(&Testimony::Hash(hash)) {
+    } else if hash.is_some_and(|hash| heard.contains(&Testimony::Hash(hash))) {
         Finding::BorneOut
     } else if heard.iter().any(|it| !matches!(it, Testimony::Lacks { .. })) {
         Finding::Refused("the replicas that hold that entry have given no hash of its rows")

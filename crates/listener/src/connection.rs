@@ -12,9 +12,9 @@ use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
-use crate::Tab;
 use crate::scheduler::poll_turn;
 use crate::tab::Eviction;
+use crate::{Tab, unreceived};
 
 /// A connection that fails once it has been evicted, whatever it was waiting for. It is read only
 /// while its turn lasts.
@@ -56,11 +56,22 @@ impl Connection {
             false => Ok(Pin::new(&mut self.stream)),
         }
     }
+
+    /// A reset is told only once. After that it would look like a close.
+    fn note_reset<T>(&self, polled: Polled<T>) -> Polled<T> {
+        if matches!(&polled, Poll::Ready(Err(it)) if it.kind() == io::ErrorKind::ConnectionReset) {
+            self.tab.take_on_loss();
+        }
+        polled
+    }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
         self.tab.close();
+        if let Some(on_loss) = self.tab.take_on_loss() {
+            unreceived::watch(&self.stream, on_loss);
+        }
     }
 }
 
@@ -82,13 +93,15 @@ impl AsyncRead for Connection {
             return Poll::Ready(Ok(()));
         }
         std::task::ready!(poll_turn(cx));
-        self.stream(cx)?.poll_read(cx, into)
+        let polled = self.stream(cx)?.poll_read(cx, into);
+        self.note_reset(polled)
     }
 }
 
 impl AsyncWrite for Connection {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        self.stream(cx)?.poll_write(cx, bytes)
+        let polled = self.stream(cx)?.poll_write(cx, bytes);
+        self.note_reset(polled)
     }
 
     fn poll_write_vectored(
@@ -96,7 +109,8 @@ impl AsyncWrite for Connection {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Polled<usize> {
-        self.stream(cx)?.poll_write_vectored(cx, slices)
+        let polled = self.stream(cx)?.poll_write_vectored(cx, slices);
+        self.note_reset(polled)
     }
 
     fn is_write_vectored(&self) -> bool {

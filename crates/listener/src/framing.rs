@@ -27,8 +27,22 @@ impl Framing {
         Self { header: Vec::new(), to_skip: 24, length_in }
     }
 
+    /// The same from a server, which sends no preface.
+    pub fn http2_from_server() -> Self {
+        Self { to_skip: 0, ..Self::http2() }
+    }
+
     /// The length of each record that the next `bytes` announce. All of them must be taken.
-    pub fn lengths_in(&mut self, mut bytes: &[u8]) -> impl Iterator<Item = usize> {
+    pub fn lengths_in(&mut self, bytes: &[u8]) -> impl Iterator<Item = usize> {
+        self.records_in(bytes).map(|(length, _)| length)
+    }
+
+    /// The type of each HTTP/2 frame that the next `bytes` announce. All of them must be taken.
+    pub fn types_in(&mut self, bytes: &[u8]) -> impl Iterator<Item = u8> {
+        self.records_in(bytes).map(|(_, fourth_byte)| fourth_byte)
+    }
+
+    fn records_in(&mut self, mut bytes: &[u8]) -> impl Iterator<Item = (usize, u8)> {
         std::iter::from_fn(move || {
             loop {
                 let skipped = self.to_skip.min(bytes.len());
@@ -36,9 +50,10 @@ impl Framing {
                 bytes = &bytes[skipped..];
                 self.header.push(*bytes.split_off_first()?);
                 if let Some(length) = (self.length_in)(&self.header) {
+                    let fourth_byte = self.header[3];
                     self.header.clear();
                     self.to_skip = length as usize;
-                    return Some(self.to_skip);
+                    return Some((self.to_skip, fourth_byte));
                 }
             }
         })

@@ -40,6 +40,7 @@ pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output 
         stopping.drive(connection, http1::Connection::graceful_shutdown)
     };
     listener.serve(serve_one, stop).await;
+    crate::unreceived::until_none_lingers().await;
 }
 
 fn answer(
@@ -47,6 +48,7 @@ fn answer(
     tab: Tab,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Result<axum::response::Response, std::convert::Infallible>> {
+    tab.take_on_loss();
     request.extensions_mut().insert(tab.clone());
     let upload = Arc::new(tab.charge(0));
     let (charge, mut received) = (upload.clone(), 0);

@@ -1,5 +1,6 @@
 //! The memory that a port's connections share.
 
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -50,6 +51,7 @@ impl Room {
         // This fails only on a connection that has ended already.
         let _ = stream.set_nodelay(true);
         let (tab, eviction) = Tab::open(&self.books, owner);
+        tab.attach(stream.as_raw_fd());
         tab.adjust(0, self.connection_bytes);
         Connection { stream, eviction, tab, file: None, unread: <_>::default() }
     }

@@ -4,7 +4,8 @@
 //! most of it. So a connection runs only during its owner's **turn**, and an owner that has run for
 //! a [slice](SLICE) lets everything else go first. Addresses are cheap, so they share one turn
 //! between them: all strangers together weigh as much as one party, and use at most one thread. Holders
-//! of accounts share another such turn, so that addresses cannot keep a buyer from challenging.
+//! of accounts share another such turn, so that addresses cannot keep a buyer from challenging. They
+//! take it by a [`Rota`], so that other accounts cannot either.
 //!
 //! Stakes are dearer, but a few hundred busy owners would still make every round of turns that many
 //! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
@@ -13,24 +14,35 @@
 //!
 //! That line is given up when it grows long, so that the judge's clock slows down. But a follower has no
 //! clock to slow. There, owners who go on being heavy are **hogs**, and wait in a line that is never given up.
-//! A party that has just started is heavy for a moment, and does not wait behind them.
+//! A party that has just started is heavy for a moment, and does not wait behind them. That line is a rota
+//! too, so a party that is merely busy passes those that flood. Hanging up clears no party's record.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex as Queue, Notify, Semaphore};
+use tokio::sync::{AcquireError, Mutex as Queue, Notify, Semaphore, SemaphorePermit};
 use tokio::task::{coop, yield_now};
 use tokio::time::timeout;
 
-use crate::{ByOwner, Owner};
+use crate::rota::{Rota, Turn};
+use crate::{ByOwner, OfOwner, Owner};
 
 const SLICE: Duration = Duration::from_millis(1);
+/// Enough for a buyer to shake hands, read and act. Among thousands, a round for each step would outlast its dial.
+const HOLDERS_STINT: Duration = Duration::from_millis(8);
+/// A shorter turn is not worth asking the kernel about.
+const SHORT_TURN: Duration = Duration::from_micros(100);
+/// To pass a thread on takes time too. So a stint is only so many turns, though each reads a single byte.
+const LEAST_CHARGE: Duration = Duration::from_micros(250);
 /// A light owner runs for one part in so many of the time, beyond a first slice.
 const LIGHT_PART: u32 = 500;
 /// A hog has run for so many slices more than a light owner may. A party's start takes fewer.
@@ -50,16 +62,19 @@ thread_local! {
 pub struct Scheduler {
     /// Each is held by the connection of its owner's that runs.
     owners: ByOwner<Queue<Usage>>,
-    strangers: Line,
-    holders: Line,
-    heavy: Line,
-    hogs: Line,
+    /// Keeps each party's while it has no connection. Only the operator opens accounts.
+    parties: Mutex<BTreeMap<Owner, Arc<OfOwner<Queue<Usage>>>>>,
+    strangers: Line<Semaphore>,
+    holders: Line<Rota>,
+    heavy: Line<Semaphore>,
+    hogs: Line<Rota>,
+    are_holders_awaited: AtomicBool,
     keeps_time: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Owners that share a few threads.
-struct Line {
-    threads: Semaphore,
+struct Line<T> {
+    threads: T,
     /// The time that they have used since one of them last gave way.
     used: Mutex<Duration>,
 }
@@ -105,13 +120,17 @@ impl Scheduler {
     /// For the calling runtime. `keeps_time` says whether log time slows down when this runtime does.
     pub fn new(keeps_time: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
+        let rota =
+            |threads, stint| Line { threads: Rota::new(threads, stint), used: Mutex::default() };
         let threads = Handle::current().metrics().num_workers();
         Self {
             owners: ByOwner::default(),
+            parties: Mutex::default(),
             strangers: line(1),
-            holders: line(1),
+            holders: rota(1, HOLDERS_STINT),
             heavy: line(threads),
-            hogs: line(threads),
+            hogs: rota(threads, Duration::ZERO),
+            are_holders_awaited: false.into(),
             keeps_time: Box::new(keeps_time),
         }
     }
@@ -120,7 +139,7 @@ impl Scheduler {
     pub async fn run<F: Future>(&self, owner: impl Fn() -> Owner, work: F) -> F::Output {
         let (mut work, ready) = (pin!(work), Arc::new(Ready::default()));
         let waker = Waker::from(ready.clone());
-        let mut turn = self.owners.get(owner(), Queue::default);
+        let mut turn = self.usage_of(owner());
         loop {
             let poll = || work.as_mut().poll(&mut Context::from_waker(&waker));
             let polled = self.in_turn(turn.owner, &mut *turn.lock().await, poll).await;
@@ -130,44 +149,95 @@ impl Scheduler {
             }
             let owner = owner();
             if owner != turn.owner {
-                turn = self.owners.get(owner, Queue::default);
+                turn = self.usage_of(owner);
             }
         }
     }
 
+    /// A turn in the slowest line that `owner`, which has an account, can have to wait in.
+    pub async fn wait_in_line(&self, owner: Owner) -> Turn {
+        let line = if owner.is_stranger() { &self.holders } else { &self.hogs };
+        let turn = line.threads.take(owner).await;
+        turn.charge(LEAST_CHARGE);
+        turn
+    }
+
+    /// Takes as long as it would for `owner` to get a slice in that line, and is charged for one.
+    pub async fn stand_in(&self, owner: Owner) {
+        self.wait_in_line(owner).await.charge(SLICE - LEAST_CHARGE);
+        yield_now().await;
+    }
+
+    /// Says whether log time is being held until holders have had their turns.
+    pub fn await_holders(&self, are_awaited: bool) {
+        self.are_holders_awaited.store(are_awaited, Relaxed);
+    }
+
+    /// None if the line is given up. It is not while the clock is held for holders. They have one slice in
+    /// each round, so longer rounds would multiply that hold by the number of heavy owners.
+    async fn wait_among_heavy(&self) -> Option<Result<SemaphorePermit<'_>, AcquireError>> {
+        let mut thread = pin!(self.heavy.threads.acquire());
+        loop {
+            let thread = timeout(LONGEST_HEAVY_WAIT, &mut thread).await.ok();
+            if thread.is_some() || !self.are_holders_awaited.load(Relaxed) {
+                return thread;
+            }
+        }
+    }
+
+    fn usage_of(&self, owner: Owner) -> Arc<OfOwner<Queue<Usage>>> {
+        let usage = self.owners.get(owner, Queue::default);
+        if let Owner::Party(_) = owner {
+            self.parties.lock().entry(owner).or_insert_with(|| usage.clone());
+        }
+        usage
+    }
+
     async fn in_turn<T>(&self, owner: Owner, usage: &mut Usage, work: impl FnOnce() -> T) -> T {
-        let (line, _thread) = if owner.is_stranger() {
-            let line = if let Owner::Holder(_) = owner { &self.holders } else { &self.strangers };
-            (Some(line), Some(line.threads.acquire().await))
+        let (mut _thread, mut turn) = (None, None);
+        let shared = if let Owner::Stranger(_) = owner {
+            _thread = Some(self.strangers.threads.acquire().await);
+            Some(&self.strangers.used)
+        } else if owner.is_stranger() {
+            turn = Some(self.holders.threads.take(owner).await);
+            Some(&self.holders.used)
         } else if usage.is_heavy() && usage.is_hog() && !(self.keeps_time)() {
-            (Some(&self.hogs), Some(self.hogs.threads.acquire().await))
+            turn = Some(self.hogs.threads.take(owner).await);
+            Some(&self.hogs.used)
         } else if usage.is_heavy() {
-            (
-                Some(&self.heavy),
-                timeout(LONGEST_HEAVY_WAIT, self.heavy.threads.acquire()).await.ok(),
-            )
+            _thread = self.wait_among_heavy().await;
+            Some(&self.heavy.used)
         } else {
-            (None, None)
+            None
         };
-        let must_give_way = match line {
-            Some(line) => take_slice(&mut line.used.lock()),
+        let must_give_way = match shared {
+            Some(used) => take_slice(&mut used.lock()),
             None => take_slice(&mut usage.used),
         };
         if must_give_way {
             yield_now().await;
         }
-        let began = Instant::now();
+        let (began, ran_before) = (Instant::now(), processor_time());
         SLICE_END.set(Some(began + SLICE));
         let output = work();
         SLICE_END.set(None);
         let took = began.elapsed();
-        match line {
-            Some(line) => *line.used.lock() += took,
+        // On a busy machine a turn of microseconds can last for as long as many of a flooder's.
+        let ran = if took < SHORT_TURN { took } else { processor_time() - ran_before };
+        match shared {
+            Some(used) => *used.lock() += took,
             None => usage.used += took,
         }
+        let least = if owner.is_stranger() { LEAST_CHARGE } else { Duration::ZERO };
+        turn.iter().for_each(|turn| turn.charge(ran.max(least)));
         usage.charge(began, took);
         output
     }
+}
+
+/// For how long the calling thread has really run.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Whether a whole slice has been `used`. If so, the count starts again.
@@ -206,7 +276,7 @@ pub(crate) async fn within_turns<F: Future>(work: F) -> F::Output {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::sync::atomic::AtomicUsize;
 
     use super::*;
     use crate::books::tests::{party, stranger};
@@ -324,9 +394,104 @@ mod tests {
         assert!(waited < 50, "five turns waited for {waited} of the hogs'");
     }
 
-    /// Known issue X7.
+    fn compute(span: Duration) {
+        let end = processor_time() + span;
+        while processor_time() < end {}
+    }
+
+    /// How many turns 50 others get while the owner numbered 0 takes five, after its first. `turn` takes one.
+    async fn turns_between(first_lasts: Duration, turn: impl AsyncFn(u32, &dyn Fn())) -> usize {
+        let turns = Cell::new(0);
+        let flood = futures::future::join_all((1..=50).map(async |number| {
+            loop {
+                let work = || {
+                    turns.set(turns.get() + 1);
+                    compute(SLICE);
+                };
+                turn(number, &work).await;
+            }
+        }));
+        let modest = async {
+            while turns.get() < 100 {
+                yield_now().await;
+            }
+            turn(0, &|| std::thread::sleep(first_lasts)).await;
+            let before = turns.get();
+            for _ in 0..5 {
+                turn(0, &|| {}).await;
+            }
+            turns.get() - before
+        };
+        tokio::select! {
+            _ = flood => unreachable!(),
+            turns = modest => turns,
+        }
+    }
+
+    /// X7. A party becomes a hog by one turn in which the machine runs something else.
     #[tokio::test]
-    #[should_panic(expected = "hanging up cleared its record")]
+    async fn at_a_follower_a_party_that_has_become_a_hog_waits_for_no_round_of_those_that_flood() {
+        let scheduler = Scheduler::new(|| false);
+        let waited = turns_between(HOGS_SLICES * SLICE, async |number, work| {
+            take_turn(&scheduler, number, 1000, work).await
+        })
+        .await;
+        assert!(waited < 50, "five turns waited for {waited} of the others'");
+    }
+
+    /// W11.
+    #[tokio::test]
+    async fn a_buyer_takes_its_few_turns_in_a_row_among_accounts_that_flood() {
+        let scheduler = Scheduler::default();
+        let holder = |number| Owner::Holder(tollgate_protocol::PartyKey([number as u8; 32]));
+        let waited = turns_between(Duration::ZERO, async |number, work| {
+            scheduler.run(|| holder(number), async { work() }).await;
+        })
+        .await;
+        assert!(waited < 50, "five turns waited for {waited} of the others'");
+    }
+
+    /// W11. The clock is held for as long as this takes.
+    #[tokio::test]
+    async fn accounts_with_tiny_turns_keep_the_stand_in_waiting_for_few_of_them() {
+        const ACCOUNTS: u8 = 20;
+        let (scheduler, turns) = (Scheduler::default(), Cell::new(0));
+        let holder = |number| Owner::Holder(tollgate_protocol::PartyKey([number; 32]));
+        let first = scheduler.wait_in_line(holder(0)).await;
+        let flood = futures::future::join_all((1..=ACCOUNTS).map(async |number| {
+            loop {
+                // Four for each of the stand-in's, and a stint's lead.
+                assert!(turns.get() < 200 * u32::from(ACCOUNTS), "the stand-in is still waiting");
+                scheduler.run(|| holder(number), async { turns.set(turns.get() + 1) }).await;
+            }
+        }));
+        let stand_in = async {
+            yield_now().await;
+            drop(first);
+            for _ in 0..24 {
+                scheduler.stand_in(holder(0)).await;
+            }
+        };
+        tokio::select! {
+            _ = flood => unreachable!(),
+            () = stand_in => {}
+        }
+    }
+
+    /// W11.
+    #[tokio::test(start_paused = true)]
+    async fn heavy_parties_do_not_lengthen_the_rounds_while_the_clock_is_held_for_holders() {
+        let scheduler = Scheduler::default();
+        let _others = scheduler.heavy.threads.acquire().await;
+        scheduler.await_holders(true);
+        let mut turn = pin!(take_turn(&scheduler, 0, 3, || ()));
+        assert!(timeout(100 * LONGEST_HEAVY_WAIT, &mut turn).await.is_err(), "it left the line");
+        scheduler.await_holders(false);
+        timeout(2 * LONGEST_HEAVY_WAIT, turn).await.expect("its moves would be late");
+    }
+
+    /// X7.
+    #[tokio::test]
     async fn a_hog_that_hangs_up_and_calls_again_is_still_a_hog() {
         let scheduler = Scheduler::new(|| false);
         let work = async { std::thread::sleep(4 * HOGS_SLICES * SLICE) };

@@ -1,5 +1,6 @@
 //! What one connection is charged.
 
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -11,6 +12,7 @@ use tonic::transport::server::TlsConnectInfo;
 use crate::Owner;
 use crate::books::{Books, TabNo};
 use crate::grpc::FRAME_BYTES;
+use crate::unreceived::{self, Callback};
 
 pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
 
@@ -19,6 +21,15 @@ pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
 pub struct Tab {
     books: SharedBooks,
     number: TabNo,
+    ending: Arc<Ending>,
+}
+
+/// What it takes to learn how a connection ends.
+#[derive(Default)]
+struct Ending {
+    /// It is here only while it is open.
+    socket: Mutex<Option<RawFd>>,
+    on_loss: Mutex<Option<Callback>>,
 }
 
 impl PartialEq for Tab {
@@ -31,10 +42,16 @@ impl Tab {
     pub(crate) fn open(books: &SharedBooks, owner: Owner) -> (Self, Arc<Eviction>) {
         let eviction = Arc::<Eviction>::default();
         let number = books.lock().open(owner, eviction.clone());
-        (Self { books: books.clone(), number }, eviction)
+        (Self { books: books.clone(), number, ending: Arc::default() }, eviction)
+    }
+
+    /// The tab must be [closed](Self::close) before `socket` is.
+    pub(crate) fn attach(&self, socket: RawFd) {
+        *self.ending.socket.lock() = Some(socket);
     }
 
     pub(crate) fn close(&self) {
+        *self.ending.socket.lock() = None;
         self.books.lock().close(self.number);
     }
 
@@ -52,6 +69,21 @@ impl Tab {
     /// The connection has proved whose it is.
     pub fn identify(&self, owner: Owner) {
         self.books.lock().transfer(self.number, owner);
+    }
+
+    /// Whether the connection has ended, or the kernel has its peer's close or reset. Its task may not know yet.
+    pub fn has_hung_up(&self) -> bool {
+        self.ending.socket.lock().is_none_or(unreceived::has_hung_up)
+    }
+
+    /// Calls `on_loss` if the peer turns out to have closed the connection before the end of what has been
+    /// written reached it. Another request on the connection shows that it had not.
+    pub fn if_unreceived(&self, on_loss: impl FnOnce() + Send + 'static) {
+        *self.ending.on_loss.lock() = Some(Box::new(on_loss));
+    }
+
+    pub(crate) fn take_on_loss(&self) -> Option<Callback> {
+        self.ending.on_loss.lock().take()
     }
 
     /// Puts `bytes` on the tab. That may evict any connection, this one included.

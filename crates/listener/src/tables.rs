@@ -3,12 +3,17 @@
 //! It reads all the frames that have arrived before any call sees one, and keeps each in a table
 //! that never shrinks. So one burst, even of calls that are reset at once, can leave an idle
 //! connection holding megabytes.
+//!
+//! A frame that waits there also keeps the whole of the buffer that it was read into. So a call that
+//! is behind may hold all that its connection has read since, even frames that are ignored.
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf};
 
 use crate::framing::Framing;
@@ -21,11 +26,21 @@ const SLOT_BYTES: usize = 1024;
 #[derive(Clone, Default)]
 pub struct OpenCalls(Arc<Counts>);
 
-/// Each that is counted has a clone.
 #[derive(Default)]
 struct Counts {
+    /// Each that is counted has a clone.
     open: Arc<()>,
-    behind: Arc<()>,
+    behind: Mutex<Vec<Weak<AtomicUsize>>>,
+}
+
+/// The bytes that have been read since a call fell behind, and that it has not taken.
+pub struct Behind(Arc<AtomicUsize>);
+
+impl Behind {
+    /// The call has taken a frame of so many bytes.
+    pub fn handle_frame(&self, bytes: usize) {
+        _ = self.0.fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_sub(bytes)));
+    }
 }
 
 impl OpenCalls {
@@ -35,8 +50,17 @@ impl OpenCalls {
     }
 
     /// One of them leaves its frames in the tables, until the result is dropped.
-    pub fn fall_behind(&self) -> impl Send + Sync + use<> {
-        self.0.behind.clone()
+    pub fn fall_behind(&self) -> Behind {
+        let bytes = Arc::default();
+        self.0.behind.lock().push(Arc::downgrade(&bytes));
+        Behind(bytes)
+    }
+
+    /// So many `bytes` have been read. Gives the most that a call may hold, if any is behind.
+    fn handle_read(&self, bytes: usize) -> Option<usize> {
+        let mut behind = self.0.behind.lock();
+        behind.retain(|call| call.strong_count() > 0);
+        behind.iter().filter_map(Weak::upgrade).map(|it| it.fetch_add(bytes, Relaxed) + bytes).max()
     }
 }
 
@@ -46,8 +70,8 @@ pub fn charge_tables<S: AsyncRead + AsyncWrite>(
     tab: &Tab,
 ) -> (impl AsyncRead + AsyncWrite + Unpin + use<S>, OpenCalls) {
     let ((reader, writer), calls) = (tokio::io::split(socket), OpenCalls::default());
-    let (frames, tables) = (Framing::http2(), tab.charge(0));
-    let reader = Metered { reader, calls: calls.clone(), frames, burst: 0, tables };
+    let (frames, tables, buffers) = (Framing::http2(), tab.charge(0), tab.charge(0));
+    let reader = Metered { reader, calls: calls.clone(), frames, burst: 0, tables, buffers };
     (tokio::io::join(reader, writer), calls)
 }
 
@@ -58,6 +82,7 @@ struct Metered<S> {
     /// The frames read since the socket last had nothing, and no call was behind.
     burst: usize,
     tables: Charge,
+    buffers: Charge,
 }
 
 impl<S: AsyncRead> AsyncRead for Metered<S> {
@@ -69,9 +94,10 @@ impl<S: AsyncRead> AsyncRead for Metered<S> {
         let before = into.filled().len();
         let read = Pin::new(&mut self.reader).poll_read(context, into);
         self.burst += self.frames.lengths_in(&into.filled()[before..]).count();
-        let Counts { open, behind } = &*self.calls.0;
-        self.tables.raise(SLOT_BYTES * (Arc::strong_count(open) + self.burst));
-        if read.is_pending() && Arc::strong_count(behind) == 1 {
+        self.tables.raise(SLOT_BYTES * (Arc::strong_count(&self.calls.0.open) + self.burst));
+        let kept_bytes = self.calls.handle_read(into.filled().len() - before);
+        self.buffers.set(kept_bytes.unwrap_or(0));
+        if read.is_pending() && kept_bytes.is_none() {
             self.burst = 0;
         }
         read
@@ -100,4 +126,34 @@ async fn frames_that_trickle_in_are_charged_for_only_while_a_call_is_behind() {
     assert!(slots_after(1000).await > 1000);
     drop(behind);
     assert!((1000..1010).contains(&slots_after(1000).await));
+}
+
+#[tokio::test]
+async fn a_call_that_is_behind_is_charged_for_the_buffers_that_its_frames_keep() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    const IGNORED_BYTES: usize = 16_000;
+    let books = Arc::new(crate::books::Books::new(1 << 30, 1 << 30).into());
+    let (tab, _) = Tab::open(&books, crate::Owner::Peer);
+    let (mut caller, socket) = tokio::io::duplex(1 << 16);
+    let (mut socket, calls) = charge_tables(socket, &tab);
+    let mut held_after = async |bytes: &[u8], times, taker: Option<&Behind>| {
+        for _ in 0..times {
+            caller.write_all(bytes).await.unwrap();
+            socket.read_exact(&mut vec![0; bytes.len()]).await.unwrap();
+            taker.inspect(|it| it.handle_frame(IGNORED_BYTES));
+        }
+        books.lock().held_bytes()
+    };
+    held_after(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 1, None).await;
+    let frame = |kind, length: usize| {
+        [&(length as u32).to_be_bytes()[1..], &[kind, 0, 0, 0, 0, 1], &vec![0; length]].concat()
+    };
+    let behind = calls.fall_behind();
+    // A call that takes all that comes holds little, however long it is behind.
+    assert!(held_after(&frame(0, IGNORED_BYTES), 1000, Some(&behind)).await < 2 << 20);
+    let crumb = [frame(0, 1), frame(0xee, IGNORED_BYTES)].concat();
+    assert!(held_after(&crumb, 1000, None).await > 1000 * IGNORED_BYTES);
+    drop(behind);
+    assert!(held_after(&crumb, 1, None).await < 4 << 20);
 }

@@ -90,6 +90,8 @@ enum Suspect {
     Results(Head),
     /// It cannot be of the same log as these heads of the mirror's.
     Fork(Head, Signatures),
+    /// Nor of the same log as the mirror's base. Just after a snapshot, the mirror has no other head.
+    ForkFromSnapshot(Head, Vec<Signed<Snapshot>>),
     /// Its head is right, and its rows are not.
     Rows(Head),
 }
@@ -99,7 +101,8 @@ async fn find_suspect(
     wrong: &Signatures,
     in_log: &Signatures,
 ) -> io::Result<Option<Suspect>> {
-    let base_index = parts.base_signatures.borrow().first().map_or(0, |it| it.body.head.index);
+    let base = parts.base_signatures.borrow().clone();
+    let base_index = base.first().map_or(0, |it| it.body.head.index);
     let (last, keys) = (parts.tip().index, parts.genesis.replicas);
     for (replica, key) in keys.into_iter().enumerate() {
         if parts.tally.borrow().is_shunned(replica) {
@@ -120,6 +123,9 @@ async fn find_suspect(
             let mut nearest = nearest.await?.into_iter().flatten();
             if let Some(ours) = nearest.find(|ours| is_fork(&ours[0].body, &head)) {
                 return Ok(Some(Suspect::Fork(head, ours)));
+            }
+            if base.first().is_some_and(|it| is_fork(&it.body.head, &head)) {
+                return Ok(Some(Suspect::ForkFromSnapshot(head, base)));
             }
         }
     }
@@ -147,6 +153,11 @@ impl Suspect {
                 let theirs = like(head);
                 let accused = signers(parts, &theirs);
                 (Charge::Fork { sides: [ours, theirs] }, accused)
+            }
+            Self::ForkFromSnapshot(head, snapshot) => {
+                let heads = like(head);
+                let accused = signers(parts, &heads);
+                (Charge::ForkFromSnapshot { snapshot, heads }, accused)
             }
             Self::Rows(head) => {
                 let is_wrong = |it: &Snapshot| it.head == head && has_wrong_rows(parts, it);

@@ -18,6 +18,7 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 use crate::log::Signatures;
 use crate::parts::Parts;
 use crate::sources::{Patience, Source, Sources};
+use crate::stretch::Stretch;
 use crate::{QUORUM, accusing, snapshots};
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -36,8 +37,6 @@ const UPSTREAM_PAUSE: Duration = Duration::from_secs(30);
 const MAX_ENTRY_BYTES: usize = 3 << 20;
 /// Several times all the log that a replica keeps. It bounds what a liar can put on the disk.
 const MAX_STRETCH_BYTES: usize = 2 << 30;
-/// Entries wait in memory until the log is flushed.
-const FLUSH_BYTES: usize = 8 << 20;
 
 /// A restore that can be proved is reported with its evidence, which is given this long to be filed.
 const RESTORE_PATIENCE: Duration = Duration::from_secs(8);
@@ -70,6 +69,7 @@ enum Miss {
     Compacted,
     Wrong,
     Slow,
+    NoRoom,
 }
 
 /// Returns only if the disk fails, or the judge has gone where the mirror cannot follow.
@@ -77,14 +77,20 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let count = sources.all.len();
     let (mut misses, mut is_compacted) = (0_usize, false);
     let mut dead_end = DeadEnd::default();
+    // An upstream may have stopped at a restore. A new mirror that took even the first second of that
+    // log could not show that it leads to this epoch, so its first stretch must end in this one.
+    let least_epoch = match sources.has_upstream && parts.tip().index == 0 {
+        true => sources.present_epoch(parts).await.unwrap_or(0),
+        false => 0,
+    };
     for (turn, source) in sources.all.iter().enumerate().cycle() {
         let before = parts.tip();
         let is_standing_in = sources.has_upstream && turn > 0;
         let until = is_standing_in.then(|| Instant::now() + UPSTREAM_PAUSE);
-        let mut miss = follow(parts, source, until).await?;
+        let mut miss = follow(parts, source, least_epoch, until).await?;
         let fell_back = miss.is_none();
         if fell_back {
-            miss = follow(parts, &sources.all[0], None).await?;
+            miss = follow(parts, &sources.all[0], least_epoch, None).await?;
         }
         if parts.tip() != before {
             dead_end = DeadEnd::default();
@@ -107,8 +113,13 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
                  is of the judge's release"
             );
         }
+        if miss == Some(Miss::NoRoom) && misses.is_power_of_two() {
+            tracing::warn!(
+                "a source's entries do not fit; if no source's do, free more of this disk"
+            );
+        }
         if is_compacted && dead_end.since.is_none() && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
-            snapshots::join(parts, sources).await?;
+            snapshots::join(parts, sources, least_epoch).await?;
             (misses, is_compacted) = (0, false);
         } else if misses.is_multiple_of(count) {
             sleep(ROUND_PAUSE).await;
@@ -121,21 +132,24 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
 async fn follow(
     parts: &Parts,
     source: &Source,
+    least_epoch: u64,
     until: Option<Instant>,
 ) -> io::Result<Option<Miss>> {
     let mut reader = None;
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
-        let target = next_target(parts, &tip).await;
+        let target = next_target(parts, &tip, least_epoch).await;
         let reader = reader.get_or_insert_with(|| Reader {
             stream: source.read(LogRequest::Entries { after: tip.index }),
             records: VecDeque::new(),
             patience: Patience::new(PATIENCE),
             lag: Duration::ZERO,
         });
-        if let Err(miss) = reader.fetch(parts, &tip, &target).await? {
-            return parts.log.cut_after(tip.index).map(|()| Some(miss));
+        let mut stretch = Stretch::after(parts, &tip);
+        if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body).await? {
+            return stretch.discard().await.map(|()| Some(miss));
         }
+        stretch.keep(&target).await?;
         parts.host.log.sync().await?;
         parts.tip.send_replace(target[0].body);
         // It is left only between stretches, so a mirror whose sources are all slow still gets on.
@@ -148,10 +162,10 @@ async fn follow(
     Ok(None)
 }
 
-async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
+async fn next_target(parts: &Parts, tip: &Head, least_epoch: u64) -> Signatures {
     let mut tally = parts.tally.subscribe();
     loop {
-        if let Some(target) = tally.borrow_and_update().next_target(tip) {
+        if let Some(target) = tally.borrow_and_update().next_target(tip, least_epoch) {
             return target;
         }
         tally.changed().await.expect("the parts hold the sender");
@@ -168,15 +182,14 @@ struct Reader {
 }
 
 impl Reader {
-    /// Appends the stretch from `tip` to `target`. After a miss, a part of it may be in the log.
+    /// Reads the `stretch` from `tip` to `end`.
     async fn fetch(
         &mut self,
-        parts: &Parts,
+        stretch: &mut Stretch<'_>,
         tip: &Head,
-        target: &Signatures,
+        end: &Head,
     ) -> io::Result<Result<(), Miss>> {
-        let (end, mut log) = (target[0].body, tip.log);
-        let (mut bytes, mut flushed_bytes) = (0, 0);
+        let (mut log, mut bytes) = (tip.log, 0);
         let per_head = STRETCH_BYTES as usize + MAX_ENTRY_BYTES;
         let heads = (end.number - tip.number) as usize;
         let most_bytes = MAX_STRETCH_BYTES.min(per_head.saturating_mul(heads));
@@ -193,10 +206,8 @@ impl Reader {
             if record.index != index || !fits || (is_last && log != end.log) {
                 return Ok(Err(Miss::Wrong));
             }
-            parts.log.append(&record, if is_last { target } else { &[] })?;
-            if bytes >= flushed_bytes + FLUSH_BYTES {
-                parts.host.log.sync().await?;
-                flushed_bytes = bytes;
+            if !stretch.push(&record).await? {
+                return Ok(Err(Miss::NoRoom));
             }
         }
         Ok(Ok(()))

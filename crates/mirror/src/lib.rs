@@ -8,7 +8,7 @@
 //! | Module | Its part |
 //! |---|---|
 //! | `sources`, `tally` | hearing what each replica has signed |
-//! | `fetching`, `log` | keeping the entries that three replicas have signed, and no others |
+//! | `fetching`, `stretch`, `log` | keeping the entries that three replicas have signed, and no others |
 //! | `checking` | checking their signatures, running them, and comparing the heads |
 //! | `accusing`, `evidence` | turning a wrong signature into a file that anyone can [`verify`] |
 //! | `snapshots`, `base` | the signed state from which such a file's entries are run |
@@ -31,6 +31,7 @@ mod relay;
 mod snapshots;
 mod sources;
 mod status;
+mod stretch;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ use crate::folder::Folder;
 use crate::history::History;
 use crate::log::Log;
 use crate::status::Status;
+use crate::stretch;
 use crate::tally::Tally;
 
 pub struct Parts {
@@ -55,6 +56,7 @@ impl Parts {
                 }
                 base.check_rows(&*folder)?;
                 base.discard_next(&*folder)?;
+                folder.remove(stretch::FILE)?;
                 Ok((base, Status::read(&*folder)?, log.signed_up_to(u64::MAX)?))
             }
         });

@@ -93,8 +93,9 @@ fn copy_frame(export: &mut Export, file: &mut dyn Draft) -> io::Result<bool> {
     if rows.is_empty() { Ok(false) } else { frames::write_rows(file, &rows).map(|()| true) }
 }
 
-/// Takes a snapshot from the first source that has a good one, if any does.
-pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
+/// Takes a snapshot from the first source that has a good one, if any does. An upstream's must be of
+/// `least_epoch` or later.
+pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Result<()> {
     // The entries that it has are checked first.
     let tip = parts.tip();
     let mut status = parts.status.subscribe();
@@ -106,11 +107,14 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
         // The other half is for the state that is made from it.
         let folder = parts.folder.clone();
         let mut most_bytes = parts.on_disk(move || folder.free_bytes()).await? / 2;
-        if sources.has_upstream && turn == 0 && sources.all[1..].iter().any(Source::is_connected) {
+        let is_upstream = sources.has_upstream && turn == 0;
+        if is_upstream && sources.all[1..].iter().any(Source::is_connected) {
             most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
-        if let Some((rows, signatures)) = download(parts, source, &base, most_bytes).await? {
+        let least_epoch = if is_upstream { least_epoch } else { 0 };
+        let downloaded = download(parts, source, &base, least_epoch, most_bytes).await?;
+        if let Some((rows, signatures)) = downloaded {
             let head = signatures[0].body.head;
             replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
             return Ok(());
@@ -128,6 +132,7 @@ async fn download(
     parts: &Parts,
     source: &Source,
     base: &Base,
+    least_epoch: u64,
     most_bytes: u64,
 ) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
@@ -137,7 +142,7 @@ async fn download(
     let is_later =
         |head: &Head| head.number > tip.number && !is_fork(&tip, head) && may_follow(head);
     let head = match patience.next(&mut stream).await {
-        Some(LogPart::Start(head)) if is_later(&head) => head,
+        Some(LogPart::Start(head)) if is_later(&head) && head.epoch() >= least_epoch => head,
         _ => return Ok(None),
     };
     let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());

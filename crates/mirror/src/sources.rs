@@ -3,22 +3,26 @@
 //! Heads are tiny, so a mirror with an upstream hears the replicas too. That is how it sees a replica
 //! that dissents alone, or an upstream that withholds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Head, Signed, Snapshot};
+use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
 use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, ReplicaId};
 
+use crate::QUORUM;
 use crate::parts::Parts;
 use crate::tally::Vote;
 
 /// Heads come once a second, unless log time stands still.
 const SILENCE: Duration = Duration::from_secs(5);
+/// A replica sends its first pulse at once.
+const FIRST_PULSE: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const SLOWEST_REDIAL: Duration = Duration::from_secs(2);
 /// About five times what a signature takes to check, so that no source can fill a core with them.
@@ -48,6 +52,24 @@ impl Sources {
         Self { all: all.map(source).collect(), has_upstream }
     }
 
+    /// The epoch of three replicas, unless they take long to agree on one. An
+    /// upstream's word will not do: it has three signatures on the heads of any epoch that has been.
+    pub async fn present_epoch(&self, parts: &Parts) -> Option<u64> {
+        let replicas = self.all.iter().skip(self.has_upstream.into());
+        let mut answers: FuturesUnordered<_> = replicas.map(|it| it.epoch(parts)).collect();
+        let mut heard = BTreeSet::new();
+        let agreeing = async {
+            loop {
+                let (replica, epoch) = answers.next().await?;
+                heard.insert((epoch, replica));
+                if heard.iter().filter(|it| it.0 == epoch).count() >= QUORUM {
+                    return Some(epoch);
+                }
+            }
+        };
+        timeout(SILENCE, agreeing).await.ok()?
+    }
+
     /// Never returns.
     pub async fn listen(&self, parts: &Parts) {
         join_all(self.all.iter().map(|source| source.listen(parts))).await;
@@ -65,6 +87,34 @@ impl Source {
         let stream = line.borrow_and_update().as_ref().map(|judge| judge.log(request));
         let given_up = async move { line.changed().await };
         futures::stream::iter(stream).flatten().take_until(given_up).boxed()
+    }
+
+    /// Says which replica this is, too. An epoch has no head until its log time passes a whole second, but it has pulses.
+    async fn epoch(&self, parts: &Parts) -> (usize, u64) {
+        let (replica, head) = self.latest_head(parts).await;
+        let pulses = self.line.borrow().as_ref().map(|judge| judge.pulses(Pace::Resting));
+        let pulse = timeout(FIRST_PULSE, futures::stream::iter(pulses).flatten().next()).await;
+        let term = pulse.ok().flatten().map_or(0, |pulse| pulse.term);
+        (replica, head.epoch().max(term / TERMS_PER_EPOCH))
+    }
+
+    /// Asks until it has one, and says which replica has signed it.
+    async fn latest_head(&self, parts: &Parts) -> (usize, Head) {
+        loop {
+            let mut stream = self.read(LogRequest::Heads { from: u64::MAX });
+            while let Some(part) = stream.next().await {
+                let signed = match part {
+                    LogPart::Heads(mut heads) => heads.pop(),
+                    _ => None,
+                };
+                match signed.map(|it| (parts.genesis.replica_that_signed(&it), it.body)) {
+                    Some((Some(replica), head)) => return (replica, head),
+                    Some(_) => break,
+                    None => sleep(TIME_PER_SIGNATURE).await,
+                }
+            }
+            sleep(FIRST_REDIAL).await;
+        }
     }
 
     async fn listen(&self, parts: &Parts) {

@@ -74,11 +74,12 @@ impl Tally {
         self.shunned.contains(&replica)
     }
 
-    /// The first point after `tip` at which a quorum has signed one log.
-    pub fn next_target(&self, tip: &Head) -> Option<Signatures> {
+    /// The first point after `tip` at which a quorum has signed one log, in `least_epoch` or later.
+    pub fn next_target(&self, tip: &Head, least_epoch: u64) -> Option<Signatures> {
         let later = self.heads.range(tip.number + 1..).filter(|(_, votes)| votes.len() >= QUORUM);
         let heads = later.flat_map(|(_, votes)| votes).map(|(_, vote)| &vote.signed.body);
-        let mut signatures = heads.filter(|it| !is_fork(tip, it)).map(|it| self.signatures_on(it));
+        let heads = heads.filter(|it| it.epoch() >= least_epoch && !is_fork(tip, it));
+        let mut signatures = heads.map(|it| self.signatures_on(it));
         signatures.find(|signatures| signatures.len() >= QUORUM)
     }
 

@@ -120,6 +120,11 @@ pub trait Strategy: Send + Sync {
         })
     }
 
+    /// Whether a challenger that has timed out puts up another bond to play on.
+    fn resumes(&self) -> bool {
+        true
+    }
+
     /// How long a challenger lets a game stand still before it moves, when `ahead` games reached its
     /// interval before it.
     ///

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Answers, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex,
-    PartyKey, Permit, Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
+    AnswerNo, Answers, Batch, ClusterId, Contradiction, Credits, Funds, Interval, LogTime,
+    Manifest, NodeIndex, PartyKey, Permit, Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -163,6 +163,57 @@ pub enum Act {
         /// The model's root. With none, every new claim is refused.
         model: Option<Root>,
     },
+    /// A challenger that has timed out takes its game up again where it stood. That needs all that a
+    /// [`Challenge`](Self::Challenge) would, a new bond included.
+    Resume {
+        /// The answer.
+        answer: AnswerNo,
+        /// As for a challenge.
+        refunds: bool,
+        /// A log time from the loss of the game up to the present. So this act cannot undo a later loss.
+        at: LogTime,
+    },
+    /// A [`Stake`](Self::Stake), an [`Unstake`](Self::Unstake) or an [`Issue`](Self::Issue) of an exact
+    /// amount. It is taken only while the total stands at `from`. After that it is
+    /// [`Repeated`](Refusal::Repeated) if it was taken, [`Overtaken`](Refusal::Overtaken) if it was not,
+    /// and [`Forgotten`](Refusal::Forgotten) if the judge can no longer tell.
+    Raise {
+        /// Which total.
+        total: Total,
+        /// Where the sender saw it.
+        from: Credits,
+        /// Where it is to be, which is higher.
+        to: Credits,
+        /// Random. It tells a copy of this act from another sender's raise by the same amount.
+        id: u64,
+    },
+}
+
+/// One of an account's running totals, which only grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Total {
+    /// All that the signer has ever staked.
+    Staked,
+    /// All that the signer has ever unstaked.
+    Unstaked,
+    /// All that this party has ever been issued.
+    Issued(PartyKey),
+}
+
+impl Total {
+    /// Where it stands in its account's `funds`.
+    pub fn of(self, funds: Funds) -> Credits {
+        match self {
+            Self::Staked => funds.total_staked,
+            Self::Unstaked => funds.total_unstaked,
+            Self::Issued(_) => funds.total_issued,
+        }
+    }
+
+    /// The party whose total it is, in an act of `signer`'s.
+    pub fn owner(self, signer: PartyKey) -> PartyKey {
+        if let Self::Issued(party) = self { party } else { signer }
+    }
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -236,12 +287,14 @@ impl Act {
             Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } | Self::Pass { .. } => {
                 Lane::Moves
             }
-            Self::Challenge { .. } | Self::ChallengeMany { .. } | Self::Contradict(_) => {
-                Lane::Challenges
-            }
+            Self::Challenge { .. }
+            | Self::ChallengeMany { .. }
+            | Self::Resume { .. }
+            | Self::Contradict(_) => Lane::Challenges,
             Self::Claim(_) => Lane::Claims,
             Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Raise { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
@@ -260,12 +313,14 @@ impl Act {
         match self {
             Self::Claim(_) | Self::Contradict(_) => 1,
             Self::Challenge { .. }
+            | Self::Resume { .. }
             | Self::ChallengeMany { .. }
             | Self::Dissect { .. }
             | Self::Pick { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Raise { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
@@ -295,6 +350,7 @@ impl Act {
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {
             Self::Challenge { answer, .. }
+            | Self::Resume { answer, .. }
             | Self::Dissect { answer, .. }
             | Self::Pick { answer, .. }
             | Self::Pass { answer, .. }
@@ -304,6 +360,7 @@ impl Act {
             | Self::ChallengeMany { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Raise { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
@@ -334,15 +391,20 @@ impl Act {
             Self::NameStandby { standby, .. } if *standby == Some(signer) => {
                 Err(Refusal::malformed("a server cannot be its own standby; name another key"))
             }
+            Self::Raise { from, to, .. } if to <= from => {
+                Err(Refusal::malformed("a raise must lead to a higher total than it starts from"))
+            }
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }
+            | Self::Resume { .. }
             | Self::ChallengeMany { .. }
             | Self::Dissect { .. }
             | Self::Pick { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Raise { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }

@@ -81,7 +81,8 @@ impl AuditStatus {
 pub struct AuditView {
     /// Where it stands.
     pub status: AuditStatus,
-    /// Whether the order asked for it. The user then pays for a pass, and otherwise the server does.
+    /// Whether the order asked for it. The user then pays for a pass, unless the answer falls. Otherwise the
+    /// server does.
     pub is_ordered: bool,
     /// What a pass earns.
     pub price: Credits,

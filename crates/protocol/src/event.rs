@@ -30,7 +30,7 @@ pub enum Event {
         deadline: LogTime,
         /// From when a standby should work the dissection out, if it has not been made.
         standby_at: LogTime,
-        /// What is added to the deadline if it is missed, with a standby named and nothing lodged.
+        /// What is added to the deadline if it is missed, with a standby that has not lodged it.
         grace_ms: u64,
         /// Where the dissection stands among the moves that are owed.
         sequence: SequenceNo,

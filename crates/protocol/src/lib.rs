@@ -31,7 +31,7 @@ mod speed;
 mod tokens;
 mod units;
 
-pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
+pub use act::{Act, Lane, MAX_ACT_BYTES, Offer, Total};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{

@@ -89,14 +89,20 @@ impl AnswerId {
         model: Root,
         task: &Task,
     ) -> Self {
-        let hash = |context, bytes: Vec<u8>| {
-            tollgate_meter::charge_hashes(1, bytes.len());
-            blake3::derive_key(context, &bytes)
-        };
-        let purchase = hash("tollgate 1 purchase", encode(&(cluster, user, nonce)));
-        let mut id = hash("tollgate 1 answer", encode(&(purchase, model, task)));
+        let purchase = Self::of_purchase(cluster, user, nonce).0;
+        let mut id = Self::hash("tollgate 1 answer", encode(&(purchase, model, task)));
         id[..Self::PURCHASE_BYTES].copy_from_slice(&purchase[..Self::PURCHASE_BYTES]);
         Self(id)
+    }
+
+    /// An id that no answer has, but whose purchase is that of every answer with this nonce.
+    pub fn of_purchase(cluster: ClusterId, user: PartyKey, nonce: [u8; 16]) -> Self {
+        Self(Self::hash("tollgate 1 purchase", encode(&(cluster, user, nonce))))
+    }
+
+    fn hash(context: &str, bytes: Vec<u8>) -> [u8; 32] {
+        tollgate_meter::charge_hashes(1, bytes.len());
+        blake3::derive_key(context, &bytes)
     }
 }
 

@@ -59,8 +59,12 @@ fn read_parts<R: Clone + BorshDeserialize>(
             }
         }
     }
-    let parts = Vec::<Result<Part<R>, Refusal>>::deserialize_reader(reader)?;
-    Ok(parts.into_iter().map(|part| part.map(|Part(done)| done)).collect())
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > crate::Answers::MOST {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "no act has so many parts"));
+    }
+    let read = |_| Result::<Part<R>, Refusal>::deserialize_reader(reader);
+    (0..count).map(read).map(|part| Ok(part?.map(|Part(done)| done))).collect()
 }
 
 impl Done {
@@ -194,6 +198,12 @@ pub enum Refusal {
     /// A key that has an offer or a pending answer can take no seat, and one with a seat cannot sell.
     #[error("one key cannot both sell answers and hold a seat; use another key")]
     SellerAndAuditor,
+    /// Another act has moved the total. No copy of this [raise](crate::Act::Raise) has taken effect, or ever will.
+    #[error("another act has moved the total; read it again, and raise it from there")]
+    Overtaken,
+    /// The judge cannot tell whether a copy of this [raise](crate::Act::Raise) has taken effect.
+    #[error("the judge cannot tell whether this was done before; look at the account")]
+    Forgotten,
 }
 
 impl Refusal {

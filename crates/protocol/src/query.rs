@@ -320,6 +320,8 @@ pub struct AnswerView {
     pub games: Page<GameView>,
     /// Whether any games that it had have been [pruned](crate::Act::Prune). A mirror keeps them.
     pub is_pruned: bool,
+    /// The answering replica's signature of the receipt, if the query was for [no games](Query::NO_GAMES).
+    pub signature: Option<[u8; 64]>,
 }
 
 impl AnswerView {
@@ -340,8 +342,11 @@ pub struct GameView {
     pub interval: Interval,
     /// None while it is open.
     pub verdict: Option<Verdict>,
-    /// What it has paid in fees, before any repayment.
+    /// What it has paid in fees since it began or was last resumed, before any repayment.
     pub fees: Credits,
+    /// How often it has been lost by timeout and then resumed, up to 255. Each of those losses stands,
+    /// and `verdict` is that of the play since.
+    pub resumptions: u8,
 }
 
 /// One game, from the whole run down to where it has got to.
@@ -382,7 +387,7 @@ pub struct Duty {
     pub deadline: Option<LogTime>,
     /// Where it stands among the moves that are owed; none while the party owes no move here.
     pub sequence: Option<SequenceNo>,
-    /// What is yet to be added to a dissection's deadline if it is missed, with a standby named and nothing lodged.
+    /// What is yet to be added to a dissection's deadline if it is missed, with a standby that has not lodged it.
     pub grace_ms: u64,
     /// Whether it is a dissection that the server's present standby has lodged.
     pub is_lodged: bool,

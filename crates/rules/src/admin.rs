@@ -160,7 +160,7 @@ impl Court {
         if signer == self.genesis.operator { Ok(()) } else { Err(Refusal::NotOperator) }
     }
 
-    fn funds(&self, party: Option<AccountNo>) -> Funds {
+    pub fn funds(&self, party: Option<AccountNo>) -> Funds {
         party.map(|party| self.ledger[party].funds()).unwrap_or_default()
     }
 }

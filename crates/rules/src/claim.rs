@@ -51,8 +51,8 @@ impl Court {
         let user = self.ledger.find(claim.order.signer);
         let user = self.ledger.covering(user, Fund::Balance, price + for_audit)?;
         let speed = self.ledger[server].clock.speed;
-        let collateral =
-            Quote::new(settings, self.head.terms, manifest, lengths, speed).collateral(price);
+        let collateral = Quote::new(settings, self.head.terms, manifest, lengths, speed)
+            .collateral_for(price, order.audit);
         self.ledger.covering(Some(server), Fund::Stake, collateral)?;
 
         let answer = Answer {

@@ -33,6 +33,8 @@ pub(crate) struct Dispute {
     pub dissections: Dissections,
     /// A follower counts as one.
     pub open_games: u32,
+    /// Each takes a place in the order of games, as a new game does.
+    resumptions: u32,
     /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
     pub fees_advanced: Credits,
     /// One for each version of the terms under which games have started.
@@ -51,7 +53,8 @@ pub(crate) struct Dispute {
 pub(crate) struct Game {
     pub challenger: AccountNo,
     pub spot: SpotNo,
-    /// In log time, while the challenger's clock is running for a move.
+    /// In log time, while the challenger's clock is running for a move. A lost game has here the time
+    /// of its loss.
     deadline: Option<NonZeroU64>,
     /// The sequence number of its move, if that was owed as soon as it arrived at its spot.
     own_sequence: Option<NonZeroU64>,
@@ -64,7 +67,8 @@ pub(crate) struct Game {
     /// Whether it is an auditor's, for which the seat's bond stands. It locks nothing and pays no fees.
     pub is_backed_by_seat: bool,
     pub fees_paid: u8,
-    /// How many games on its answer started before it.
+    pub resumptions: u8,
+    /// How many games on its answer were started or resumed before it.
     pub earlier_games: u32,
 }
 
@@ -101,6 +105,7 @@ impl Game {
             is_over_cap,
             is_backed_by_seat: false,
             fees_paid: 1,
+            resumptions: 0,
             earlier_games,
         }
     }
@@ -118,6 +123,19 @@ impl Game {
             Standing::Lost(by) => Some(by),
             Standing::Following | Standing::Playing | Standing::Queued => None,
         }
+    }
+
+    /// Whether it is lost, and can never be resumed.
+    pub fn is_beaten(self) -> bool {
+        self.lost().is_some_and(|by| by != By::Timeout)
+    }
+
+    pub fn lost_at(self) -> Option<LogTime> {
+        self.lost().map(|_| LogTime(self.deadline.map_or(0, NonZeroU64::get)))
+    }
+
+    pub fn lose(&mut self, by: By, now: LogTime) {
+        (self.standing, self.deadline) = (Standing::Lost(by), NonZeroU64::new(now.0));
     }
 
     pub fn set_own_sequence(&mut self, sequence: Option<SequenceNo>) {
@@ -138,7 +156,7 @@ impl Item for Game {
     }
 
     fn deadline(&self) -> Option<LogTime> {
-        self.deadline.map(|deadline| LogTime(deadline.get()))
+        self.deadline.filter(|_| self.lost().is_none()).map(|deadline| LogTime(deadline.get()))
     }
 }
 
@@ -153,6 +171,7 @@ impl Dispute {
             dissections: Dissections::default(),
             answer,
             open_games: 0,
+            resumptions: 0,
             fees_advanced: Credits::ZERO,
             wagers: Few::default(),
             stirred: Few::default(),
@@ -222,7 +241,7 @@ impl Dispute {
             self.wagers.push(wager);
         }
         self.open_games += 1;
-        let earlier_games = self.games.len() + self.followers.len();
+        let earlier_games = self.games.len() + self.followers.len() + self.resumptions;
         let game = Game {
             wager: (self.wagers.len() - 1) as u16,
             is_backed_by_seat,
@@ -230,6 +249,14 @@ impl Dispute {
         };
         self.fees_advanced += self.wager(game).fee;
         game
+    }
+
+    /// Puts `entered` in the place of the same challenger's `lost` game. The fees that it paid before stay lost.
+    pub fn reenter(&mut self, entered: Game, lost: Game) -> Game {
+        self.fees_advanced -= self.fees_of(entered);
+        self.resumptions += 1;
+        let resumptions = lost.resumptions.saturating_add(1);
+        Game { spot: lost.spot, behind: lost.behind, fees_paid: 0, resumptions, ..entered }
     }
 
     /// What a game has at risk. Its reserve is what is left of the fees that were set aside.

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, Answers, By, Credits, Done, Event, FIRST_CHALLENGERS, Fund, Interval, NodeIndex,
-    Refusal, Root, SequenceNo, Side, Status, StepIndex,
+    AnswerNo, Answers, By, Credits, Done, Event, FIRST_CHALLENGERS, Fund, Interval, LogTime,
+    NodeIndex, Refusal, Root, SequenceNo, Side, Status, StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -81,6 +81,61 @@ impl Court {
         {
             return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
+        let game = self.wager(dispute, signer, refunds)?;
+        self.ledger.charge_fee(game.challenger, dispute.wager(game).fee);
+        self.head.counts.games += 1;
+        let follows = dispute.followers.enrol(game);
+        if !follows || game.earlier_games < FIRST_CHALLENGERS {
+            self.keep_informed(dispute, game);
+        }
+        if follows {
+            return Ok(Done::Following { ahead: game.earlier_games });
+        }
+        dispute[SpotNo::TOP].arrivals = game.earlier_games;
+        Ok(self.arrive(dispute, game))
+    }
+
+    /// A new key could start the same game afresh, so this buys no delay that was not for sale. It pays no
+    /// fee, since it demands nothing, and it ranks behind every game that has started so far.
+    pub fn resume(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        refunds: bool,
+        at: LogTime,
+    ) -> Result<Done, Refusal> {
+        let lost = dispute.game(signer.ok_or(Refusal::OutOfTurn)?)?;
+        let state = dispute[lost.spot].state;
+        let lost_at = lost.lost_at().ok_or(Refusal::Repeated)?;
+        if lost.is_beaten() || matches!(state, SpotState::Upheld) {
+            return Err(Refusal::GameOver);
+        }
+        if at < lost_at {
+            return Err(Refusal::Repeated);
+        }
+        if at > self.head.now {
+            return Err(Refusal::OutOfTurn);
+        }
+
+        let entered = self.wager(dispute, signer, refunds)?;
+        let mut game = dispute.reenter(entered, lost);
+        self.keep_informed(dispute, game);
+        game.set_own_sequence(Some(self.next_sequence()));
+        // It timed out at a dissection, or else at a step, whose queue it has never left.
+        let is_queued = matches!(state, SpotState::Unproven);
+        game.standing = if is_queued { Standing::Queued } else { Standing::Playing };
+        self.start_clock(dispute, &mut game);
+        dispute.games.put(game);
+        Ok(Done::Accepted)
+    }
+
+    /// Takes what `signer` must put at risk to play, and gives a game at the top that is in no roll yet.
+    fn wager(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        refunds: bool,
+    ) -> Result<Game, Refusal> {
         let answer = &dispute.answer;
         let audit = signer.and_then(|it| Some((it, self.audit_owed_by(answer, it)?.0)));
         let challenger = match audit {
@@ -119,20 +174,9 @@ impl Court {
             }
             self.audit_is_challenged(&mut dispute.answer, auditor, debt);
         }
-        let game = dispute.enter(challenger, wager, is_over_cap, audit.is_some());
-        self.ledger.charge_fee(challenger, dispute.wager(game).fee);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
-        self.head.counts.games += 1;
         self.head.counts.open_games += 1;
-        let follows = dispute.followers.enrol(game);
-        if !follows || game.earlier_games < FIRST_CHALLENGERS {
-            self.keep_informed(dispute, game);
-        }
-        if follows {
-            return Ok(Done::Following { ahead: game.earlier_games });
-        }
-        dispute[SpotNo::TOP].arrivals = game.earlier_games;
-        Ok(self.arrive(dispute, game))
+        Ok(dispute.enter(challenger, wager, is_over_cap, audit.is_some()))
     }
 
     /// The cap refuses no challenge, or a flood could shut every watcher out. One that goes past it
@@ -403,18 +447,21 @@ impl Court {
         }
         match state {
             SpotState::Demanded(_) => {}
-            SpotState::Dissected | SpotState::Unproven => {
-                let stretch = self.stretch(dispute.answer.model);
-                let clock = &mut self.ledger[game.challenger].clock;
-                // A cheater that challenges its own lie wins that game, and so pays nothing for it.
-                let is_own = game.challenger == dispute.answer.server;
-                let owe = if is_own { Clock::owe_unscheduled } else { Clock::owe };
-                let (settings, allowance) = (&self.genesis.settings, clock.allowance);
-                let debt = owe(clock, settings, self.head.now, effort, stretch, allowance);
-                game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
-            }
+            SpotState::Dissected | SpotState::Unproven => self.start_clock(dispute, &mut game),
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }
         dispute.games.put(game);
+    }
+
+    /// Has `game` owe the move at its spot.
+    fn start_clock(&mut self, dispute: &Dispute, game: &mut Game) {
+        let (effort, stretch) = (dispute[game.spot].effort, self.stretch(dispute.answer.model));
+        let clock = &mut self.ledger[game.challenger].clock;
+        // A cheater that challenges its own lie wins that game, and so pays nothing for it.
+        let is_own = game.challenger == dispute.answer.server;
+        let owe = if is_own { Clock::owe_unscheduled } else { Clock::owe };
+        let (settings, allowance) = (&self.genesis.settings, clock.allowance);
+        let debt = owe(clock, settings, self.head.now, effort, stretch, allowance);
+        game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
     }
 }

@@ -15,6 +15,7 @@ use crate::blocks::Blocks;
 use crate::clock::Clock;
 use crate::court::ModelNo;
 use crate::obligations::Obligations;
+use crate::raises::Raises;
 use crate::recent::Recent;
 
 /// An account's place in the order of opening.
@@ -42,6 +43,7 @@ pub(crate) struct Account {
     pub record: Record,
     pub obligations: Obligations,
     pub recent: Recent,
+    pub raises: Raises,
     pub offer_version: u64,
     pub offer: Option<Box<Offer>>,
     pub offer_expires_at: LogTime,
@@ -65,6 +67,7 @@ impl Account {
             record: Record::default(),
             obligations: Obligations::default(),
             recent: Recent::default(),
+            raises: Raises::default(),
             offer_version: 0,
             offer: None,
             offer_expires_at: LogTime(0),

@@ -42,6 +42,7 @@ mod paging;
 mod pruning;
 mod query;
 mod quote;
+mod raises;
 mod recent;
 mod spot;
 mod standby;
@@ -60,8 +61,8 @@ use crate::court::Court;
 pub use crate::outlook::Outlook;
 use crate::paging::Shelf;
 pub use crate::paging::{
-    FIRST_GAMES, FIRST_TOKENS, FORMAT, MemoryStore, Observer, PREFETCHED_CHECKS,
-    ROW_OVERHEAD_BYTES, Store, Table,
+    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, MemoryStore, Observer, PREFETCHED_CHECKS,
+    ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
 };
 pub use crate::quote::{Quote, audit_price, seat_bond};
 pub use crate::tariff::{default_tariff, least_tariff};
@@ -120,8 +121,20 @@ impl Entry {
 
 /// A store that was written under another genesis, or by an incompatible version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this data belongs to another cluster, other settings or another version of the rules")]
-pub struct ForeignStore;
+pub enum ForeignStore {
+    /// Its rows are in this format, which is not [`FORMAT`].
+    #[error(
+        "another release wrote it (version {0} of the rules, not {FORMAT}); use that release, \
+         since nothing converts it"
+    )]
+    Format(u32),
+    /// Its cluster, its keys or its settings differ.
+    #[error(
+        "it is of another cluster, or of other settings than the cluster file has; use the cluster \
+         file that it was written under"
+    )]
+    Genesis,
+}
 
 /// The whole state of the judge.
 pub struct Rules<S> {
@@ -161,6 +174,10 @@ impl<S: Store> Rules<S> {
                 return self
                     .play(*answer, observer, |court, d| court.challenge(d, party, *refunds));
             }
+            Act::Resume { answer, refunds, at } => {
+                return self
+                    .play(*answer, observer, |court, d| court.resume(d, party, *refunds, *at));
+            }
             Act::ChallengeMany { answers, refunds } => {
                 return Ok(self.challenge_many(party, answers, *refunds, observer));
             }
@@ -188,6 +205,7 @@ impl<S: Store> Rules<S> {
             Act::Prune { before } => self.prune(signer, *before),
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
+            Act::Raise { total, from, to, id } => self.court.raise(signer, *total, *from, *to, *id),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
             Act::Confine { version, model } => self.court.confine(party, *version, *model),
             Act::Declare { version, speed } => self.court.declare(party, *version, *speed),

@@ -137,6 +137,7 @@ impl<S: Store> Rules<S> {
             now: self.now(),
             games,
             is_pruned: self.is_pruned(answer.no),
+            signature: None,
         })
     }
 
@@ -148,8 +149,15 @@ impl<S: Store> Rules<S> {
         };
         let spot = self.read(dispute, || dispute.spots.fetch(game.spot.0))?;
         let challenger = self.court.ledger[game.challenger].key;
-        let fees = dispute.fees_of(game);
-        Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict, fees })
+        let (fees, resumptions) = (dispute.fees_of(game), game.resumptions);
+        Some(GameView {
+            challenger,
+            rounds: spot.round,
+            interval: spot.interval,
+            verdict,
+            fees,
+            resumptions,
+        })
     }
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {

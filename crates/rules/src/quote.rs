@@ -5,7 +5,7 @@
 //! reserve    = fee * most rounds
 //! bond       = base + reserve
 //! collateral = multiple * price + enough to leave two reserves after the burn,
-//!              or enough to burn bond + reserve if that is more, + a drawn audit
+//!              or enough to burn bond + reserve if that is more, + an audit
 //! seat bond  = base + multiple * price of the longest replay
 //! ```
 //!
@@ -63,6 +63,13 @@ impl Quote {
         let locked = u128::from((self.bond + self.reserve).0);
         let least = (100 * locked).div_ceil(self.terms.burn_percent.into());
         usual.max(Credits(least.try_into().unwrap_or(u64::MAX))) + for_audit
+    }
+
+    /// The same for an answer whose user may have ordered an audit. The server pays for the pass of one
+    /// that falls, as it does for that of a drawn audit.
+    pub fn collateral_for(&self, price: Credits, is_audit_ordered: bool) -> Credits {
+        let is_extra = is_audit_ordered && self.terms.audit_share_ppm == 0;
+        self.collateral(price) + if is_extra { self.replay } else { Credits::ZERO }
     }
 }
 

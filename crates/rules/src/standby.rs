@@ -13,7 +13,7 @@
 //! game has at most one move that was demanded before it and counts after it.
 //!
 //! A server that is late and comes back may leave an answer less than that. A move that is demanded then
-//! has the difference as its [`Grace`]. If its deadline passes with nothing lodged, the standby takes over all
+//! has the difference as its [`Grace`]. If its deadline passes before the standby has lodged it, that takes over all
 //! the same, and has the grace in which to make the move. What it uses of that comes out of its allowance,
 //! so a cheater gains nothing more.
 
@@ -107,7 +107,7 @@ impl Dispute {
 
 impl Court {
     /// It takes no stake, and holds at once in open games. What an earlier standby has lodged stays
-    /// until the new one replaces it, since it can only take the place of a forfeit.
+    /// until the new one replaces it, since it can only take the place of a forfeit. It does not take that of a grace.
     pub fn name_standby(
         &mut self,
         signer: Option<AccountNo>,
@@ -165,9 +165,10 @@ impl Court {
 
     /// What would be added to the deadline at `spot`, if that were missed now.
     pub fn grace_ms(&self, dispute: &Dispute, spot: SpotNo) -> u64 {
-        let has_standby = self.ledger[dispute.answer.server].standby.is_some();
+        let standby = self.ledger[dispute.answer.server].standby;
         let spot = &dispute[spot];
-        if has_standby && spot.lodged_by.is_none() { spot.grace.unused_ms() } else { 0 }
+        let lodged_by = spot.lodged_by.map(|it| self.ledger[it].key);
+        if standby.is_some() && standby != lodged_by { spot.grace.unused_ms() } else { 0 }
     }
 
     /// The server has missed the deadline at `spot`. Gives the debt anew, if its standby has longer.

@@ -238,7 +238,7 @@ impl Court {
                 }
             }
             Chore::Audit(chore) => {
-                self.do_audit_chore(dispute, chore)?;
+                self.do_audit_chore(&mut dispute.answer, chore);
                 return Ok(4);
             }
             Chore::Pay => {
@@ -263,10 +263,11 @@ impl Court {
                 dispute.spots.tighten_earliest();
                 return Ok(());
             };
-            if dispute[no].lodged_by.is_some() {
-                self.take_over(dispute, no)?;
-            } else if self.add_grace(dispute, no).is_none() {
-                self.defeat(dispute, By::Timeout);
+            if self.add_grace(dispute, no).is_none() {
+                match dispute[no].lodged_by {
+                    Some(_) => self.take_over(dispute, no)?,
+                    None => self.defeat(dispute, By::Timeout),
+                }
             }
             dispute.answer.server
         } else {

@@ -4,7 +4,7 @@ use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Side, Status
 
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Dispute, Game, Standing, Wager};
+use crate::dispute::{Dispute, Game, Wager};
 use crate::ledger::AccountNo;
 
 impl Court {
@@ -59,7 +59,7 @@ impl Court {
         if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.waive(debt);
         }
-        game.standing = Standing::Lost(by);
+        game.lose(by, self.head.now);
         dispute.games.put(game);
         let Wager { bond, reserve, .. } = dispute.wager(game);
         // A game past its challenger's cap pays for the time that it added with all that it locked.
@@ -115,6 +115,7 @@ impl Court {
     /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can
     /// divert. The rest, which stays locked, is the reward for the caller to hand out.
     fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
+        self.repay_pass(answer);
         let burned = answer.collateral.percent(self.head.terms.burn_percent);
         self.ledger.release(answer.payer(), answer.payer(), answer.price);
         self.ledger.burn(answer.server, burned);

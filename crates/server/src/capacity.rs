@@ -35,10 +35,10 @@ pub enum Full {
          it sells again once it has its processors back"
     )]
     Lagging,
-    /// It has been started on a slower machine.
+    /// It has been started on a slower machine, or on a GPU without the standby that it had.
     #[error(
         "it has declared a speed of {declared}, and measures only {measured}; its pending answers \
-         are at risk, so move it back to a machine as fast as before"
+         are at risk, so move it back to a machine as fast as before, with any standby that it had"
     )]
     Slowed {
         /// What its deadlines are set for.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
 
@@ -13,6 +14,8 @@ use crate::{Config, OpenError};
 
 /// How soon an offer that the judge has refused is posted again.
 const RETRY: Duration = Duration::from_secs(10);
+/// How often it reads whether another process with its key has taken its listing.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -37,9 +40,15 @@ pub(crate) struct OpenProvider {
     renewals: JoinHandle<()>,
 }
 
+impl OpenProvider {
+    pub fn stop_renewing(&self) {
+        self.renewals.abort();
+    }
+}
+
 impl Drop for OpenProvider {
     fn drop(&mut self) {
-        self.renewals.abort();
+        self.stop_renewing();
     }
 }
 
@@ -97,7 +106,29 @@ async fn keep_listed(party: Party, offer: Offer, is_fresh: bool) {
                 RETRY
             }
         };
-        tokio::time::sleep(pause).await;
+        _ = timeout(pause, until_displaced(&party, &offer)).await;
+        // An offer would undo the key's change of model, and leave it with answers to defend on both.
+        let mut has_changed = false;
+        while listing(&party).await.map_or(has_changed, |listed| listed.model != offer.model) {
+            tracing::error!(key = %party.key(), "this key has changed model; stop this process");
+            has_changed = true;
+            sleep(BETWEEN_LOOKS).await;
+        }
         posted = party.offer(Some(offer.clone())).await;
+    }
+}
+
+async fn listing(party: &Party) -> Option<Offer> {
+    party.client().account(party.key()).await?.offer
+}
+
+/// Waits until the judge lists another offer of the party's. The process that made it may have gone since. If
+/// it has not, the two take turns, and either can sell.
+async fn until_displaced(party: &Party, offer: &Offer) {
+    loop {
+        sleep(BETWEEN_LOOKS).await;
+        if listing(party).await.is_some_and(|listed| listed != *offer) {
+            return tracing::warn!(key = %party.key(), "another process with this key has made an offer");
+        }
     }
 }

@@ -318,7 +318,7 @@ impl Sale {
             lengths,
             self.provider().capacity.declared(),
         );
-        quote.collateral(self.order.body.tariff.price(lengths))
+        quote.collateral_for(self.order.body.tariff.price(lengths), self.order.body.audit)
     }
 
     fn provider(&self) -> &OpenProvider {

@@ -193,6 +193,11 @@ impl Server {
         }
     }
 
+    /// Posts its offers no more, since they would displace a successor's.
+    pub fn stop_renewing(&self) {
+        self.0.providers.values().for_each(OpenProvider::stop_renewing);
+    }
+
     /// Waits until no order is under way.
     pub async fn drained(&self) {
         let _ = self.0.sales.subscribe().wait_for(BTreeMap::is_empty).await;

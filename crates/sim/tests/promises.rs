@@ -166,3 +166,13 @@ fn every_promise_holds_in_thousands_of_runs() {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }
 }
+
+/// Known issue X18.
+#[test]
+#[should_panic(expected = "log time has gained under a second")]
+fn log_time_keeps_its_pace_through_two_elections_among_three_replicas() {
+    let threads = NonZeroUsize::MIN;
+    let campaign = Campaign { seed: 640_100_428, runs: 1, kind: None, threads, stops_early: true };
+    let summary = campaign.conduct(|_, _| {}).unwrap();
+    assert_holds_through(&summary, &[]);
+}

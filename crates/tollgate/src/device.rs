@@ -38,6 +38,10 @@ impl FromStr for Device {
 
 #[derive(clap::Args)]
 pub struct DeviceArg {
+    // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With
+    // older kernels, that replayed a typical 7B answer in 31 ms (docs/benchmarks.md), where a
+    // processor takes tens of core-seconds. Turn it on for a large model, once `bench/gpu.sh` has
+    // passed on that GPU. See journal/cuda.md and journal/bug-X6-kernels-on-no-gpu.md.
     /// What runs the model: cpu, cuda, or cuda:N for GPU number N. No result depends on it
     #[arg(long, env = "TOLLGATE_DEVICE", default_value = "cpu")]
     pub device: Device,
@@ -63,6 +67,10 @@ pub struct Hardware {
     /// Memory for runs that are in dispute, or may come to be [default: a sixteenth of all]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
+    // Reuse is off by default only for a model as small as `tiny`, where it would hold gigabytes to
+    // save a millisecond. On smollm2 it cut the first token of a chat's later turn from 2.7 s to
+    // 0.14 s, on one thread. Turn it on for `tiny` only to try reuse itself. See
+    // journal/prefixes.md.
     /// Memory for the starts of recent runs, which later prompts need not run again; 0 keeps none
     /// [default: half of --cache-mib, or 0 for a model as small as tiny]
     #[arg(long, value_name = "MIB")]

@@ -18,12 +18,18 @@ pub struct Args {
     /// The data directory of a mirror on this machine, whose archive it reads
     #[arg(long, value_name = "DIR")]
     mirror: PathBuf,
+    // Shows tokens as text, and runs overturned answers again; that gain was not measured. It is
+    // off by default because it needs the model's file. Name each model that this machine has. No
+    // journal entry covers this flag; see docs/explorer.md.
     /// A model whose tokens to show as text, and whose overturned answers to run again; may be repeated
     #[arg(long)]
     model: Vec<ModelName>,
     /// A name to show for a watcher; may be repeated
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     watcher: Vec<(PartyKey, String)>,
+    // Adds the playground, where visitors buy with their own API keys; there is no gain to measure.
+    // It is off by default because it needs a gateway. Turn it on to let visitors try the market.
+    // See journal/explorer.md.
     /// The gateway that the playground buys from, such as http://127.0.0.1:8400/v1 [default: no playground]
     #[arg(long, value_name = "URL", value_parser = plain_url)]
     gateway: Option<Uri>,

@@ -32,6 +32,10 @@ pub struct Args {
     /// A JSON object that maps each API key to the key file of the user who pays
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
+    // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
+    // no ticket waited from 0.3 s to over 10 (journal/bonded-parties-first.md). The gain over a
+    // user's ticket, which is the default, was not measured (journal/bug-W11-buyer-kept-out.md). It
+    // is off by default because it needs a stake. Turn it on if strangers can reach the judge.
     /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it,
     /// and log time waits for its contradictions [default: one of its users' keys]
     #[arg(long, value_name = "FILE")]
@@ -45,6 +49,10 @@ pub struct Args {
     /// The most that a server may ask for a token [default: 20 times the least that the judge lists]
     #[arg(long, value_name = "CREDITS")]
     max_price: Option<u64>,
+    // Lets the gateway buy from servers on a private network; there is no gain to measure. It is
+    // off by default because any server could otherwise have the gateway dial into the buyer's
+    // network. Name only the networks where your servers are. The nearest journal entry is
+    // journal/routing.md; the reason is attack 25 in docs/security.md.
     /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
     /// or loopback if all the replicas are there]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]

@@ -13,7 +13,10 @@ use tokio::time::{sleep, timeout};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Relay};
 use tollgate_node::{Probes, Stop};
-use tollgate_wire::{Dial, Directory, FileError, MirrorUrl, Pace, REPLICAS, ReplicaId};
+use tollgate_wire::{
+    Dial, Directory, FileError, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS, ReplicaId,
+    mistakes_tickets,
+};
 
 /// A client stays connected to one replica. To know that it could turn to the others, a party
 /// visits each about this often.
@@ -23,6 +26,8 @@ const FIRST_REVISIT: Duration = Duration::from_secs(1);
 const SLOWEST_REVISIT: Duration = Duration::from_secs(30);
 /// Longer than an election, so that one is seldom worth a line in the log.
 const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often a party that hears no replica asks whether their release is the cause.
+const RELEASE_PAUSE: Duration = Duration::from_secs(5);
 
 /// The cluster in `file`. Replicas' new addresses are remembered in the cache, which every role and
 /// command has, and in the role's `data` if it has that, so that either may be emptied.
@@ -68,6 +73,7 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
     });
     let (visits, reached) = watch::channel([None; REPLICAS]);
     tokio::spawn(visit_all(directory.clone(), visits));
+    tokio::spawn(log_other_releases(client.clone(), directory.clone()));
     tokio::spawn(log_changes(reached.clone()));
     probes.gauge("replicas_reached", "Replicas that kept up when last visited", move || {
         reached.borrow().iter().filter(|&&it| it == Some(true)).count() as f64
@@ -128,6 +134,21 @@ async fn visit(directory: &Directory, replica: usize) -> bool {
 fn around(pause: Duration) -> Duration {
     let [lot] = tollgate_wire::random();
     pause * (128 + u32::from(lot)) / 256
+}
+
+/// Says so, once for each outage, if `client` hears no replica because they cannot read its tickets.
+async fn log_other_releases(client: Client, directory: Directory) {
+    let mut is_logged = false;
+    for replica in (0..REPLICAS).cycle() {
+        sleep(around(RELEASE_PAUSE)).await;
+        let address = directory.cluster().replicas.swap_remove(replica).parties;
+        if client.is_ready() {
+            is_logged = false;
+        } else if !is_logged && mistakes_tickets(&address).await {
+            tracing::error!("cannot use replica {replica}, at {address}: {OTHER_RELEASE}");
+            is_logged = true;
+        }
+    }
 }
 
 async fn log_changes(mut visits: watch::Receiver<Reached>) {

@@ -24,6 +24,7 @@ mod party;
 mod patience;
 mod perplexity;
 mod quote;
+mod raise;
 mod run;
 mod server;
 mod settings;

@@ -21,6 +21,9 @@ pub struct Args {
     /// How many to make at once, which does not change the result [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    // Saves the runs after the first failure; that gain was not measured. It is off by default, so
+    // that every seed is reported. Turn it on when one failing seed is enough. No journal entry
+    // covers this flag; the nearest is journal/simulator.md.
     /// End with the first run that breaks a promise
     #[arg(long)]
     stop_early: bool,

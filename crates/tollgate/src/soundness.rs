@@ -6,6 +6,7 @@
 //! plays out what is open and stakes nothing more.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use tokio::sync::{Notify, watch};
@@ -17,13 +18,21 @@ const REST_RATIO: u32 = 20;
 #[derive(Default)]
 pub struct Soundness {
     doubt: Notify,
+    /// The doubts that no hashing has cleared yet.
+    open_doubts: AtomicU64,
     fault: watch::Sender<Option<String>>,
 }
 
 impl Soundness {
     /// Something has been lost or refused that bad weights would explain.
     pub fn doubt(&self) {
+        self.open_doubts.fetch_add(1, Ordering::SeqCst);
         self.doubt.notify_one();
+    }
+
+    /// Whether nothing speaks against what this machine computes.
+    pub fn is_trusted(&self) -> bool {
+        self.open_doubts.load(Ordering::SeqCst) == 0 && self.fault.borrow().is_none()
     }
 
     /// The judge has shown that this machine computed wrongly, since `what` has happened.
@@ -57,12 +66,14 @@ impl Soundness {
         loop {
             self.doubt.notified().await;
             let start = Instant::now();
+            let doubts = self.open_doubts.load(Ordering::SeqCst);
             if !tokio::task::spawn_blocking(is_whole.clone()).await.unwrap_or(false) {
                 return anyhow::anyhow!(
                     "the model's weights have changed since the start; start again at once, which \
                      imports them anew, and check this machine's disk and memory"
                 );
             }
+            self.open_doubts.fetch_sub(doubts, Ordering::SeqCst);
             tokio::time::sleep(start.elapsed() * REST_RATIO).await;
         }
     }
@@ -70,7 +81,7 @@ impl Soundness {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::atomic::AtomicUsize;
 
     use super::*;
 
@@ -86,5 +97,29 @@ mod tests {
         let error = soundness.guard_with(is_whole).await;
         assert!(error.to_string().contains("weights have changed"));
         assert_eq!((hashings.load(Ordering::Relaxed), soundness.fault()), (3, None));
+        assert!(!soundness.is_trusted());
+    }
+
+    #[tokio::test]
+    async fn a_machine_is_trusted_again_once_its_weights_are_hashed_unless_it_is_condemned() {
+        let soundness = Soundness::default();
+        let until_hashed = async || {
+            let is_hashed = async {
+                while soundness.open_doubts.load(Ordering::SeqCst) > 0 {
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::select! {
+                error = soundness.guard_with(|| true) => panic!("{error}"),
+                () = is_hashed => {}
+            }
+        };
+        soundness.doubt();
+        assert!(!soundness.is_trusted());
+        until_hashed().await;
+        assert!(soundness.is_trusted());
+        soundness.condemn("it has lost");
+        until_hashed().await;
+        assert!(!soundness.is_trusted());
     }
 }

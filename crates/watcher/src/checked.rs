@@ -11,7 +11,7 @@ use tollgate_protocol::AnswerNo;
 /// A bit for each answer, in words of 64 under their numbers. Words with no bit set are left out.
 pub type Words = BTreeMap<u64, u64>;
 
-/// A set of answers that its clones share. A wrong answer is not in it until the judge has heard of it.
+/// A set of answers that its clones share. A wrong answer is not in it until its game is over for good.
 #[derive(Clone, Default)]
 pub struct Checked(Arc<Mutex<Words>>);
 

@@ -240,6 +240,10 @@ async fn ask_judge(client: Client, read: Read, claimed: AnswerNo) -> Update {
     match read {
         Read::Overview => {
             let overview = client.overview().await;
+            // It passes over the closed answers unread, so it must learn which those were.
+            if let Some(last_closed) = overview.first_open.0.checked_sub(1) {
+                client.landmark_at(AnswerNo(last_closed)).await;
+            }
             let claimed = AnswerNo(overview.counts.claimed);
             Box::new(move |worklist| worklist.handle_overview(overview.first_open, claimed))
         }

@@ -46,7 +46,9 @@ impl Handful {
                 (self.accuse)(transcript);
             }
             Check::Audited => self.audited.push(transcript.answer),
-            Check::Right | Check::Challenged => self.checked.insert(transcript.answer),
+            Check::Right => self.checked.insert(transcript.answer),
+            // That game may time out, and a later life must then find the lie again.
+            Check::Challenged => {}
         }
         !self.unchecked.is_empty()
     }

@@ -32,12 +32,15 @@ pub struct EncodedBulletin {
     gap: bool,
     #[prost(bytes = "bytes", repeated, tag = "4")]
     events: Vec<Bytes>,
+    #[prost(fixed64, tag = "5")]
+    seal: u64,
 }
 
 impl EncodedBulletin {
     fn new(bulletin: &Bulletin, encode: impl FnMut(&Event) -> Bytes) -> Self {
         let Bulletin { cursor, now, gap, ref events } = *bulletin;
-        Self { cursor: cursor.0, now: now.0, gap, events: events.iter().map(encode).collect() }
+        let events = events.iter().map(encode).collect();
+        Self { cursor: cursor.index, now: now.0, gap, events, seal: cursor.seal }
     }
 }
 
@@ -51,13 +54,13 @@ impl Convert<EncodedBulletin> for Bulletin {
     }
 
     fn from_proto(bulletin: EncodedBulletin) -> Result<Self, BadMessage> {
-        let EncodedBulletin { cursor, now, gap, events } = bulletin;
+        let EncodedBulletin { cursor: index, now, gap, events, seal } = bulletin;
         let decode = |bytes| {
             let event = proto::Event::decode(bytes).map_err(|_| BadMessage("an event is garbled"));
             Event::from_proto(event?)
         };
         let events = events.into_iter().map(decode).collect::<Result<_, _>>()?;
-        Ok(Self { cursor: Cursor(cursor), now: LogTime(now), gap, events })
+        Ok(Self { cursor: Cursor { index, seal }, now: LogTime(now), gap, events })
     }
 }
 
@@ -116,7 +119,7 @@ fn an_event_is_encoded_once_and_never_taken_for_another_on_its_answer() {
             server: tollgate_protocol::PartyKey([server; 32]),
         };
         let events = servers.map(cleared).collect();
-        Bulletin { cursor: Cursor(1), now: LogTime(2), gap: false, events }
+        Bulletin { cursor: Cursor { index: 1, seal: 3 }, now: LogTime(2), gap: false, events }
     };
     let encodings = Encodings::default();
     let [first, second] = [0..2, 1..20].map(|servers| encodings.of(&bulletin(servers)));

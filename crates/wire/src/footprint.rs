@@ -106,7 +106,7 @@ mod tests {
         fn no_list_takes_more_than_was_reckoned(count in 0..3000usize, number: u32, shift in 0..32u32) {
             let (keys, number) = (vec![Bytes::new(); count], number >> shift);
             let topics = proto::Topics { servers: keys.clone(), auditors: keys, ..<_>::default() };
-            let (feed, bytes) = receive(&proto::FeedRequest { after: None, topics: Some(topics) });
+            let (feed, bytes) = receive(&proto::FeedRequest { after: None, after_seal: 0, topics: Some(topics) });
             let topics = feed.topics.unwrap();
             let taken = held(&topics.servers) + held(&topics.auditors);
             prop_assert!((taken..=2 * taken + 256).contains(&bytes));

@@ -136,7 +136,30 @@ pub enum Response {
 
 /// A place in the feed. It means the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Cursor(pub u64);
+pub struct Cursor {
+    /// That of the last entry before it.
+    pub index: u64,
+    /// It tells this log from one that has lost entries and grown as long again. With 0, nothing is compared.
+    /// The low half is from the log's hash there, and the high half is the [milestone](Self::milestone).
+    pub seal: u64,
+}
+
+impl Cursor {
+    /// The place after entry `index` of any log.
+    pub fn at(index: u64) -> Self {
+        Self { index, seal: 0 }
+    }
+
+    /// From the log's hash at an earlier entry of the same term, which replicas remember for far longer.
+    pub fn milestone(self) -> u32 {
+        (self.seal >> 32) as u32
+    }
+
+    /// Whether they are the same place in different logs.
+    pub fn is_at_odds_with(self, other: Self) -> bool {
+        self.index == other.index && self.seal != other.seal && self.seal != 0 && other.seal != 0
+    }
+}
 
 /// A stretch of the feed. While the log moves they keep coming, even with no events.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -27,6 +27,7 @@ mod service;
 mod socket;
 mod ticket;
 mod tls;
+mod unread;
 
 pub use cluster::{Addresses, Cluster};
 pub use directory::Directory;
@@ -45,7 +46,7 @@ pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, REQUESTS, http2_server, server, service};
-pub use socket::peer_channel;
+pub use socket::{OTHER_RELEASE, mistakes_tickets, peer_channel};
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 pub use tollgate_protocol::REPLICAS;
 

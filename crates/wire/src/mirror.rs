@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use tonic::transport::{Endpoint, Uri};
 
 use crate::remote::{Remote, tuned};
+use crate::unread::Unread;
 use crate::{Dial, Judge, ReplicaId, Unavailable};
 
 /// Where a mirror relays, such as `http://mirror.example:8470`. It is dialled as a cluster of one.
@@ -41,9 +42,10 @@ impl Dial for MirrorUrl {
     fn dial(&self, _: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
         let url = self.0.clone();
         async move {
-            let channel = tuned(Endpoint::from(url.clone())).connect().await;
+            let unread = Unread::default();
+            let channel = unread.connect(tuned(Endpoint::from(url.clone()))).await;
             let channel = channel.map_err(|_| Unavailable(format!("cannot reach {url}")))?;
-            Ok(Arc::new(Remote::untrusted(channel)) as _)
+            Ok(Arc::new(Remote::untrusted(channel, unread)) as _)
         }
         .boxed()
     }

@@ -23,6 +23,7 @@ use crate::convert::Convert;
 use crate::footprint::list_bytes;
 use crate::proto::judge_client::JudgeClient;
 use crate::socket::{Received, channel};
+use crate::unread::Unread;
 use crate::{
     Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, LogPart, LogRequest, Pace, Pulse,
     ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
@@ -88,7 +89,8 @@ fn first_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
 #[derive(Clone)]
 struct Line {
     channel: Channel,
-    is_trusted: bool,
+    /// None if it is trusted.
+    unread: Option<Unread>,
 }
 
 impl Service<hyper::Request<Body>> for Line {
@@ -101,9 +103,7 @@ impl Service<hyper::Request<Body>> for Line {
     }
 
     fn call(&mut self, request: hyper::Request<Body>) -> Self::Future {
-        if self.is_trusted {
-            return self.channel.call(request).boxed();
-        }
+        let Some(unread) = self.unread.clone() else { return self.channel.call(request).boxed() };
         let list_bytes = match request.uri().path().rsplit('/').next() {
             Some("Ask") => list_bytes::<proto::Reply>,
             Some("Feed") => list_bytes::<proto::Bulletin>,
@@ -118,7 +118,8 @@ impl Service<hyper::Request<Body>> for Line {
             })
         };
         let guard = move |body: Body| {
-            let messages = whole_messages(body.into_data_stream(), MAX_RELAYED_BYTES);
+            let frames = body.into_data_stream().inspect(move |_| unread.handle_frame());
+            let messages = whole_messages(frames, MAX_RELAYED_BYTES);
             Body::new(StreamBody::new(messages.and_then(admit)))
         };
         self.channel.call(request).map_ok(move |response| response.map(guard)).boxed()
@@ -149,15 +150,15 @@ impl Remote {
             let channel = channel.await.map_err(|error| {
                 Unavailable(format!("cannot reach {address}: {}", first_cause(&*error)))
             })?;
-            let line = Line { channel, is_trusted: true };
+            let line = Line { channel, unread: None };
             let client = JudgeClient::new(line).max_decoding_message_size(MAX_REPLY_BYTES);
             Ok(Self { client, received, directory: None, superseded: pending().boxed().shared() })
         }
     }
 
     /// A mirror at the other end of `channel`.
-    pub(crate) fn untrusted(channel: Channel) -> Self {
-        let line = Line { channel, is_trusted: false };
+    pub(crate) fn untrusted(channel: Channel, unread: Unread) -> Self {
+        let line = Line { channel, unread: Some(unread) };
         let client = JudgeClient::new(line).max_decoding_message_size(MAX_RELAYED_BYTES);
         let received = Received::default();
         Self { client, received, directory: None, superseded: pending().boxed().shared() }
@@ -222,7 +223,8 @@ impl Judge for Remote {
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
         let mut client = self.client.clone();
-        let request = proto::FeedRequest { after: after.to_proto(), topics: topics.to_proto() };
+        let (after, after_seal) = (after.map(|it| it.index), after.map_or(0, |it| it.seal));
+        let request = proto::FeedRequest { after, after_seal, topics: topics.to_proto() };
         receive(async move { client.feed(request).await })
     }
 

@@ -138,10 +138,10 @@ impl judge_server::Judge for Edge {
     }
 
     async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {
-        let proto::FeedRequest { after, topics } = request.into_inner();
+        let proto::FeedRequest { after, after_seal: seal, topics } = request.into_inner();
         let topics: Topics = Convert::from_proto(topics)?;
         let is_shared = topics.only_server().is_none();
-        let bulletins = self.judge.feed(after.map(Cursor), topics);
+        let bulletins = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
         if !is_shared {
             return respond(bulletins);
         }

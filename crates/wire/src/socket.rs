@@ -12,9 +12,9 @@ use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -24,6 +24,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use crate::cluster::tls_name;
 use crate::padding::{Echo, PADDED_HTTP2, Padded};
 use crate::remote::tuned;
+use crate::ticket::MARK;
 use crate::{Cluster, ReplicaId, ReplicaSecrets, TicketKey};
 
 /// A flooded port's kernel drops some requests to connect, and the hellos of some that it seemed to
@@ -40,6 +41,12 @@ const WRITE_BYTES: usize = 512 << 10;
 /// healed TCP would wait about as long again. A slow link is no such case, since some bytes get through.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_MS: u32 = 5000;
+
+/// Why a connection has failed, if a ticket was taken for garbled TLS. The alert that shows so is not
+/// authenticated, so it is only ever put into words. To try again with a weaker ticket, or with none,
+/// would let whoever sends it make a party a stranger.
+pub const OTHER_RELEASE: &str = "it cannot read this release's ticket, so it seems to run an \
+    earlier release; run the same release as the judge";
 
 /// Counts the bytes that arrive on a party's connection.
 pub(crate) type Received = Arc<AtomicU64>;
@@ -92,9 +99,11 @@ fn connect(
         first_attempt(|| {
             let socket = Socket::open(address.clone(), replica, key.clone(), received.clone());
             let (tls, received) = (tls.clone(), received.clone());
+            let has_ticket = key.is_some();
             async move {
                 let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
-                let mut stream = tls.connect(name, socket.await?).await.map_err(explain)?;
+                let stream = tls.connect(name, socket.await?).await;
+                let mut stream = stream.map_err(|error| explain(error, has_ticket))?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
                 let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
                 Ok(Padded::new(stream, received.filter(|_| is_padded).map(Echo::new)))
@@ -103,15 +112,36 @@ fn connect(
     }
 }
 
-/// Puts the [`WAIT_ALERT`](crate::WAIT_ALERT) into words.
-fn explain(error: io::Error) -> io::Error {
+/// Puts the [`WAIT_ALERT`](crate::WAIT_ALERT) into words, and the alert of [`OTHER_RELEASE`].
+fn explain(error: io::Error, has_ticket: bool) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => io::Error::new(
             io::ErrorKind::ResourceBusy,
             "told to wait: the replica has too many parties, and this one is in no dispute",
         ),
+        Some(rustls::Error::AlertReceived(AlertDescription::DecodeError)) if has_ticket => {
+            io::Error::new(io::ErrorKind::Unsupported, OTHER_RELEASE)
+        }
         _ => error,
     }
+}
+
+/// Whether the door at `address` takes a signed ticket for TLS, as [an earlier release's](OTHER_RELEASE) does.
+///
+/// Such a door's alert is mostly lost, for it hangs up before its socket is ready to write. So this
+/// sends a ticket's first byte, and only later enough for a TLS header. It shows no key.
+pub async fn mistakes_tickets(address: &str) -> bool {
+    const PAUSE: Duration = Duration::from_millis(500);
+    const DECODE_ERROR: [u8; 7] = [21, 3, 3, 0, 2, 2, 50];
+    let ask = async {
+        let mut stream = TcpStream::connect(address).await.ok()?;
+        stream.write_all(&[MARK]).await.ok()?;
+        sleep(PAUSE).await;
+        stream.write_all(&[0; 4]).await.ok()?;
+        let mut reply = [0; 7];
+        stream.read_exact(&mut reply).await.ok().map(|_| reply)
+    };
+    timeout(4 * PAUSE, ask).await == Ok(Some(DECODE_ERROR))
 }
 
 /// What comes of whichever attempt ends first.
@@ -214,8 +244,6 @@ impl AsyncWrite for Socket {
 #[cfg(all(test, target_os = "linux"))]
 #[tokio::test]
 async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_acknowledged() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, received) = (port.local_addr().unwrap().to_string(), Received::default());
     let mut socket = Socket::open(address.into(), 0, None, Some(received.clone())).await.unwrap();

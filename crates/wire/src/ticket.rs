@@ -6,18 +6,27 @@
 //!
 //! A ticket travels in the clear. The MAC covers the hello, so whoever copies one cannot finish the
 //! handshake. It covers the replica and the serial number, so that a copy can be told for one.
+//!
+//! Whoever has the replica's key file can make the MAC too. So the party also signs its ticket, and a replica
+//! checks that signature once the MAC has shown it to be worth the time. The MAC covers the signature, or
+//! an eavesdropper could have bad ones checked in the party's name.
 
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tollgate_protocol::{Identity, PartyKey, encode};
+use tollgate_protocol::{ClusterId, Identity, PartyKey, Signable, Signed, encode};
 
 use crate::ReplicaId;
 
 /// A ticket's first byte. No TLS record begins with it.
-const MARK: u8 = b'T';
-const HEADER_BYTES: usize = 1 + 32 + 8 + 2 + 32;
+pub(crate) const MARK: u8 = b'S';
+/// That of a ticket with no signature, as older clients send.
+const UNSIGNED_MARK: u8 = b'T';
+const HEADER_BYTES: usize = 1 + 32 + 8 + 2 + 32 + 64;
+/// Only the party can finish a handshake with the hello that it has signed, wherever that is sent.
+const ANY_CLUSTER: ClusterId = ClusterId([0; 32]);
 /// Room for a hello with a post-quantum key share.
 const MAX_HELLO_BYTES: usize = 2048;
 
@@ -30,9 +39,22 @@ pub const WAIT_ALERT: &[u8] = &[21, 3, 3, 0, 2, 2, 49];
 pub struct TicketKey {
     party: PartyKey,
     secret: [u8; 32],
+    /// Only the party has this.
+    signer: Option<Arc<Identity>>,
 }
 
-/// What follows the mark.
+/// What the party signs.
+#[derive(BorshSerialize)]
+struct Call {
+    serial: u64,
+    hello: [u8; 32],
+}
+
+impl Signable for Call {
+    const PURPOSE: &'static str = "tollgate 1 signed ticket";
+}
+
+/// What follows the mark, before any signature.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
     party: PartyKey,
@@ -50,12 +72,32 @@ pub struct Ticket {
     pub serial: u64,
     hello: blake3::Hash,
     mac: blake3::Hash,
+    signature: Option<[u8; 64]>,
+}
+
+impl Ticket {
+    /// Whether it bears a signature, good or bad.
+    pub fn has_signature(&self) -> bool {
+        self.signature.is_some()
+    }
+
+    /// Whether its party has signed it. That takes far longer to check than the MAC.
+    pub fn is_signed(&self) -> bool {
+        let (body, signer) = (Call { serial: self.serial, hello: self.hello.into() }, self.party);
+        self.signature
+            .is_some_and(|signature| Signed { body, signer, signature }.verify(ANY_CLUSTER).is_ok())
+    }
 }
 
 impl TicketKey {
     /// As the party works it out. None if `replica` is no sound key.
     pub fn of_party(party: &Identity, replica: PartyKey) -> Option<Self> {
-        Some(Self::derive(party.key(), party.shared_secret(replica)?))
+        Some(Self::derive(party.key(), party.shared_secret(replica)?).signing_as(party))
+    }
+
+    /// Has `signer` sign its tickets. They are good only if that is their party.
+    pub fn signing_as(self, signer: &Identity) -> Self {
+        Self { signer: Some(signer.clone().into()), ..self }
     }
 
     /// As a replica works it out, which takes about as long as checking a signature.
@@ -64,7 +106,8 @@ impl TicketKey {
     }
 
     fn derive(party: PartyKey, shared: [u8; 32]) -> Self {
-        Self { party, secret: blake3::derive_key("tollgate 1 ticket", &encode(&(party, shared))) }
+        let secret = blake3::derive_key("tollgate 1 ticket", &encode(&(party, shared)));
+        Self { party, secret, signer: None }
     }
 
     /// `hello`, with a new ticket for `replica` in front of it.
@@ -72,19 +115,35 @@ impl TicketKey {
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let serial = since_epoch.as_nanos() as u64;
         let covered = &hello[..hello.len().min(MAX_HELLO_BYTES)];
-        let mac = self.mac(replica, serial, blake3::hash(covered)).into();
+        let hash = blake3::hash(covered);
+        let call = Call { serial, hello: hash.into() };
+        let signature = self.signer.as_ref().map(|it| it.sign(ANY_CLUSTER, call).signature);
+        let mac = self.mac(replica, serial, hash, signature).into();
         let header = Header { party: self.party, serial, hello_bytes: covered.len() as u16, mac };
-        [&encode(&(MARK, header)), hello].concat()
+        let ticket = match signature {
+            Some(signature) => encode(&(MARK, header, signature)),
+            None => encode(&(UNSIGNED_MARK, header)),
+        };
+        [&ticket, hello].concat()
     }
 
-    /// Whether `ticket` was made with this key, for `replica`.
+    /// Whether `ticket` was made with this key, for `replica`. It may still not be [signed](Ticket::is_signed).
     pub fn accepts(&self, ticket: &Ticket, replica: ReplicaId) -> bool {
         // Hashes are compared in constant time.
-        ticket.party == self.party && self.mac(replica, ticket.serial, ticket.hello) == ticket.mac
+        ticket.party == self.party
+            && self.mac(replica, ticket.serial, ticket.hello, ticket.signature) == ticket.mac
     }
 
-    fn mac(&self, replica: ReplicaId, serial: u64, hello: blake3::Hash) -> blake3::Hash {
-        blake3::keyed_hash(&self.secret, &encode(&(replica, serial, hello.as_bytes())))
+    fn mac(
+        &self,
+        replica: ReplicaId,
+        serial: u64,
+        hello: blake3::Hash,
+        signature: Option<[u8; 64]>,
+    ) -> blake3::Hash {
+        let mut covered = encode(&(replica, serial, hello.as_bytes()));
+        covered.extend(signature.iter().flatten());
+        blake3::keyed_hash(&self.secret, &covered)
     }
 }
 
@@ -115,12 +174,13 @@ impl Opening {
     /// None if `bytes` are too few.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (&first, mut rest) = bytes.split_first()?;
-        if first != MARK {
+        if first != MARK && first != UNSIGNED_MARK {
             return Some(Self { ticket: None, rest: bytes.to_vec() });
         }
         let Header { party, serial, hello_bytes, mac } = Header::deserialize(&mut rest).ok()?;
+        let signature = (first == MARK).then(|| <_>::deserialize(&mut rest)).transpose().ok()?;
         let hello = blake3::hash(rest.get(..hello_bytes.into())?);
-        let ticket = Ticket { party, serial, hello, mac: mac.into() };
+        let ticket = Ticket { party, serial, hello, mac: mac.into(), signature };
         Some(Self { ticket: Some(ticket), rest: rest.to_vec() })
     }
 }
@@ -140,7 +200,7 @@ mod tests {
             let ticket = Opening::parse(bytes).and_then(|opening| opening.ticket);
             ticket.is_some_and(|ticket| {
                 let key = TicketKey::of_replica(judge, ticket.party);
-                key.is_some_and(|key| key.accepts(&ticket, replica))
+                key.is_some_and(|key| key.accepts(&ticket, replica)) && ticket.is_signed()
             })
         };
         assert!(is_good(&sent, &judge, 3));

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use prost::encoding::bytes::encode as put_field;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tollgate_listener::{Listener, http2};
 use tollgate_protocol::{LogTime, PartyKey, Query, Reply, Settings, Terms, Topics};
@@ -36,7 +37,8 @@ impl Judge for Canned {
     }
 
     fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
-        let heartbeat = Bulletin { cursor: Cursor(1), now: LogTime(1), gap: false, events: vec![] };
+        let heartbeat =
+            Bulletin { cursor: Cursor::at(1), now: LogTime(1), gap: false, events: vec![] };
         stream::iter([heartbeat]).boxed()
     }
 
@@ -96,4 +98,54 @@ async fn a_reader_takes_a_relay_s_large_parts_and_leaves_at_one_that_would_swell
     let taken: Vec<_> = reader.log(LogRequest::Snapshot).collect().await;
     assert_eq!(taken.len(), 2);
     assert!(taken == parts[..2]);
+}
+
+fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, stream], payload].concat()
+}
+
+/// Each frame of one byte keeps the buffer that it shares with an ignored frame.
+#[tokio::test]
+async fn a_reader_that_is_busy_hangs_up_on_a_relay_that_leaves_many_frames_waiting() {
+    const MOST_BYTES: usize = 256 << 20;
+    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url: MirrorUrl = format!("http://{}", port.local_addr().unwrap()).parse().unwrap();
+    let lying = async {
+        let (mut socket, _) = port.accept().await.unwrap();
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        socket.write_all(&frame(4, 0, 0, &[])).await.unwrap();
+        // Until the call's headers have come.
+        let mut header = [0; 9];
+        while header[3] != 1 {
+            socket.read_exact(&mut header).await.unwrap();
+            let length = u16::from_be_bytes([header[1], header[2]]);
+            socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        }
+        let compacted = [0, 0, 0, 0, 2, 0x10, 1];
+        let opening = [frame(4, 1, 0, &[]), frame(1, 4, 1, &[0x88]), frame(0, 0, 1, &compacted)];
+        socket.write_all(&opening.concat()).await.unwrap();
+        socket
+    };
+    let reading = async {
+        let reader = url.dial(0).await.unwrap();
+        let mut parts = reader.log(LogRequest::Snapshot);
+        assert_eq!(parts.next().await, Some(LogPart::Compacted));
+        (reader, parts)
+    };
+    let (mut socket, _busy_reader) = tokio::join!(lying, reading);
+    let crumb = [frame(0, 0, 1, &[0]), frame(0xee, 0, 0, &[0; 16_000])].concat();
+    for _ in 0..MOST_BYTES / crumb.len() {
+        if socket.write_all(&crumb).await.is_err() {
+            return;
+        }
+    }
+    panic!("the reader holds all that was sent");
+}
+
+#[tokio::test]
+async fn a_reader_that_keeps_up_takes_any_number_of_frames() {
+    let row = Row { table: 0, key: <_>::default(), value: vec![1; 1 << 20].into() };
+    let (endpoint, _) = relay(vec![LogPart::Rows(vec![row]); 100], 256 << 20).await;
+    let reader = endpoint.parse::<MirrorUrl>().unwrap().dial(0).await.unwrap();
+    assert_eq!(reader.log(LogRequest::Snapshot).count().await, 100);
 }

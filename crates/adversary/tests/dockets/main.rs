@@ -1,5 +1,6 @@
 //! The dockets keep track of their games whatever becomes of their messages.
 
+mod absences;
 mod audiences;
 mod order;
 mod world;
@@ -48,7 +49,7 @@ fn assert_overturned_with_no_forfeit(world: &World, wrong: u64, watchers: &Side<
         assert_eq!(view.status, Status::Overturned(By::Step));
         let is_honest = |key| watchers.parties.iter().any(|party| party.key() == key);
         for game in view.games.items.iter().filter(|game| is_honest(game.challenger)) {
-            assert_eq!(game.verdict.unwrap().winner, Winner::Challenger);
+            assert_eq!((game.verdict.unwrap().winner, game.resumptions), (Winner::Challenger, 0));
         }
     }
 }

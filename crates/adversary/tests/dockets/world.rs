@@ -251,6 +251,10 @@ impl<D: Docket + 'static> Side<D> {
                     side.docket.handle_duties(party, &scope, page.items)
                 });
             }
+            Request::Close(answer, None) => {
+                let AnswerView { status, now, .. } = world.view(answer.0);
+                self.later(world, move |side, _| side.docket.handle_status(answer, status, now));
+            }
             Request::Promote(..)
             | Request::Withdraw(..)
             | Request::Close(..)

@@ -32,6 +32,9 @@ fn write_out(game: &Chronicle) -> Result<String, std::fmt::Error> {
 fn compare(name: &str, game: &Chronicle) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/games/golden/{name}.txt"));
     let text = write_out(game).unwrap();
+    // Saves editing the transcripts by hand; there is no gain to measure. It is off by default
+    // because the comparison then cannot fail. Set it after a change that was meant, and read the
+    // diff. No journal entry covers it.
     if std::env::var_os("TOLLGATE_REWRITE").is_some() {
         std::fs::write(&path, &text).unwrap();
     }

@@ -8,7 +8,7 @@ use super::{Archive, party};
 use crate::schema::{integer, maybe_by, maybe_decoded, maybe_number, number};
 use crate::{Answer, Game, Pick, Result, Round, Story};
 
-const SELECT: &str = "SELECT answer, key, name, started_at, lost_by";
+const SELECT: &str = "SELECT answer, key, name, started_at, lost_by, resumptions";
 
 impl Archive {
     /// The `most` first games on an answer, or those that come `after` a challenger's.
@@ -133,5 +133,6 @@ fn game(row: &Row) -> rusqlite::Result<Game> {
         started_at: maybe_number(row, 3)?.map(LogTime),
         picks: Vec::new(),
         lost_by: maybe_by(row, 4)?,
+        resumptions: row.get(5)?,
     })
 }

@@ -49,6 +49,12 @@ pub enum Fact {
         interval: Interval,
         proof: Arc<[u8]>,
     },
+    /// Once more, or `count` times in all.
+    Resumed {
+        answer: AnswerNo,
+        challenger: PartyKey,
+        count: Option<u8>,
+    },
     Lost {
         answer: AnswerNo,
         challenger: PartyKey,
@@ -78,6 +84,7 @@ impl Fact {
         let Ok(done) = outcome else { return };
         match *act {
             Act::Challenge { answer, .. } => note(Self::Challenged { answer, challenger }),
+            Act::Resume { answer, .. } => note(Self::Resumed { answer, challenger, count: None }),
             Act::ChallengeMany { .. } => {
                 let Done::Each(outcomes) = done else { return };
                 for (part, outcome) in act.parts().into_iter().flatten().zip(outcomes) {

@@ -23,8 +23,13 @@ pub fn copy(
         note(Fact::Claimed(transcript.into()));
     }
     loop {
-        for GameView { challenger, rounds, verdict, .. } in std::mem::take(&mut view.games.items) {
+        for GameView { challenger, rounds, verdict, resumptions, .. } in
+            std::mem::take(&mut view.games.items)
+        {
             note(Fact::Challenged { answer, challenger });
+            if resumptions > 0 {
+                note(Fact::Resumed { answer, challenger, count: Some(resumptions) });
+            }
             if let Some(verdict) = verdict.filter(|it| it.winner == Side::Server) {
                 note(Fact::Lost { answer, challenger, by: verdict.by });
             }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_protocol::{
-    Act, AnswerNo, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal,
+    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal,
 };
 
 use self::changes::{Changes, Fact};
@@ -54,12 +54,12 @@ pub struct Recorder {
 impl Recorder {
     /// Opens the archive in `directory`, or makes one. [`resume`](Self::resume) must come next.
     pub fn open(directory: &Path, genesis: &Genesis) -> Result<Self> {
-        let db = schema::open_to_write(directory, genesis)?;
+        let (db, mark) = schema::open_to_write(directory, genesis)?;
         let head: Head = schema::single(&db, "head")?;
         Ok(Self {
             directory: directory.to_owned(),
             arity: genesis.settings.arity,
-            writer: Writer::start(db)?,
+            writer: Writer::start(db, mark)?,
             flushed_at: (head.now, Instant::now()),
             head,
             is_current: false,
@@ -127,12 +127,15 @@ impl Recorder {
             self.fact_bytes += fact.bytes();
             self.facts.push((Some(now), fact));
         };
+        // A game can time out and be resumed in one entry, and never the other way round.
+        let is_timeout = |it: &&Event| matches!(it, Event::Dismissed { by: By::Timeout, .. });
+        events.iter().filter(is_timeout).filter_map(Fact::of_event).for_each(&mut note);
         for &(signer, acts, outcomes) in batches {
             for (act, outcome) in acts.iter().zip(outcomes) {
                 Fact::of_act(signer, act, outcome, &mut note);
             }
         }
-        events.iter().filter_map(Fact::of_event).for_each(note);
+        events.iter().filter(|it| !is_timeout(it)).filter_map(Fact::of_event).for_each(note);
         for event in events {
             match event {
                 Event::Demanded { .. } | Event::Dissected { .. } | Event::Called { .. } => {}

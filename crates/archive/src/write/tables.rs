@@ -181,6 +181,15 @@ impl<'a> Tables<'a> {
                 self.tallies.entry(answer).or_default()[1] += self.run(update, game)?;
                 Ok(0)
             }
+            Fact::Resumed { answer, challenger, count } => {
+                let game = (count, integer(answer.0), self.party(challenger)?);
+                let update = "UPDATE games
+                              SET lost_by = NULL, resumptions = coalesce(?, min(resumptions + 1, 255))
+                              WHERE answer = ? AND challenger = ?";
+                // A copy's games are counted afresh.
+                self.tallies.entry(answer).or_default()[1] -= self.run(update, game)?;
+                Ok(0)
+            }
             Fact::Picked { answer, challenger, round, segment } => {
                 let (answer, challenger) = (integer(answer.0), self.party(challenger)?);
                 self.run(

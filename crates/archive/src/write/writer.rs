@@ -9,12 +9,11 @@ use rusqlite::Connection;
 
 use super::changes::Changes;
 use super::tables::Tables;
+use crate::checkpoints::{Mark, checkpoint_if_due};
 use crate::{Deviation, Error, Result};
 
 /// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
 const QUEUED: usize = 32;
-/// The write-ahead log is moved into the file when it has this many pages.
-const CHECKPOINT_PAGES: u32 = 16_384;
 
 enum Job {
     Changes(Box<Changes>),
@@ -56,12 +55,12 @@ impl Progress {
 }
 
 impl Writer {
-    pub fn start(db: Connection) -> Result<Self> {
+    pub fn start(db: Connection, mark: Mark) -> Result<Self> {
         let (queue, jobs) = sync_channel(QUEUED);
         let progress = Arc::new(Progress(Mutex::new(Ok(0)), Condvar::new()));
         let told = progress.clone();
         let thread = thread::Builder::new().name("archive".into()).spawn(move || {
-            let run = std::panic::AssertUnwindSafe(|| write(&db, &jobs, &told));
+            let run = std::panic::AssertUnwindSafe(|| write(&db, &mark, &jobs, &told));
             match std::panic::catch_unwind(run) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => told.set(Err((error.kind(), error.to_string()))),
@@ -107,7 +106,7 @@ impl Drop for Writer {
 }
 
 /// All the jobs that are waiting go into one transaction, so a writer that falls behind gets cheaper.
-fn write(db: &Connection, jobs: &Receiver<Job>, progress: &Progress) -> Result<()> {
+fn write(db: &Connection, mark: &Mark, jobs: &Receiver<Job>, progress: &Progress) -> Result<()> {
     let mut tables = Tables::open(db)?;
     let mut done = 0;
     while let Ok(first) = jobs.recv() {
@@ -121,17 +120,7 @@ fn write(db: &Connection, jobs: &Receiver<Job>, progress: &Progress) -> Result<(
         }
         transaction.commit()?;
         progress.set(Ok(done));
-        checkpoint_if_due(db)?;
-    }
-    Ok(())
-}
-
-/// SQLite's own checkpoints give way to readers, so one who always reads would make the log grow
-/// without end. This one waits for those who are reading, which is never long.
-fn checkpoint_if_due(db: &Connection) -> Result<()> {
-    let pages: i64 = db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
-    if pages >= CHECKPOINT_PAGES.into() {
-        db.query_row("PRAGMA wal_checkpoint(RESTART)", [], |_| Ok(()))?;
+        checkpoint_if_due(db, mark)?;
     }
     Ok(())
 }
@@ -140,12 +129,10 @@ fn checkpoint_if_due(db: &Connection) -> Result<()> {
 fn a_write_that_finds_no_room_says_so() {
     let directory = tempfile::tempdir().unwrap();
     let genesis = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
-    drop(crate::Recorder::open(directory.path(), &genesis).unwrap());
-    let db = Connection::open(directory.path().join("archive.sqlite")).unwrap();
-    crate::checksums::define(&db).unwrap();
+    let (db, mark) = crate::schema::open_to_write(directory.path(), &genesis).unwrap();
     // No more pages than it has.
     db.query_row("PRAGMA max_page_count = 1", [], |_| Ok(())).unwrap();
     let large = Deviation { finding: "x".repeat(1 << 20), has_stopped: false };
-    let failure = Writer::start(db).unwrap().send_deviation(large).and_then(Flush::wait);
+    let failure = Writer::start(db, mark).unwrap().send_deviation(large).and_then(Flush::wait);
     assert_eq!(std::io::Error::from(failure.unwrap_err()).kind(), ErrorKind::StorageFull);
 }

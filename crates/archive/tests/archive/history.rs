@@ -49,6 +49,29 @@ fn it_follows_the_collateral_when_a_drawn_audit_is_paid_out_of_it() {
 }
 
 #[test]
+fn it_follows_a_game_that_is_lost_and_resumed() {
+    let script = Script::with_a_resumption();
+    let mut mirror = Mirror::new(&script);
+    for end in 0..=script.entries.len() {
+        mirror.run_to(end);
+        mirror.assert_agrees();
+    }
+    assert_eq!(mirror.archive().head.counts.overturned, 1);
+}
+
+#[test]
+fn so_it_does_if_the_timeout_the_resumption_and_the_end_share_one_entry() {
+    for script in [Script::with_a_resumption(), Script::with_a_vain_resumption()] {
+        for end in [script.resumption() + 1, script.entries.len()] {
+            let mut mirror = Mirror::new(&script);
+            mirror.run_to(script.resumption() - 1);
+            mirror.run_as_one(end);
+            mirror.assert_agrees();
+        }
+    }
+}
+
+#[test]
 fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
     let script = Script::new();
     let archive = Mirror::new(&script).finish();

@@ -7,6 +7,7 @@ mod courtroom;
 #[allow(dead_code, reason = "the rules' own tests use the rest")]
 mod toy;
 
+mod damage;
 mod history;
 mod lists;
 mod restarts;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 use tollgate_archive::Archive;
 use tollgate_protocol::{AnswerRef, LogTime, Status, encode};
@@ -43,6 +43,33 @@ fn after_a_gap_that_ends_at_any_entry_it_says_what_the_rules_say() {
             [snapshot / 2 + 1, snapshot].map(|it| it as u64)
         );
         mirror.assert_agrees();
+    }
+}
+
+#[test]
+fn a_game_that_was_resumed_in_a_gap_is_no_longer_lost() {
+    let script = Script::with_a_resumption();
+    for start in 0..script.entries.len() {
+        let mut mirror = Mirror::new(&script);
+        mirror.run_to(start);
+        mirror.archive();
+        let mut mirror = mirror.restart(script.entries.len().min(start + 2));
+        mirror.finish();
+        mirror.assert_agrees();
+    }
+}
+
+#[test]
+fn a_game_that_was_resumed_in_a_gap_has_the_verdict_that_came_after() {
+    for script in [Script::with_a_resumption(), Script::with_a_vain_resumption()] {
+        for snapshot in [script.resumption() + 1, script.entries.len()] {
+            let mut mirror = Mirror::new(&script);
+            mirror.run_to(script.resumption());
+            mirror.archive();
+            let mut mirror = mirror.restart(snapshot);
+            mirror.finish();
+            mirror.assert_agrees();
+        }
     }
 }
 
@@ -111,9 +138,11 @@ fn close(Mirror { recorder, directory, .. }: Mirror) -> (TempDir, PathBuf) {
     (directory, file)
 }
 
-/// Changes values and leaves their checksums, as rot would.
+/// Changes values and leaves their rows' checksums, as bad memory would. The pages get right ones.
 fn spoil(file: &Path, table: &str, change: &str) {
-    let run = |statement: &str| Connection::open(file).unwrap().execute_batch(statement).unwrap();
+    let open =
+        || Connection::open_with_flags_and_vfs(file, OpenFlags::default(), c"tollgate-checksums");
+    let run = |statement: &str| open().unwrap().execute_batch(statement).unwrap();
     let edit = |from: &str, to: &str| {
         run(&format!(
             "PRAGMA writable_schema = ON;
@@ -180,9 +209,8 @@ fn a_program_without_the_checksums_function_can_read_the_archive() {
     assert_eq!(select.query_map([], |_| Ok(())).unwrap().flatten().count() as u64, claimed);
 }
 
-/// L8, what is left of it: the checksums are of rows, and a search never comes to this one.
+/// A search never comes to the row, so only the page's checksum can show this.
 #[test]
-#[should_panic(expected = "a damaged index hides a row")]
 fn a_flipped_bit_in_an_index_is_refused_or_does_no_harm() {
     let script = Script::new();
     let mut mirror = Mirror::new(&script);

@@ -4,7 +4,7 @@ use tempfile::TempDir;
 use tollgate_archive::{Answers, Archive, Parties, Recorder};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, Genesis, MILLION, Offer, Order, Query,
-    Reply, Tariff,
+    Reply, Settings, Tariff,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
@@ -103,6 +103,43 @@ impl Script {
         script
     }
 
+    /// One lie, whose challenger times out, resumes and wins.
+    pub fn with_a_resumption() -> Self {
+        let settings = Settings { challenge_window_ms: 1_000_000, ..SETTINGS };
+        let mut script = Self::empty(Courtroom::with(settings, 5));
+        let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
+        script.sell(&lie);
+        script.act(WATCHER, Act::challenge(answer));
+        script.round(answer, &lie, (RIVAL, &honest));
+        while script.room.verdict(WATCHER, answer).is_none() {
+            script.wait(1);
+        }
+        script.act(WATCHER, Act::Resume { answer, refunds: true, at: script.room.rules.now() });
+        while script.round(answer, &lie, (WATCHER, &honest)) {}
+        script
+    }
+
+    /// One right answer, whose challenger times out, resumes and loses by a step.
+    pub fn with_a_vain_resumption() -> Self {
+        let settings = Settings { challenge_window_ms: 1_000_000, ..SETTINGS };
+        let mut script = Self::empty(Courtroom::with(settings, 5));
+        let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
+        script.sell(&honest);
+        script.act(RIVAL, Act::challenge(answer));
+        script.round(answer, &honest, (WATCHER, &lie));
+        while script.room.verdict(RIVAL, answer).is_none() {
+            script.wait(1);
+        }
+        script.act(RIVAL, Act::Resume { answer, refunds: true, at: script.room.rules.now() });
+        while script.round(answer, &honest, (RIVAL, &lie)) {}
+        script
+    }
+
+    /// The place of the entry that resumes a game.
+    pub fn resumption(&self) -> usize {
+        self.entries.iter().position(|it| matches!(it, Entry::Act(_, Act::Resume { .. }))).unwrap()
+    }
+
     fn sell_and_draw(&mut self, run: &Run, audit: bool) {
         let order = Order { audit, ..self.room.order(task()) };
         self.act(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
@@ -197,6 +234,21 @@ impl<'a> Mirror<'a> {
         }
     }
 
+    /// Records all the entries before `end` as one.
+    pub fn run_as_one(&mut self, end: usize) {
+        let entries = &self.script.entries[self.applied..end];
+        let outcomes = Vec::from_iter(entries.iter().map(|entry| apply(&mut self.rules, entry)));
+        let batches = Vec::from_iter(entries.iter().zip(&outcomes).filter_map(|it| match it {
+            (Entry::Act(party, act), outcome) => {
+                Some((party.key(), std::slice::from_ref(act), outcome.as_slice()))
+            }
+            (Entry::Tick | Entry::Draw, _) => None,
+        }));
+        self.applied = end;
+        let events = self.rules.events();
+        self.recorder.record(end as u64, &batches, &events, &mut self.rules).unwrap();
+    }
+
     pub fn finish(&mut self) -> Archive {
         self.run_to(self.script.entries.len());
         self.archive()
@@ -246,6 +298,7 @@ impl<'a> Mirror<'a> {
                 let story =
                     archive.story(&answer, &TOY.manifest, game.challenger).unwrap().unwrap();
                 assert_eq!(story.game.verdict(answer.status), game.verdict);
+                assert_eq!(story.game.resumptions, game.resumptions);
                 assert_eq!(story.proof.as_deref(), told.proof.as_deref());
                 assert_eq!(story.rounds.len(), told.rounds.len());
                 let has_gap = !archive.gaps(1).unwrap().is_empty();

@@ -4,6 +4,7 @@ mod chat;
 mod conversation;
 mod decoder;
 mod digest;
+mod escaping;
 mod foreign;
 mod json;
 mod merge;
@@ -165,9 +166,13 @@ impl Tokenizer {
     /// The prompt for raw text, led by the model's start token if it has one. A control token
     /// spelt out in the text, such as `<|im_end|>`, becomes that token.
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
+        self.encode_escaped(text, None)
+    }
+
+    fn encode_escaped(&self, text: &str, escape: Option<char>) -> Result<Vec<Token>, TextError> {
         let mut tokens = match &self.encoder {
             Encoder::Bytes => text.bytes().map(Token::from).collect(),
-            Encoder::Trained(encoder) => encoder.encode(text)?,
+            Encoder::Trained(encoder) => encoder.encode(text, escape)?,
         };
         // Some chat templates spell the start token out, and a second one harms the answer.
         if let Some(start) = self.start.filter(|start| tokens.first() != Some(start)) {
@@ -181,11 +186,15 @@ impl Tokenizer {
         self.encode_conversation(&Conversation::new(messages.to_vec()))
     }
 
-    /// The prompt that asks for the assistant's next message. It depends on nothing else.
+    /// The prompt that asks for the assistant's next message. It depends on nothing else. A control token
+    /// that is spelt out in a message's content stays text.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
         let template = for_tools.unwrap_or(&self.template);
-        self.encode(&template.render(chat)?)
+        match self.escape(chat)? {
+            Some((chat, escape)) => self.encode_escaped(&template.render(&chat)?, Some(escape)),
+            None => self.encode(&template.render(chat)?),
+        }
     }
 
     /// The text of a whole answer: the same as a [`Decoder`] gives piece by piece.

@@ -60,7 +60,9 @@ impl Tokenizer {
         let end = named("eos")?.ok_or_else(|| missing("eos"))?;
         let encoder = TrainedEncoder::new(&vocabulary, algorithm)?;
 
-        let turn_ends = TURN_ENDS.iter().filter_map(|&text| encoder.index.get(text).copied());
+        let turn_ends = TURN_ENDS.iter().filter_map(|&text| {
+            Some(encoder.literal_tokens[encoder.literal_texts.iter().rposition(|it| it == text)?])
+        });
         let mut stop: Vec<_> =
             turn_ends.chain([end]).chain(named("eot")?).chain(named("eom")?).collect();
         stop.sort_unstable();
@@ -127,9 +129,9 @@ impl TrainedEncoder {
             .kind(Some(AhoCorasickKind::ContiguousNFA))
             .build(&literal_texts)
             .map_err(damaged)?;
-        let index = vocabulary.index();
+        let mut index = vocabulary.index();
         let token = |text: String| index.get(text.as_str()).copied();
-        let rules = match algorithm {
+        let mut rules = match algorithm {
             Algorithm::SentencePiece { adds_space } => Rules::SentencePiece(SentencePiece {
                 adds_space,
                 ranks: vocabulary.ranks(),
@@ -143,6 +145,12 @@ impl TrainedEncoder {
                 pairs: vocabulary.pairs(&index)?,
             })),
         };
+        // A control token that is taken as plain text must not be put together again from its parts.
+        let is_plain = |token: Token| vocabulary.kinds[token as usize] != Kind::Control;
+        index.retain(|_, token| is_plain(*token));
+        if let Rules::BytePairs(rules) = &mut rules {
+            rules.pairs.retain(|_, merge| is_plain(merge.token));
+        }
         Ok(Self { literals, literal_tokens, literal_texts, index, rules })
     }
 
@@ -150,19 +158,32 @@ impl TrainedEncoder {
         Some(&self.literal_texts[self.literal_tokens.binary_search(&token).ok()?])
     }
 
-    pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
+    /// Each token that `text` spells out, with the place where that begins.
+    pub fn literals_in(&self, text: &str) -> impl Iterator<Item = (usize, Token)> {
+        self.literals.find_iter(text).map(|it| (it.start(), self.literal_tokens[it.pattern()]))
+    }
+
+    /// A token that is spelt out after an `escape` is taken as plain text. The escapes are left out.
+    pub fn encode(&self, text: &str, escape: Option<char>) -> Result<Vec<Token>, TextError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(TextError::Unencodable("it is over 1 GiB".into()));
         }
         let mut encoding =
             Encoding { index: &self.index, merger: Merger::default(), tokens: Vec::new() };
         let mut done = 0;
+        let plain = |part| match escape {
+            Some(escape) => Cow::Owned(str::replace(part, escape, "")),
+            None => Cow::Borrowed(part),
+        };
         for literal in self.literals.find_iter(text) {
-            encoding.push_text(&self.rules, &text[done..literal.start()])?;
+            if escape.is_some_and(|escape| text[..literal.start()].ends_with(escape)) {
+                continue;
+            }
+            encoding.push_text(&self.rules, &plain(&text[done..literal.start()]))?;
             encoding.tokens.push(self.literal_tokens[literal.pattern()]);
             done = literal.end();
         }
-        encoding.push_text(&self.rules, &text[done..])?;
+        encoding.push_text(&self.rules, &plain(&text[done..]))?;
         Ok(encoding.tokens)
     }
 }

@@ -6,7 +6,7 @@ use crate::dossier::Dossier;
 use crate::evidence::Evidence;
 use crate::line::{AnswerNo, By, Deed, Game, Name, News, Refusal, Reply, Side};
 use crate::report::{Finding, require};
-use crate::time::Micros;
+use crate::time::{Micros, Span};
 
 /// One number has one receipt, one id has one number, and a receipt is for what was claimed.
 pub fn receipts_agree(evidence: &Evidence, finding: &mut Finding) {
@@ -82,19 +82,23 @@ pub fn moves_survive(evidence: &Evidence, finding: &mut Finding) {
     let end_us = evidence.history.end_us;
     for (&answer, dossier) in &evidence.answers {
         let facts = facts(dossier);
-        let mut hold = |games: &BTreeMap<Name, Game>, is_all: bool, at_us| {
+        let mut hold = |games: &BTreeMap<Name, Game>, is_all: bool, read: Span| {
             let due = if is_all { Vec::from_iter(facts.keys()) } else { games.keys().collect() };
             for challenger in due {
                 let (game, facts) = (games.get(challenger), &facts[challenger]);
-                hold_game(finding, (answer, challenger), game, facts, at_us);
+                let resumes = dossier.resumptions().any(|it| {
+                    it.batch.signer == Some(*challenger)
+                        && it.batch.span.sent_us <= read.returned_us
+                });
+                hold_game(finding, (answer, challenger), (game, resumes), facts, read.sent_us);
             }
         };
         for (span, view) in &dossier.views {
             let games = view.games.iter().map(|game| (game.challenger, *game)).collect();
-            hold(&games, view.lists_every_game(), span.sent_us);
+            hold(&games, view.lists_every_game(), *span);
         }
         if let Some(games) = dossier.last_games(end_us) {
-            hold(&games, true, end_us);
+            hold(&games, true, Span { sent_us: end_us, returned_us: Micros::MAX });
         }
     }
 }
@@ -134,12 +138,15 @@ fn verdict(game: &Game) -> Option<(Side, Option<By>)> {
 fn hold_game(
     finding: &mut Finding,
     (answer, challenger): (AnswerNo, &Name),
-    game: Option<&Game>,
+    (game, resumes): (Option<&Game>, bool),
     facts: &[Fact],
     read_us: Micros,
 ) {
     for Fact { told_us, rounds, verdict: told } in facts.iter().filter(|it| it.told_us < read_us) {
         let seen = game.map(|game| (game.rounds, verdict(game)));
+        // Only its own challenger can have a lost game go on, if it timed out. That loss must still show.
+        let resumes = resumes && game.is_some_and(|game| game.resumptions > 0);
+        let told = &told.filter(|&it| !(resumes && it == (Side::Server, Some(By::Timeout))));
         require!(
             finding,
             seen.is_some_and(|seen| seen.0 >= *rounds && (told.is_none() || seen.1 == *told)),

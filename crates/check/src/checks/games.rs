@@ -42,7 +42,8 @@ fn losers(dossier: &Dossier) -> BTreeMap<Name, Option<By>> {
         News::Dismissed { challenger, by } => Some((*challenger, Some(*by))),
         _ => None,
     });
-    read.chain(heard).collect()
+    let resumed = dossier.games().filter(|it| it.resumptions > 0);
+    resumed.map(|it| (it.challenger, Some(By::Timeout))).chain(read).chain(heard).collect()
 }
 
 /// A wrong answer is overturned if a watcher was to challenge it, whatever anyone else did.
@@ -67,7 +68,11 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
         for (bulletin, news) in &dossier.news {
             let now = bulletin.log_time_ms;
             match news {
-                News::Demanded { interval, deadline_ms, .. } => {
+                News::Demanded { interval, deadline_ms, grace_ms } => {
+                    if *grace_ms != 0 {
+                        let holds = (0..=evidence.settings.allowance_ms / 2).contains(grace_ms);
+                        require!(finding, holds, "answer {answer} got a grace of {grace_ms} ms");
+                    }
                     let since =
                         bulletin.after.and_then(|it| by_cursor.before(it.saturating_add(1)));
                     let given = deadline_ms.saturating_sub(since.unwrap_or(0));
@@ -136,9 +141,11 @@ fn dissections(evidence: &Evidence, finding: &mut Finding, dossier: &Dossier) {
         let (deed, span) = (&attempt.act.deed, attempt.batch.span);
         let Deed::Dissect { interval, .. } = deed else { continue };
         let Some(&due) = deadlines.get(interval) else { continue };
+        let end = || due.saturating_add(dossier.grace_ms(interval));
         if attempt.is_accepted() {
             let now = evidence.earliest(span);
-            let is_graced = || has_standby && now <= due.saturating_add(dossier.grace_ms(interval));
+            // After the deadline a move counts at once, so none is lodged.
+            let is_graced = || has_standby && !attempt.is_lodged() && now <= end();
             let holds = now <= due || is_graced();
             require!(finding, holds, "{deed:?}, due at {due} ms, was accepted after {now}");
         } else if attempt.refusal() == Some(Refusal::Late) {

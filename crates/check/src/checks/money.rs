@@ -48,7 +48,7 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
 
 /// What the judge shows as an answer's collateral is at least the terms' multiple of its price. It is
 /// what the server has locked while the answer is pending, and what it has lost if the answer fell. Only a
-/// drawn audit's pass takes anything out of it.
+/// pass takes anything out of it: a drawn audit's at once, and an ordered one's if the answer falls.
 pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     let (multiple, end_us) =
         (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
@@ -61,7 +61,8 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
         let is_steady = dossier.views.iter().all(|(_, it)| whole(it) == whole(view));
         let holds = is_steady && u128::from(collateral) >= least;
         require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
-        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
+        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server))
+            || dossier.resumptions().next().is_some();
         sales.entry(view.server).or_default().push((view, has_won));
     }
     // Accounts can be held only against all their answers, with no window closing meanwhile.

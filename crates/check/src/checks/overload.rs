@@ -129,7 +129,7 @@ pub fn guaranteed_batch(evidence: &Evidence, finding: &mut Finding) {
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
     for batch in evidence.log.batches.iter().filter(|batch| is_urgent(batch)) {
         let Some(first) = batch.acts.first() else { continue };
-        let is_challenge = matches!(first.deed, Deed::Challenge { .. });
+        let is_challenge = matches!(first.deed, Deed::Challenge { .. } | Deed::Resume { .. });
         lanes.entry((&batch.client, is_challenge)).or_default().push(batch);
     }
     let waits = Vec::from_iter(lanes.values().flat_map(|batches| waits(evidence, batches)));

@@ -76,8 +76,10 @@ pub fn challenge_window(evidence: &Evidence, finding: &mut Finding) {
         let window = closes.saturating_sub(receipt.claimed_at_ms);
         let is_whole = window == evidence.settings.challenge_window_ms;
         require!(finding, is_whole, "answer {answer} has a window of {window} ms");
-        for attempt in
-            dossier.attempts.iter().filter(|it| matches!(it.act.deed, Deed::Challenge { .. }))
+        for attempt in dossier
+            .attempts
+            .iter()
+            .filter(|it| matches!(it.act.deed, Deed::Challenge { .. } | Deed::Resume { .. }))
         {
             let span = attempt.batch.span;
             if attempt.is_accepted() {

@@ -49,8 +49,9 @@ impl View {
 
     /// What has gone out of its collateral to an auditor.
     pub fn paid_for_audit(&self) -> u64 {
-        let drawn = self.audit.filter(|it| it.status == AuditStatus::Passed && !it.ordered);
-        drawn.map_or(0, |audit| audit.price)
+        let is_servers = |it: &Audit| !it.ordered || self.status == Status::Overturned;
+        let paid = self.audit.filter(|it| it.status == AuditStatus::Passed && is_servers(it));
+        paid.map_or(0, |audit| audit.price)
     }
 }
 
@@ -93,6 +94,8 @@ pub struct Game {
     pub rounds: u32,
     pub winner: Option<Side>,
     pub by: Option<By>,
+    #[serde(default)]
+    pub resumptions: u32,
 }
 
 #[derive(Deserialize)]

@@ -72,6 +72,10 @@ pub enum Deed {
         #[serde(default)]
         refunds: bool,
     },
+    Resume {
+        answer: AnswerNo,
+        at_ms: u64,
+    },
     Dissect {
         answer: AnswerNo,
         interval: Interval,

@@ -13,6 +13,11 @@ fn an_honest_server_or_watcher_that_loses_is_caught() {
 }
 
 #[test]
+fn so_is_a_watcher_that_has_timed_out_unheard_and_then_won() {
+    repeat(won_by_step(), json!({ "games": { "resumptions": 1 } })).breaks("right-stands");
+}
+
+#[test]
 fn a_forfeit_is_excused_only_by_an_absence_longer_than_was_promised() {
     let away_for = |seconds: i64| {
         let mut history =
@@ -52,12 +57,16 @@ fn a_dissection_may_be_accepted_after_its_deadline_only_in_a_standbys_grace() {
     let server = json!({ "kind": "party", "key": field(dissect.clone(), "/signer") });
     let late = |grace_ms: u64, standby| {
         change(dissect.clone(), json!({ "sent_us": 9_000_000, "returned_us": 9_001_000 }))
+            .change(kind("run"), json!({ "genesis": { "settings": { "allowance_ms": 20_000 } } }))
             .change(demand.clone(), json!({ "events": { "grace_ms": grace_ms } }))
             .change(server.clone(), json!({ "standby": standby }))
     };
     let standby = field(json!({ "role": "watcher" }), "/key");
     assert!(late(10_000, standby.clone()).keeps("deadlines"));
-    late(1, standby).breaks("deadlines");
+    late(1, standby.clone()).breaks("deadlines");
+    late(10_001, standby.clone()).breaks("deadlines");
+    let lodged = json!({ "acts": { "outcome": "lodged" } });
+    late(10_000, standby).change(dissect.clone(), lodged).breaks("deadlines");
     late(10_000, json!(null)).breaks("deadlines");
 }
 

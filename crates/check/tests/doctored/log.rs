@@ -25,6 +25,31 @@ fn a_lost_challenge_pick_or_verdict_is_caught() {
 }
 
 #[test]
+fn a_timeout_is_undone_only_if_its_challenger_has_resumed() {
+    let timed_out = json!({ "kind": "read", "games": { "by": "timeout", "winner": "server" } });
+    let undone = |resumptions| {
+        let games = json!({ "winner": null, "by": null, "resumptions": resumptions });
+        repeat(timed_out.clone(), json!({ "games": games }))
+    };
+    undone(1).breaks("moves-survive");
+    let challenger = field(timed_out.clone(), "/games/0/challenger");
+    let answer = field(timed_out.clone(), "/receipt/answer");
+    let resumed = |count, signer, outcome, refusal| {
+        let acts = json!({
+            "act": "resume", "answer": answer, "at_ms": 1, "outcome": outcome, "refusal": refusal,
+        });
+        undone(count).repeat(act("challenge", "arrived"), json!({ "signer": signer, "acts": acts }))
+    };
+    assert!(resumed(1, challenger.clone(), "accepted", None).keeps("moves-survive"));
+    resumed(0, challenger.clone(), "accepted", None).breaks("moves-survive");
+    let after_the_read = json!({ "sent_us": 1_000_000_000, "returned_us": 1_000_000_001 });
+    let history = resumed(1, challenger.clone(), "accepted", None);
+    history.change(act("resume", "accepted"), after_the_read).breaks("moves-survive");
+    resumed(1, challenger, "refused", Some("late")).breaks("moves-survive");
+    resumed(1, OTHER.into(), "accepted", None).breaks("moves-survive");
+}
+
+#[test]
 fn a_move_that_takes_effect_twice_is_caught() {
     repeat(act("dissect", "accepted"), json!({})).breaks("once-only");
     repeat(act("pick", "arrived"), json!({})).breaks("once-only");

@@ -6,8 +6,10 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
     Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Root, Signed,
-    Speed, Terms, Token,
+    Speed, Terms, Token, Total,
 };
+
+use tollgate_wire::random;
 
 use super::{Listener, Party};
 
@@ -25,6 +27,16 @@ impl Listener for Caller {
             let _ = self.0.try_send(outcome);
         }
     }
+}
+
+/// Why a [raise](Party::raise) is not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unraised {
+    /// It has not taken effect, and never will. If it was [overtaken](Refusal::Overtaken), read the total
+    /// and raise it from there.
+    Refused(Refusal),
+    /// One copy was refused so. Another may have taken effect, or may do so yet.
+    Unknown(Refusal),
 }
 
 impl Party {
@@ -95,6 +107,30 @@ impl Party {
     /// As the operator, sees that `to` has been issued at least `total` in all its life.
     pub async fn issue(&self, to: PartyKey, total: Credits) -> Result<(), Refusal> {
         self.ensure(Act::Issue { to, total }).await
+    }
+
+    /// Adds exactly `amount` to a `total` that stands at `from`, once, however often the act is sent.
+    pub async fn raise(
+        &self,
+        total: Total,
+        from: Credits,
+        amount: Credits,
+    ) -> Result<(), Unraised> {
+        let overflow = || Unraised::Refused(Refusal::malformed("no total can be so high"));
+        let to = Credits(from.0.checked_add(amount.0).ok_or_else(overflow)?);
+        let batches = || self.client().stats().batches;
+        let batches_before = batches();
+        match self.act(Act::Raise { total, from, to, id: u64::from_le_bytes(random()) }).await {
+            Ok(_) | Err(Refusal::Repeated) => Ok(()),
+            Err(why @ Refusal::Forgotten) => Err(Unraised::Unknown(why)),
+            // The credits may be there when a copy that was held up arrives.
+            Err(why @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. }))
+                if batches() - batches_before > 1 =>
+            {
+                Err(Unraised::Unknown(why))
+            }
+            Err(why) => Err(Unraised::Refused(why)),
+        }
     }
 
     /// As the operator, sees that a model is registered.

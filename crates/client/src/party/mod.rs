@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use tollgate_protocol::{Act, Batch, Identity, Outcome, PartyKey};
 
+pub use self::errands::Unraised;
 use crate::queues::{Queued, Queues};
 use crate::{Client, lock};
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tollgate_client::News;
-use tollgate_protocol::Topics;
+use tollgate_protocol::{LogTime, Root, Topics};
 
-use crate::stage::{Stage, pick};
+use crate::stage::{Stage, claim, pick};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const WINDOW: Duration = Duration::from_secs(2);
@@ -59,5 +59,27 @@ async fn a_client_that_reaches_only_one_replica_learns_of_a_restore_too() {
         sleep(MINUTE).await;
         stage.restore();
         timeout(2 * WINDOW, restored).await.unwrap();
+    }
+}
+
+/// The term and the clock go on as if nothing had happened. Only the last of three power cuts changes the log.
+#[tokio::test(start_paused = true)]
+async fn a_client_is_told_if_a_number_has_gone_to_another_claim_while_its_lines_were_down() {
+    let claim = |root, closes_at| Some(claim(Root::from([root; 32]), LogTime(closes_at)));
+    for (found, is_lost) in
+        [(claim(1, 1), false), (claim(2, 1), true), (claim(1, 2), true), (None, true)]
+    {
+        let (stage, party) = Stage::open().await;
+        let restored = tokio::spawn(party.client().keep_to_epoch());
+        stage.edit(|script| script.claim = claim(1, 1));
+        let mut feed = party.client().feed(Topics { claims: true, ..Topics::default() });
+        while matches!(feed.next().await, News::Gap { .. }) {}
+        drop(feed);
+        for claim in [claim(1, 1), claim(1, 1), found] {
+            assert!(!restored.is_finished());
+            stage.edit(|script| (script.boots, script.claim) = (script.boots + 1, claim));
+            sleep(MINUTE).await;
+        }
+        assert_eq!((restored.is_finished(), party.client().is_ready()), (is_lost, !is_lost));
     }
 }

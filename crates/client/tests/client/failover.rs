@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Feed, News};
+use tollgate_client::{Feed, News, Unraised};
 use tollgate_protocol::*;
 use tollgate_wire::MAX_QUERIES;
 
@@ -85,6 +85,35 @@ async fn a_lone_act_gets_its_outcome_from_replicas_that_each_take_longer_than_a_
         let delay = Duration::from_secs(delay_s);
         stage.edit(|script| script.delay = delay);
         tokio::time::timeout(5 * delay, party.stake(Credits(1))).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_raise_is_called_refused_only_if_no_copy_of_it_can_take_effect() {
+    let unfunded =
+        Refusal::Unfunded { fund: Fund::Balance, needed: Credits(1), available: Credits(0) };
+    for (why, is_sent_twice, is_known) in [
+        (Refusal::Overtaken, true, true),
+        (Refusal::Forgotten, true, false),
+        (unfunded.clone(), true, false),
+        (unfunded, false, true),
+    ] {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| {
+            script.repeating = (0..5).collect();
+            script.repeat = Some(Err(why.clone()));
+            script.frozen = if is_sent_twice { vec![0, 1] } else { vec![] };
+        });
+        let election = async {
+            sleep(Duration::from_millis(700)).await;
+            stage.edit(|script| (script.term, script.leader) = (1, 4));
+        };
+        let raised = tokio::join!(party.raise(Total::Staked, Credits(0), Credits(1)), election).0;
+        let expected = if is_known { Unraised::Refused } else { Unraised::Unknown };
+        assert_eq!(raised, Err(expected(why)));
+        let batches = &stage.seen.lock().unwrap().batches;
+        assert_eq!(batches.len() > 1, is_sent_twice);
+        assert!(batches.iter().all(|batch| batch.1 == batches[0].1));
     }
 }
 

@@ -4,5 +4,7 @@ mod batching;
 mod detours;
 mod epochs;
 mod failover;
+mod owed;
+mod patience;
 mod resting;
 mod stage;

@@ -51,6 +51,8 @@ pub struct Script {
     pub query_delay: Duration,
     /// A reply's bytes arrive all through its delay, and no pulse passes them.
     pub replies_block: bool,
+    /// The one claim in the log. The feed tells of it at every tick.
+    pub claim: Option<Transcript>,
     settings: Settings,
     ticks: u64,
 }
@@ -234,7 +236,7 @@ impl Judge for Replica {
         submissions.map(answer).buffer_unordered(usize::MAX).boxed()
     }
 
-    fn query(&self, _: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         self.stage.seen.lock().unwrap().queries += 1;
         let replica = self.clone();
         async move {
@@ -248,7 +250,10 @@ impl Judge for Replica {
             if !script.query_delay.is_zero() {
                 sleep(script.query_delay).await;
             }
-            Ok(Reply::Models(vec![]))
+            Ok(match query {
+                Query::Answer { .. } => Reply::Answer(script.claim.map(view)),
+                _ => Reply::Models(vec![]),
+            })
         }
         .boxed()
     }
@@ -267,14 +272,68 @@ impl Judge for Replica {
             return stream::pending().boxed();
         }
         let bulletin = |(replica, after): (Self, Option<Cursor>)| async move {
-            let script = replica.when(|it| Some(Cursor(it.ticks)) > after).await;
-            let next = after.filter(|after| after.0 >= script.oldest_cursor).map(|at| at.0 + 1);
+            let script = replica.when(|it| Some(Cursor::at(it.ticks)) > after).await;
+            let next =
+                after.filter(|after| after.index >= script.oldest_cursor).map(|at| at.index + 1);
             let tick = next.unwrap_or(script.ticks);
-            let (cursor, now) = (Cursor(tick), LogTime(tick * TICK_MS));
-            let bulletin = Bulletin { cursor, now, gap: next.is_none(), events: vec![] };
+            let (cursor, now) = (Cursor::at(tick), LogTime(tick * TICK_MS));
+            let events = Vec::from_iter(script.claim.map(|it| Event::Claimed(it.into())));
+            let bulletin = Bulletin { cursor, now, gap: next.is_none(), events };
             Some((bulletin, (replica, Some(cursor))))
         };
         stream::unfold((self.clone(), after), bulletin).boxed()
+    }
+}
+
+/// The first answer.
+pub fn claim(root: Root, window_closes_at: LogTime) -> Transcript {
+    let task = Task {
+        prompt_len: 1,
+        steering_len: 0,
+        prompt_root: root,
+        sampling: Sampling::GREEDY,
+        stop: vec![],
+        max_tokens: 1,
+    };
+    Transcript {
+        answer: AnswerNo(0),
+        id: AnswerId([0; 32]),
+        server: PartyKey([0; 32]),
+        model: root,
+        task,
+        prompt: vec![0],
+        output: vec![0],
+        root,
+        window_closes_at,
+    }
+}
+
+fn view(claim: Transcript) -> AnswerView {
+    let Transcript { answer, id, server, model, root, window_closes_at, .. } = claim;
+    let receipt = Receipt {
+        id,
+        answer,
+        root,
+        output_len: 1,
+        output_root: root,
+        price: Credits(0),
+        claimed_at: LogTime(0),
+        window_closes_at,
+    };
+    AnswerView {
+        receipt,
+        status: Status::Pending,
+        user: server,
+        server,
+        model,
+        lengths: claim.lengths(),
+        collateral: Credits(0),
+        refunded_by: None,
+        audit: None,
+        now: LogTime(0),
+        games: Page { items: vec![], next: None },
+        is_pruned: false,
+        signature: None,
     }
 }
 

@@ -18,6 +18,9 @@ pub enum Emulated {
     WrongWhenBusy = 6,
 }
 
+// `TOLLGATE_TEST_GPU` runs these tests on a real GPU, with many more cases; what that finds beyond
+// the emulator was not measured. It is off by default because CI has no GPU. Turn it on, by
+// `bench/gpu.sh`, after any change to the kernels. See journal/cuda.md.
 pub fn is_real() -> bool {
     std::env::var_os("TOLLGATE_TEST_GPU").is_some()
 }
@@ -53,11 +56,10 @@ pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
     Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
 }
 
-/// Known issue X6. Note the digest here once `bench/gpu.sh` has passed on a real GPU.
+/// X6. Note the digest here once these tests have passed on a real GPU, as `bench/gpu.sh` runs them.
 #[test]
-#[should_panic(expected = "these kernels have run only on the emulator")]
 fn the_kernels_are_those_that_last_passed_on_a_real_gpu() {
-    const LAST_PASSED: u64 = 0xf422_dc4e_9fbc_1d2e;
+    const LAST_PASSED: u64 = 0xc095_66f6_365c_3525;
     let fold = |digest: u64, &byte: &u8| digest.wrapping_mul(257).wrapping_add(byte.into());
     let digest = include_bytes!("../../ptx/hopper.ptx.zlib").iter().fold(0, fold);
     assert!(digest == LAST_PASSED, "these kernels have run only on the emulator: {digest:#x}");

@@ -157,6 +157,7 @@ impl Market {
             now: self.now,
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            signature: None,
         }
     }
 

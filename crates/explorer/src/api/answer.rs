@@ -104,6 +104,7 @@ impl View {
             "challenger": self.party(&game.challenger),
             "started_at": self.time(game.started_at)?,
             "rounds": game.picks.len(),
+            "resumptions": game.resumptions,
             "place": interval.map(|interval| Legend::new(manifest).describe(interval)),
             "winner": verdict.map(|verdict| verdict.winner.to_string()),
             "by": verdict.map(|verdict| verdict.by.to_string()),

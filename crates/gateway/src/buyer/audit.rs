@@ -124,7 +124,7 @@ impl Buyer {
         let (id, answer) = (bought.receipt.id, bought.receipt.answer);
         loop {
             let mut changes = feed.changes.subscribe();
-            let view = self.client.answer(AnswerRef::No(answer)).await;
+            let view = self.client.agreed_answer(AnswerRef::No(answer)).await;
             let view = view.ok_or(Failure::Unaudited { id })?;
             let status = view.audit.map(|audit| audit.status);
             // This comes first, so that a retry goes the same way even if the answer has since won its games.

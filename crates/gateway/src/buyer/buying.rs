@@ -6,12 +6,12 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund, Lengths,
-    LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
+    AnswerId, AnswerRef, AnswerView, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund,
+    Lengths, LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
 };
 use tollgate_vm::tokens_root;
 
-use super::evidence::Evidence;
+use super::evidence::{Evidence, Excerpts, Lookout};
 use super::received::Received;
 use super::unclaimed::{Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
@@ -23,7 +23,9 @@ const PATIENCE_MS: u64 = 10_000;
 /// An honest server declines sooner. One that takes longer has held the purchase up, and so has failed.
 const LATEST_DECLINE_MS: u64 = 20_000;
 /// How long the judge may stand still before the user is told so.
-const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
+/// An answer that has been read from the judge waits no longer for its signatures.
+const SIGNATURES_PATIENCE: Duration = Duration::from_secs(5);
 /// How long to wait for a server that has not said how long.
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -32,6 +34,7 @@ pub struct Buying<'a, R> {
     purchase: &'a Purchase<R>,
     task: Task,
     evidence: Evidence,
+    lookout: Lookout,
     file: Option<OrderFile>,
     /// Only an audited purchase asks which of its orders stand.
     hold: Option<Hold>,
@@ -46,7 +49,7 @@ pub struct Buying<'a, R> {
 enum Attempt {
     Confirmed(Box<Signed<Receipt>>, Vec<Token>, Vec<Vec<Logprob>>),
     Declined(Decline),
-    /// It hung up, fell silent or sent something unsound.
+    /// It hung up, fell silent, sent something unsound, or went on long after there was a claim.
     Broken,
 }
 
@@ -57,7 +60,8 @@ impl<'a, R: Route> Buying<'a, R> {
             buyer.manifest.admits(&task).and(buyer.manifest.admits_tokens(&purchase.prompt));
         admitted.map_err(|refusal| Failure::Declined(refusal.into()))?;
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
-        let evidence = Evidence { client, user, id: buyer.id(purchase), excerpts: vec![] };
+        let evidence =
+            Evidence { client, user, id: buyer.id(purchase), excerpts: Excerpts::default() };
         let (streamed, last_expiry) = (vec![], LogTime(0));
         Ok(Self {
             buyer,
@@ -65,6 +69,7 @@ impl<'a, R: Route> Buying<'a, R> {
             task,
             file: buyer.unclaimed.file(purchase.user.key(), evidence.id),
             hold: purchase.audit.map(|_| buyer.unclaimed.hold(evidence.id)),
+            lookout: Lookout::new(evidence.clone()),
             evidence,
             streamed,
             last_expiry,
@@ -77,14 +82,19 @@ impl<'a, R: Route> Buying<'a, R> {
         if is_retry && let Some(bought) = self.ask_judge().await? {
             return Ok(bought);
         }
-        if self.purchase.audit.is_some() && patiently(self.buyer.auditors()).await? == 0 {
+        if self.purchase.audit.is_some() && self.patiently(self.buyer.auditors()).await? == 0 {
             return Err(Failure::NoAuditor);
         }
-        let result = self.go_round().await;
+        let lookout = self.lookout.clone();
+        let result = tokio::select! {
+            biased;
+            never = lookout.run() => match never {},
+            result = self.go_round() => result,
+        };
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
-        if may_be_claimed && (has_audited_order || !self.evidence.excerpts.is_empty()) {
+        if may_be_claimed && (has_audited_order || self.evidence.count() > 0) {
             self.save().await;
             let Self { evidence, file, hold, last_expiry, .. } = self;
             tokio::spawn(async move {
@@ -146,9 +156,9 @@ impl<'a, R: Route> Buying<'a, R> {
     /// Orders from one server, and tells the route how that server did.
     async fn try_server(&mut self, listing: &Listing) -> Result<Bought, Failure> {
         let started = Instant::now();
-        let excerpts_before = self.evidence.excerpts.len();
+        let excerpts_before = self.evidence.count();
         let result = self.order_and_verify(listing).await;
-        let has_streamed = self.evidence.excerpts.len() > excerpts_before;
+        let has_streamed = self.evidence.count() > excerpts_before;
         let service = service(&result, has_streamed);
         self.purchase.servers.ended(listing.server, service, started.elapsed());
 
@@ -164,21 +174,28 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// Believes nothing that the server says without the judge.
     async fn order_and_verify(&mut self, listing: &Listing) -> Result<Bought, Failure> {
-        Err(match self.order_from(listing).await? {
+        let lookout = self.lookout.clone();
+        let attempt = tokio::select! {
+            biased;
+            attempt = self.order_from(listing) => attempt?,
+            () = lookout.until_claim_is_stale() => Attempt::Broken,
+        };
+        Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
                 // It may be made with a stolen key. And it names no server, so it may be another's.
                 let client = &self.buyer.client;
                 let signer = (0..).zip(client.genesis().replicas).find(|it| it.1 == signed.signer);
-                if !patiently(client.bears_out(&receipt, server, signer.map(|it| it.0))).await? {
-                    return Err(Failure::Unserved);
-                }
+                let word = client.second_word(&receipt, server, signer.map(|it| it.0));
+                let countersigned = self.patiently(word).await?.ok_or(Failure::Unserved)?;
+                self.stream(&output);
                 return Ok(Bought {
                     server,
                     output,
                     logprobs,
                     receipt,
                     signed: Some(*signed),
+                    countersigned,
                     audit: None,
                 });
             }
@@ -197,19 +214,20 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// A server's word that the purchase is spent would end it, so the judge must bear that out.
     async fn spent_on(&self, by: AnswerId) -> Result<Failure, Failure> {
-        let is_claimed = patiently(self.buyer.client.answer(AnswerRef::Id(by))).await?.is_some();
+        let is_claimed =
+            self.patiently(self.buyer.client.agreed_answer(AnswerRef::Id(by))).await?.is_some();
         let is_spent = is_claimed && by.purchase() == self.evidence.id.purchase();
         Ok(if is_spent { Failure::Spent { by } } else { Failure::Unserved })
     }
 
     /// Nor is a server's word taken that the user is short of credits.
     async fn shortfall(&self, listing: &Listing) -> Result<Failure, Failure> {
-        let account = patiently(self.buyer.client.account(self.purchase.user.key())).await?;
+        let account = self.patiently(self.buyer.client.account(self.purchase.user.key())).await?;
         let available = account.map_or(Credits::ZERO, |account| account.funds.balance);
         let longest = Lengths::of(&self.task, self.task.max_tokens);
         let mut needed = listing.tariff.price(longest);
         if self.purchase.audit.is_some() {
-            let terms = patiently(self.buyer.client.overview()).await?.terms;
+            let terms = self.patiently(self.buyer.client.overview()).await?.terms;
             needed += tollgate_rules::audit_price(terms, &self.buyer.manifest, longest);
         }
         Ok(if available < needed {
@@ -219,33 +237,46 @@ impl<'a, R: Route> Buying<'a, R> {
         })
     }
 
-    /// The answer as the judge has it, if it has been claimed.
+    /// The answer as two replicas have it, if it has been claimed.
     async fn ask_judge(&mut self) -> Result<Option<Bought>, Failure> {
-        let Some((view, output)) = patiently(self.evidence.examine()).await?? else {
+        let Some((view, output)) = self.patiently(self.evidence.examine()).await?? else {
             return Ok(None);
         };
-        if tokens_root(&output) != view.receipt.output_root
-            || !patiently(self.buyer.client.bears_out(&view.receipt, view.server, None)).await?
-        {
+        if tokens_root(&output) != view.receipt.output_root {
             return Ok(None);
         }
         if !output.starts_with(&self.streamed) {
             return Err(Failure::Diverged);
         }
         self.stream(&output);
+        let signatures = timeout(SIGNATURES_PATIENCE, self.signatures(&view)).await;
+        let (signed, countersigned) = signatures.ok().flatten().unzip();
         Ok(Some(Bought {
             server: view.server,
             output,
             logprobs: Vec::new(),
             receipt: view.receipt,
-            signed: None,
+            signed,
+            countersigned,
             audit: None,
         }))
     }
 
+    /// The receipt under two replicas' signatures, so that it can be saved.
+    async fn signatures(&self, view: &AnswerView) -> Option<(Signed<Receipt>, Signed<Receipt>)> {
+        let client = &self.buyer.client;
+        let first = client.second_word(&view.receipt, view.server, None).await??;
+        let signer = client.genesis().replica_that_signed(&first)?;
+        Some((first, client.second_word(&view.receipt, view.server, Some(signer as u64)).await??))
+    }
+
     async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
         let Buyer { client, sellers, manifest, .. } = self.buyer;
-        patiently(client.ready()).await?;
+        self.patiently(client.ready()).await?;
+        // Each purchase may bring a claim that has to be examined within its window.
+        if self.evidence.count() == 0 {
+            self.patiently(client.keeping_up()).await?;
+        }
         let ordered_at = client.now();
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
@@ -266,15 +297,21 @@ impl<'a, R: Route> Buying<'a, R> {
             };
             match delivery {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
-                    let first = self.evidence.excerpts.len();
-                    self.evidence.excerpts.push(excerpt);
+                    let first = self.evidence.count();
+                    self.evidence.add(excerpt);
                     if self.purchase.stream.is_some() && self.file.is_some() {
                         waiting =
                             self.save_with_those_waiting(&mut deliveries, &mut received).await;
                     }
-                    for place in first..self.evidence.excerpts.len() {
-                        let excerpt = &self.evidence.excerpts[place].body;
-                        let end = excerpt.start as usize + excerpt.tokens.len();
+                    // What is held back goes with a later excerpt, or once the claim is known.
+                    if !self.lookout.is_clear() {
+                        continue;
+                    }
+                    for place in first..self.evidence.count() {
+                        let end = {
+                            let excerpt = &self.evidence.excerpts.borrow()[place].body;
+                            excerpt.start as usize + excerpt.tokens.len()
+                        };
                         self.stream(&received.output[..end]);
                     }
                 }
@@ -306,7 +343,7 @@ impl<'a, R: Route> Buying<'a, R> {
         loop {
             match deliveries.next().now_or_never() {
                 Some(Some(Delivery::Excerpt(excerpt))) if received.accept(&excerpt) => {
-                    self.evidence.excerpts.push(excerpt);
+                    self.evidence.add(excerpt);
                 }
                 Some(Some(Delivery::Logprobs(lists)))
                     if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
@@ -378,10 +415,10 @@ impl<'a, R: Route> Buying<'a, R> {
             let _ = stream.send(news.to_vec());
         }
     }
-}
 
-async fn patiently<T>(from_judge: impl Future<Output = T>) -> Result<T, Failure> {
-    timeout(JUDGE_PATIENCE, from_judge).await.map_err(|_| Failure::JudgeAway)
+    async fn patiently<T>(&self, from_judge: impl Future<Output = T>) -> Result<T, Failure> {
+        self.buyer.client.patiently(JUDGE_PATIENCE, from_judge).await.ok_or(Failure::JudgeAway)
+    }
 }
 
 /// Which of two servers lied, when their tokens diverge, is for a watcher to find. The one that broke

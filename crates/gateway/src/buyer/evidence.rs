@@ -1,15 +1,18 @@
 //! Holding servers to the tokens that they signed.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Weak;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerRef, AnswerView, Contradiction, Excerpt, Identity, LogTime, PartyKey,
-    Refusal, Signed, Status, Token,
+    Act, AnswerId, AnswerRef, AnswerView, Contradiction, Excerpt, Identity, LogTime, Outcome,
+    PartyKey, Refusal, Signed, Status, Token, Transcript,
 };
 
 use super::Failure;
@@ -18,6 +21,11 @@ use super::unclaimed::{Inherited, Unclaimed};
 /// The longest between two looks for a late claim.
 const BETWEEN_LOOKS_MS: u64 = 5000;
 const LOOKS_AT_ONCE: usize = 64;
+/// However short the window is, an honest server has this long to pass its receipt on.
+const LEAST_GRACE: Duration = Duration::from_secs(2);
+
+/// It only grows, and all its clones are the same list.
+pub type Excerpts = watch::Sender<Vec<Signed<Excerpt>>>;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -25,19 +33,34 @@ pub struct Evidence {
     pub client: Client,
     pub user: Identity,
     pub id: AnswerId,
-    pub excerpts: Vec<Signed<Excerpt>>,
+    pub excerpts: Excerpts,
 }
 
 impl Evidence {
+    pub fn count(&self) -> usize {
+        self.excerpts.borrow().len()
+    }
+
+    pub fn add(&self, excerpt: Signed<Excerpt>) {
+        self.excerpts.send_modify(|excerpts| excerpts.push(excerpt));
+    }
+
     /// The claim and its output, if the judge holds one and it survives the evidence.
     pub async fn examine(&self) -> Result<Option<(AnswerView, Vec<Token>)>, Failure> {
-        let Some(view) = self.client.answer(AnswerRef::Id(self.id)).await else { return Ok(None) };
-        let answer = view.receipt.answer;
-        let transcript = self.client.transcripts_of(vec![answer]).await.pop();
+        let claim = match self.count() {
+            0 => self.read_claim().await,
+            _ => self.owed_claim().await,
+        };
+        let Some((view, transcript)) = claim else { return Ok(None) };
         let output = transcript.ok_or(Failure::Spent { by: self.id })?.output;
-        let mut own = self.excerpts.iter().filter(|excerpt| excerpt.signer == view.server);
-        if let Some(found) = own.find_map(|excerpt| Contradiction::find(answer, excerpt, &output)) {
-            return Err(self.file(found).await);
+        let found = contradiction(&self.excerpts.borrow(), &view, &output);
+        match (found, view.status) {
+            (None, _) => {}
+            // It is paid for, and is the user's unless other tokens have been streamed.
+            (Some(_), Status::Final) => {
+                tracing::error!(id = %self.id, "a claim was final before it could be contradicted")
+            }
+            (Some(found), _) => return Err(self.file(found).await),
         }
         match view.status {
             Status::Overturned(_) => Err(Failure::Overturned),
@@ -45,10 +68,29 @@ impl Evidence {
         }
     }
 
+    async fn owed_claim(&self) -> Option<(AnswerView, Option<Transcript>)> {
+        self.client.owed(part_of_window(&self.client), self.read_claim()).await
+    }
+
+    async fn read_claim(&self) -> Option<(AnswerView, Option<Transcript>)> {
+        let view = self.client.agreed_answer(AnswerRef::Id(self.id)).await?;
+        let transcript = self.client.agreed_transcript(view.receipt.answer).await;
+        Some((view, transcript))
+    }
+
+    async fn submit(&self, contradiction: Contradiction) -> Outcome {
+        self.client.party(self.user.clone()).act(Act::Contradict(Box::new(contradiction))).await
+    }
+
     async fn file(&self, contradiction: Contradiction) -> Failure {
-        let user = self.client.party(self.user.clone());
-        match user.act(Act::Contradict(Box::new(contradiction))).await {
+        match self.submit(contradiction).await {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(Status::Overturned(_))) => {
+                // That is one replica's word, and the purchase may go on to pay for another answer.
+                let view = self.client.agreed_answer(AnswerRef::Id(self.id)).await;
+                if !view.is_some_and(|view| matches!(view.status, Status::Overturned(_))) {
+                    tracing::error!(id = %self.id, "a replica took a contradiction, and dropped it");
+                    return Failure::Diverged;
+                }
                 tracing::info!(id = %self.id, "overturned a claim by its server's own signature");
                 Failure::Contradicted
             }
@@ -81,6 +123,106 @@ impl Evidence {
     }
 }
 
+/// The first of `excerpts` in which the claim's own server signed other tokens than its `output`.
+fn contradiction(
+    excerpts: &[Signed<Excerpt>],
+    view: &AnswerView,
+    output: &[Token],
+) -> Option<Contradiction> {
+    let mut own = excerpts.iter().filter(|excerpt| excerpt.signer == view.server);
+    own.find_map(|excerpt| Contradiction::find(view.receipt.answer, excerpt, output))
+}
+
+/// Looks for a claim beside a purchase, which servers could keep waiting until the window had closed.
+///
+/// They choose when to speak and when to hang up, so nothing that they do delays or restarts a look.
+/// And a token goes to the user only while any claim must be young enough for the next look to overturn.
+#[derive(Clone)]
+pub struct Lookout {
+    evidence: Evidence,
+    sight: watch::Sender<Sight>,
+}
+
+struct Sight {
+    /// A pause after the last time at which there was surely no claim.
+    clear_until: Instant,
+    is_claim_stale: bool,
+}
+
+impl Lookout {
+    pub fn new(evidence: Evidence) -> Self {
+        let clear_until = Instant::now() + pause(&evidence.client);
+        Self { evidence, sight: watch::Sender::new(Sight { clear_until, is_claim_stale: false }) }
+    }
+
+    /// Whether a false token could still be proved false.
+    pub fn is_clear(&self) -> bool {
+        Instant::now() < self.sight.borrow().clear_until
+    }
+
+    /// Waits until a claim is contradicted, or its server has had a pause in which to pass its receipt on.
+    pub async fn until_claim_is_stale(&self) {
+        _ = self.sight.subscribe().wait_for(|sight| sight.is_claim_stale).await;
+    }
+
+    /// Does the looking.
+    pub async fn run(self) -> Infallible {
+        // A retry has just read the judge. If that was slow, nothing is streamed, and more reads would only slow others.
+        if !self.is_clear() {
+            sleep(pause(&self.evidence.client)).await;
+        }
+        let (view, transcript, due) = loop {
+            let due = self.sight.borrow().clear_until;
+            sleep_until(due).await;
+            let due = Instant::now() + pause(&self.evidence.client);
+            match self.look().await {
+                Some((view, transcript)) => break (view, transcript, due),
+                None => self.sight.send_modify(|sight| sight.clear_until = due),
+            }
+        };
+        let leave = || self.sight.send_modify(|sight| sight.is_claim_stale = true);
+        let grace = async {
+            sleep_until(due.max(Instant::now() + LEAST_GRACE)).await;
+            leave();
+        };
+        let proof = async {
+            if let (Status::Pending, Some(transcript)) = (view.status, &transcript) {
+                self.contradict(&view, &transcript.output).await;
+                leave();
+            }
+        };
+        join(grace, proof).await;
+        std::future::pending().await
+    }
+
+    async fn look(&self) -> Option<(AnswerView, Option<Transcript>)> {
+        let Evidence { client, id, .. } = &self.evidence;
+        let look = async {
+            match client.either_shows(AnswerRef::Id(*id)).await {
+                true => self.evidence.owed_claim().await,
+                false => None,
+            }
+        };
+        // What is sent before the look is late stands between its first read and its next.
+        client.look(part_of_window(client) / 4, look).await
+    }
+
+    /// Holds each excerpt against the claim as it comes, with no more reads. The purchase then finds out what came of that.
+    async fn contradict(&self, view: &AnswerView, output: &[Token]) {
+        let (mut excerpts, mut checked) = (self.evidence.excerpts.subscribe(), 0);
+        loop {
+            let found = {
+                let all = excerpts.borrow_and_update();
+                contradiction(&all[std::mem::replace(&mut checked, all.len())..], view, output)
+            };
+            if let Some(found) = found {
+                return drop(self.evidence.submit(found).await);
+            }
+            _ = excerpts.changed().await;
+        }
+    }
+}
+
 /// Looks out for claims on the orders that other processes made for `users`, while the buyer lives.
 pub(super) async fn await_inherited_claims(
     client: Client,
@@ -90,6 +232,7 @@ pub(super) async fn await_inherited_claims(
     let look = async |file: Inherited| {
         let Some(user) = users.get(&file.user).cloned() else { return };
         let Some((expiry, excerpts)) = file.read(client.cluster()).await else { return };
+        let excerpts = Excerpts::new(excerpts);
         if (Evidence { client: client.clone(), user, id: file.id, excerpts }).look(expiry).await {
             file.remove().await;
         }
@@ -102,6 +245,16 @@ pub(super) async fn await_inherited_claims(
     }
 }
 
+/// The time from one of a lookout's looks to the next.
+fn pause(client: &Client) -> Duration {
+    LEAST_GRACE.max(2 * part_of_window(client))
+}
+
 fn between_looks(client: &Client) -> Duration {
-    Duration::from_millis(BETWEEN_LOOKS_MS.min(client.genesis().settings.challenge_window_ms / 8))
+    Duration::from_millis(BETWEEN_LOOKS_MS).min(part_of_window(client))
+}
+
+/// As much of a claim's window as one wait may take.
+fn part_of_window(client: &Client) -> Duration {
+    Duration::from_millis(client.genesis().settings.challenge_window_ms / 8)
 }

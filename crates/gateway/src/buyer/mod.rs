@@ -28,6 +28,7 @@ use tollgate_wire::market::Sellers;
 
 use self::audit::AuditFeed;
 use self::buying::Buying;
+pub(crate) use self::buying::JUDGE_PATIENCE;
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;
 
@@ -83,9 +84,11 @@ pub struct Bought {
     pub logprobs: Vec<Vec<Logprob>>,
     /// The judge's word for it.
     pub receipt: Receipt,
-    /// The same under the judge's signature, unless the server failed to pass that on and the
-    /// receipt had to be read from the judge.
+    /// The same under the judge's signature, unless the receipt had to be read from the judge and
+    /// that was too slow to sign it.
     pub signed: Option<Signed<Receipt>>,
+    /// The same under the signature of the second replica, which bore it out.
+    pub countersigned: Option<Signed<Receipt>>,
     /// The audit that it has passed, if the purchase waited for one.
     pub audit: Option<AuditView>,
 }
@@ -197,6 +200,12 @@ impl Buyer {
     pub fn id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
         let (user, model) = (purchase.user.key(), self.manifest.root());
         AnswerId::of(self.client.cluster(), user, purchase.nonce, model, &purchase.task())
+    }
+
+    /// Whether two replicas say that `user` has bought anything with `nonce`.
+    pub(crate) async fn is_spent(&self, user: PartyKey, nonce: [u8; 16]) -> bool {
+        let id = AnswerId::of_purchase(self.client.cluster(), user, nonce);
+        self.client.agreed_spending(user, id).await.is_some()
     }
 
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for

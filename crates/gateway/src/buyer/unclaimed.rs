@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tollgate_protocol::{AnswerId, ClusterId, Excerpt, LogTime, PartyKey, Signed, encode};
 
+use super::evidence::Excerpts;
 use crate::disk;
 
 const SUFFIX: &str = ".order";
@@ -131,10 +132,12 @@ impl Drop for Hold {
 
 impl OrderFile {
     /// Adds what is new. A disk that fails stops no purchase, since memory still serves until a restart.
-    pub async fn save(&mut self, expiry: LogTime, excerpts: &[Signed<Excerpt>]) {
-        while (self.expiry, self.excerpts) != (expiry, excerpts.len()) {
+    pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+        let count = excerpts.borrow().len();
+        while (self.expiry, self.excerpts) != (expiry, count) {
             let (path, head) = (self.path.clone(), encode(&expiry));
-            let news = Vec::from_iter(excerpts[self.excerpts..].iter().flat_map(encode));
+            let news =
+                Vec::from_iter(excerpts.borrow()[self.excerpts..count].iter().flat_map(encode));
             let (had, from) = (self.bytes, self.bytes.max(head.len() as u64));
             let end = from + news.len() as u64;
             let write = move |file: &fs::File| {
@@ -148,7 +151,7 @@ impl OrderFile {
             self.has_been_opened = true;
             let written = spawn_blocking(move || disk::update(&path, write)).await;
             match written.unwrap_or_else(|error| Err(error.into())) {
-                Ok(()) => (self.expiry, self.excerpts, self.bytes) = (expiry, excerpts.len(), end),
+                Ok(()) => (self.expiry, self.excerpts, self.bytes) = (expiry, count, end),
                 Err(_) if had > 0 => (self.expiry, self.excerpts, self.bytes) = (LogTime(0), 0, 0),
                 Err(error) => {
                     return tracing::warn!(%error, "cannot save an order; a restart would forget it");

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use tollgate_protocol::{Lengths, RecentSales, Tariff};
 
 use super::Entry;
+use super::reputation::Reputation;
 
 /// How many times a server's weight halves between a free answer and one at the price limit. A bounded
 /// factor keeps a server that asks nothing from taking every purchase.
@@ -56,26 +57,35 @@ impl Draw {
     pub fn standing(&self, Entry { reputation, recent, .. }: &Entry) -> Standing {
         let RecentSales { sold, challenged } = *recent;
         let is_resting = reputation.is_resting(self.now);
-        let passes_over = |doubt: f64| doubt.min(MOST_DOUBT) > self.tolerance;
-        // Only a purchase's first order takes a chance, so no number of keys can use up its choices.
-        // A newcomer holds up one purchase at a time.
-        let is_its_turn = if reputation.is_proven {
-            (self.is_first_order || !reputation.has_declined) && reputation.in_flight < CROWD
-        } else {
-            self.is_first_order && reputation.in_flight == 0 && !passes_over(self.newcomer_doubt)
-        };
+        let is_its_turn = self.would_try(reputation) && reputation.in_flight < CROWD;
         match (reputation.answers(), reputation.has_sold) {
             (false, _) if reputation.misses == 0 && !is_resting => Standing::Unknown,
             (false, true) => Standing::Away,
             (false, false) => Standing::Useless,
             (true, true) if is_resting => Standing::Resting,
             (true, false) if is_resting => Standing::Useless,
-            _ if passes_over(f64::from(challenged) / f64::from(sold.max(1))) => {
+            _ if self.passes_over(f64::from(challenged) / f64::from(sold.max(1))) => {
                 Standing::Challenged
             }
             _ if is_its_turn => Standing::Ready,
             _ => Standing::Waiting,
         }
+    }
+
+    /// Only a purchase's first order takes a chance, so no number of keys can use up its choices.
+    /// A newcomer holds up one purchase at a time.
+    pub fn would_try(&self, reputation: &Reputation) -> bool {
+        if reputation.is_proven {
+            self.is_first_order || !reputation.has_declined
+        } else {
+            self.is_first_order
+                && reputation.in_flight == 0
+                && !self.passes_over(self.newcomer_doubt)
+        }
+    }
+
+    fn passes_over(&self, doubt: f64) -> bool {
+        doubt.min(MOST_DOUBT) > self.tolerance
     }
 
     pub fn weight(&self, entry: &Entry) -> f64 {

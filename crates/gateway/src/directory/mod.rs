@@ -4,6 +4,7 @@
 //! `reputation` holds what this gateway has found for itself. A `draw` turns both into a choice.
 
 mod draw;
+mod quota;
 mod reputation;
 #[cfg(test)]
 mod tests;
@@ -267,6 +268,9 @@ impl State {
             !tried.contains(&entry.listing.server)
                 && (*standing < Standing::Unknown || !is_any_usable)
         });
+        if self.in_flight >= CRUSH {
+            quota::enforce(&mut ranked, draw);
+        }
         let best = ranked.iter().map(|(standing, _)| *standing).min();
         ranked.retain(|(standing, _)| Some(*standing) == best);
         if self.in_flight >= CRUSH {

@@ -348,9 +348,8 @@ async fn nor_do_their_past_sales_let_rich_keys_take_every_place() {
     assert!(held < 1024, "they hold {held} places");
 }
 
-/// Known issue C8. The same honest crush, but a user buys quick answers from the four poor keys by name.
+/// The same honest crush, but a user buys quick answers from the four poor keys by name.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bought themselves")]
 async fn nor_do_sales_to_a_user_of_their_own_give_poor_keys_the_places() {
     let stake = |number| if number < 2 { STAKE << 12 } else { STAKE };
     let directory = market((0..6).map(|number| server(number, 2, stake(number))));
@@ -376,6 +375,54 @@ async fn nor_do_sales_to_a_user_of_their_own_give_poor_keys_the_places() {
         }
     }
     assert!(held < 384, "they have bought themselves {held} places");
+}
+
+/// One honest server has a crowd of orders, or two share them. The poor keys have each sold once, and finish nothing.
+#[tokio::test(start_paused = true)]
+async fn no_number_of_poor_keys_holds_much_more_than_the_leeway() {
+    for (honest, poor) in [(1, 4), (1, 1024), (2, 1024)] {
+        let stake = |number| if number < honest { STAKE << 20 } else { STAKE };
+        let directory = market((0..honest + poor).map(|number| server(number, 2, stake(number))));
+        for number in 0..honest + poor {
+            let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+            route.ended(route.next(&[]).unwrap().server, Service::Sold, Duration::ZERO);
+        }
+        let held = held_beside_honest_servers(&directory, honest, 600);
+        assert!(held < 136, "{poor} keys hold {held} places beside {honest}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poor_server_gets_any_number_of_the_orders_that_a_rich_one_has_declined() {
+    let directory = market([server(0, 2, STAKE << 20), server(1, 2, STAKE)]);
+    for _ in 0..1024 {
+        let route = directory.route(None, LENGTHS).unwrap();
+        assert_eq!(route.next(&[key(0)]).as_ref().map(number), Some(1));
+    }
+}
+
+/// Other gateways keep the rich servers full. Two poor ones have this gateway's 400 orders, and room for more.
+#[tokio::test(start_paused = true)]
+async fn rich_servers_that_decline_do_not_use_up_the_choices_of_a_purchase_in_a_crush() {
+    let stake = |number| if number < 2 { STAKE } else { STAKE << 6 };
+    let directory = market((0..2 + CHOICES).map(|number| server(number, 2, stake(number))));
+    let order = |number: usize| {
+        let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+        (route.next(&[]).unwrap().server, route)
+    };
+    for number in 0..2 + CHOICES {
+        let services =
+            [Service::Sold].into_iter().chain((number >= 2).then_some(Service::Declined));
+        for service in services {
+            let (server, route) = order(number);
+            route.ended(server, service, Duration::ZERO);
+        }
+    }
+    (0..400).for_each(|it| drop(order(it % 2)));
+    for _ in 0..100 {
+        let tried = buy(&directory, |it| if it < 2 { Service::Sold } else { Service::Declined });
+        assert!(tried.last().is_some_and(|&it| it < 2), "it went only to {tried:?}");
+    }
 }
 
 /// Known issue C8. Each has sold once and has nothing in flight, just as the honest server has.

@@ -26,7 +26,7 @@ pub async fn answer(
         ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
     };
     let id = id.parse().map_err(|_| unknown())?;
-    let view = ask(&gateway, user, gateway.client.answer(AnswerRef::Id(id))).await?;
+    let view = ask(&gateway, user, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
     let view = view.filter(|view| view.user == user).ok_or_else(unknown)?;
     Ok(Json(json!({
         "id": id,

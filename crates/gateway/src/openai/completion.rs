@@ -12,16 +12,17 @@ use futures::{StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_catalog::{Decoder, TextError};
+use tollgate_catalog::{Decoder, TextError, Tokenizer};
 use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::logprobs::Echo;
+use super::prospect::UnderWay;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
-use super::stop::Stopper;
+use super::stop::Stops;
 use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, Failure, Purchase};
 use crate::directory::Lottery;
@@ -51,7 +52,7 @@ pub struct Completion {
     purchase: JoinHandle<Result<Bought, Failure>>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
-    stopper: Stopper,
+    stops: Stops,
     has_spoken: bool,
     echo: Option<Echo>,
     /// The echo, until it has been sent.
@@ -124,10 +125,16 @@ impl Completion {
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
-            purchase: tokio::spawn(buy(gateway.clone(), purchase, ticket.is_retry, permit)),
+            purchase: tokio::spawn(buy(
+                gateway.clone(),
+                purchase,
+                ticket.is_retry,
+                ticket.begin(),
+                permit,
+            )),
             include_usage: request.include_usage,
             decoder: Decoder::default(),
-            stopper: Stopper::new(request.stop),
+            stops: Stops::new(request.stop, |stop| names_control_token(&gateway.tokenizer, stop)),
             has_spoken: false,
             echo,
             gateway,
@@ -196,15 +203,23 @@ impl Completion {
 
     fn text(&mut self, tokens: &[Token]) -> String {
         let tokenizer = &self.gateway.tokenizer;
-        let decode = |&token| self.decoder.push(tokenizer, token).unwrap_or_default();
-        let text = self.stopper.push(&tokens.iter().map(decode).collect::<String>());
-        std::mem::take(&mut self.unsent) + &text
+        let mut text = std::mem::take(&mut self.unsent);
+        for &token in tokens {
+            text += &match control_name(tokenizer, token) {
+                Some(name) => self.stops.push(name, false),
+                None => {
+                    self.stops.push(&self.decoder.push(tokenizer, token).unwrap_or_default(), true)
+                }
+            };
+        }
+        text
     }
 
     /// The text that was held back, and how the completion ended.
     fn end(&mut self, bought: Bought) -> (String, Ending) {
-        let rest = self.stopper.push(&std::mem::take(&mut self.decoder).finish());
-        let has_stopped = self.stopper.has_stopped()
+        let rest = self.stops.push(&std::mem::take(&mut self.decoder).finish(), true)
+            + &self.stops.flush();
+        let has_stopped = self.stops.has_stopped()
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
         // A constrained run also stops where its model cannot spell what must come next.
         let pieces = bought.output.iter().filter(|token| !self.stop_tokens.contains(token));
@@ -218,7 +233,7 @@ impl Completion {
             Endpoint::Chat => logprobs::of_chat(tokenizer, scored),
             Endpoint::Text => logprobs::of_text(tokenizer, self.echo.as_ref(), scored),
         });
-        (rest + &self.stopper.flush(), Ending { finish_reason, provider, logprobs, bought })
+        (rest, Ending { finish_reason, provider, logprobs, bought })
     }
 }
 
@@ -253,12 +268,17 @@ async fn buy(
     gateway: Arc<Gateway>,
     purchase: Purchase<Lottery>,
     is_retry: bool,
+    buying: UnderWay,
     _permit: OwnedSemaphorePermit,
 ) -> Result<Bought, Failure> {
     let (buyer, user) = (&gateway.buyer, purchase.user.key());
     let result = if is_retry { buyer.buy_again(purchase).await } else { buyer.buy(purchase).await };
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.doubt(user);
+    }
+    match result {
+        Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
+        _ => buying.end(result.is_ok()),
     }
     (gateway.on_purchase)(&result);
     result
@@ -311,14 +331,26 @@ fn lengths(
     Ok(Lengths::plain(prompt as u32, output))
 }
 
+/// How a text spells `token` out, if it has no text of its own.
+fn control_name(tokenizer: &Tokenizer, token: Token) -> Option<&str> {
+    tokenizer.literal(token).filter(|_| tokenizer.piece(token).is_ok_and(<[u8]>::is_empty))
+}
+
+fn names_control_token(tokenizer: &Tokenizer, stop: &str) -> bool {
+    let tokens = tokenizer.encode(stop).unwrap_or_default();
+    // Encoding may add a start token.
+    tokens.into_iter().filter_map(|it| control_name(tokenizer, it)).any(|name| stop.contains(name))
+}
+
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// itself ends, and nothing past them is paid for.
 fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
     let tokenizer = &gateway.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
-        // A control token has no text in which its name could be found later.
-        (tokenizer.literal(last) == Some(stop) || tokenizer.decode(&[last]).ok()? == *stop)
+        // A control token has no text in which its name could be found later. Bytes are compared, since
+        // any part of a character decodes to U+FFFD.
+        (tokenizer.literal(last) == Some(stop) || tokenizer.piece(last).ok()? == stop.as_bytes())
             .then_some(last)
     };
     let own = match request.endpoint {

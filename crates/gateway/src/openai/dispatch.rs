@@ -1,7 +1,8 @@
 //! Keeping a purchase unfinished until the last byte of its response is in the socket.
 //!
-//! Until then a failure is one that the gateway can know of, and a retry must find the purchase. What
-//! becomes of the bytes afterwards it cannot know.
+//! Until then a failure is one that the gateway can know of, and a retry must find the purchase. So is a
+//! close that crosses the last write, which opens the purchase again. Whether bytes that did arrive are ever
+//! read, it cannot know.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,12 +13,17 @@ use axum::response::Response;
 use futures::TryStreamExt;
 use tollgate_listener::Tab;
 
+use super::Gateway;
 use super::nonces::Ticket;
+use super::turns::Turn;
 
 /// A request's ticket, which its completion and every unsent piece of its response share.
 pub struct Dispatch {
     pub ticket: Ticket,
+    /// Dropped after the ticket, so that a retry which waits for it finds the purchase.
+    turn: Option<Turn>,
     tab: Option<Tab>,
+    gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
 }
 
@@ -28,8 +34,13 @@ struct Unsent {
 }
 
 impl Dispatch {
-    pub fn new(ticket: Ticket, tab: Option<Tab>) -> Arc<Self> {
-        Arc::new(Self { ticket, tab, is_last_word: AtomicBool::new(false) })
+    pub fn new(
+        gateway: Arc<Gateway>,
+        ticket: Ticket,
+        turn: Option<Turn>,
+        tab: Option<Tab>,
+    ) -> Arc<Self> {
+        Arc::new(Self { ticket, turn, tab, gateway, is_last_word: AtomicBool::new(false) })
     }
 
     /// The response says how the purchase ended, so a client that gets it has nothing to retry.
@@ -50,8 +61,21 @@ impl Dispatch {
 impl Drop for Dispatch {
     fn drop(&mut self) {
         let is_connected = self.tab.as_ref().is_none_or(|tab| tab.owner().is_some());
-        if *self.is_last_word.get_mut() && is_connected {
-            self.ticket.finish();
+        // Either way the connection is about to end, which shows whether the response was lost.
+        let is_in_doubt = self.tab.as_ref().is_some_and(|tab| {
+            self.ticket.is_keyless()
+                && (self.gateway.is_stopping.load(Ordering::SeqCst) || tab.has_hung_up())
+        });
+        if *self.is_last_word.get_mut()
+            && is_connected
+            && let Some(reopen) = self.ticket.finish_for_now(is_in_doubt)
+            && let Some(tab) = &self.tab
+        {
+            let turn = self.turn.take();
+            tab.if_unreceived(move || {
+                reopen();
+                drop(turn);
+            });
         }
     }
 }

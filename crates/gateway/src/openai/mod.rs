@@ -8,10 +8,12 @@ mod error;
 mod logprobs;
 mod nonces;
 mod places;
+mod prospect;
 mod reply;
 mod request;
 mod saved;
 mod stop;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -42,7 +44,8 @@ use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
 use self::places::Places;
 use self::request::{Endpoint, Request};
-use crate::buyer::{Bought, Buyer, Failure};
+use self::turns::Turns;
+use crate::buyer::{Bought, Buyer, Failure, JUDGE_PATIENCE};
 use crate::directory::Directory;
 
 /// Room for the longest context in text.
@@ -81,6 +84,7 @@ pub struct Gateway {
     users: BTreeMap<[u8; 32], Identity>,
     directory: Directory,
     nonces: Nonces,
+    turns: Turns,
     budgets: Budgets,
     audit_timeout: Duration,
     places: Places,
@@ -96,10 +100,13 @@ impl Gateway {
         let Config { buyer, tokenizer, users, ceiling, audit_timeout, seed, on_purchase } = config;
         let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let nonces = Nonces::new(seed);
+        tokio::spawn(nonces.count_seconds());
         Arc::new(Self {
             places: Places::new(users.values().map(Identity::key)),
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
-            nonces: Nonces::new(seed),
+            nonces,
+            turns: Turns::default(),
             budgets: Budgets::default(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
@@ -156,6 +163,11 @@ impl Gateway {
     /// How many requests are under way.
     pub fn requests(&self) -> usize {
         self.places.taken()
+    }
+
+    /// How many purchases with no key wait for a retry.
+    pub fn unfinished(&self) -> usize {
+        self.nonces.unfinished()
     }
 
     /// A place among the requests under way.
@@ -216,10 +228,27 @@ async fn complete(
         Ok::<_, ApiError>((request, Input { prompt, steering }))
     });
     let (request, input) = read.await.map_err(|_| ApiError::stopping())??;
-    // Only this future and its response hold the ticket, so it is free for a retry the moment the client hangs up.
-    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
-    let ticket = gateway.nonces.ticket(&user, key.filter(|key| !key.is_empty()), &body);
-    let dispatch = Dispatch::new(ticket, tab);
+    // With this header a retry pays once, at any gateway; that gain was not measured. It is off
+    // unless the client sends it, since no gateway can tell every retry from a wish for a second
+    // answer. Send a new key with each call. See journal/paying-once.md and
+    // journal/bug-W22-refused-and-charged.md.
+    let key =
+        headers.get("idempotency-key").map(|key| key.as_bytes()).filter(|key| !key.is_empty());
+    let mut turn = None;
+    if let (None, Some(tab)) = (key, &tab) {
+        let left = || ApiError::unavailable("unserved", "the client has closed its connection");
+        let taken = gateway.turns.take(nonces::fingerprint(&user, &body), tab).await;
+        turn = Some(taken.ok_or_else(left)?);
+    }
+    if key.is_none() {
+        let is_claimed = |nonce| gateway.buyer.is_spent(user.key(), nonce);
+        let asking = gateway.nonces.ask_about_claims(&user, &body, is_claimed);
+        let is_away = |_| ApiError::unavailable("unserved", Failure::JudgeAway);
+        tokio::time::timeout(JUDGE_PATIENCE, asking).await.map_err(is_away)?;
+    }
+    // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
+    let ticket = gateway.nonces.ticket(&user, key, &body);
+    let dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
     let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);
     Ok(dispatch.send(start.await?.respond().await.into_response()))
 }

@@ -10,20 +10,24 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::{Identity, PartyKey, encode};
 
+use super::prospect::{Prospect, UnderWay};
 use super::saved;
 
 /// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
 /// oldest, so that one user's failures cannot make another pay twice.
 const REMEMBERED: usize = 16_384;
-/// After this long, the same request is no retry but a new question.
-const RETRIED_WITHIN: Duration = Duration::from_secs(300);
+/// After the gateway has run for this long, the same request is no retry but a new question.
+const RETRIED_WITHIN_S: u64 = 300;
+/// How many of its purchases one request asks the judge about at a time.
+const ASKED_AT_ONCE: usize = 16;
 
 type Nonce = [u8; 16];
-type Fingerprint = [u8; 32];
+pub type Fingerprint = [u8; 32];
 
 /// The source of all nonces.
 #[derive(Debug)]
@@ -32,6 +36,8 @@ pub struct Nonces(Arc<Mutex<State>>);
 #[derive(Debug)]
 struct State {
     fresh: blake3::OutputReader,
+    /// Seconds are counted, and not read from a clock, since retries wait in the sockets of a gateway that is paused.
+    ran_for_s: u64,
     /// The oldest first.
     unfinished: VecDeque<Unfinished>,
     /// How many of those each user has, if any.
@@ -45,7 +51,9 @@ struct Unfinished {
     user: PartyKey,
     fingerprint: Fingerprint,
     nonce: Nonce,
-    left_at: Instant,
+    prospect: Arc<Prospect>,
+    /// On the count of [`State::ran_for_s`].
+    left_at_s: u64,
     /// Whether it is the last gateway's, which may have gone on to finish it.
     is_inherited: bool,
 }
@@ -66,14 +74,35 @@ impl State {
         }
     }
 
-    /// The oldest purchase that this request would be a retry of.
-    fn take_up(&mut self, fingerprint: Fingerprint) -> Option<Nonce> {
+    fn forget_old(&mut self) {
+        let now_s = self.ran_for_s;
+        while self.unfinished.front().is_some_and(|it| now_s - it.left_at_s > RETRIED_WITHIN_S) {
+            self.forget(|_| true);
+        }
+    }
+
+    /// Starts the time of a request's purchases again, since it may fail before it takes one up.
+    fn renew(&mut self, fingerprint: Fingerprint) {
+        let (same, others): (VecDeque<_>, _) =
+            self.unfinished.drain(..).partition(|it| it.fingerprint == fingerprint);
+        let left_at_s = self.ran_for_s;
+        self.unfinished = others;
+        self.unfinished.extend(same.into_iter().map(|it| Unfinished { left_at_s, ..it }));
+    }
+
+    /// Of the purchases that this request could be a retry of, the newest of those that are likeliest to be paid for.
+    fn take_up(&mut self, fingerprint: Fingerprint) -> Option<(Nonce, Arc<Prospect>)> {
         let folder = self.folder.clone();
         let is_delivered = |it: &Unfinished| {
             let record = (it.user, it.fingerprint, it.nonce);
             it.is_inherited && folder.as_ref().is_some_and(|folder| saved::is_gone(folder, &record))
         };
-        self.take(|it| it.fingerprint == fingerprint && !is_delivered(it)).map(|(.., nonce)| nonce)
+        let mut same =
+            Vec::from_iter(self.unfinished.iter().filter(|it| it.fingerprint == fingerprint));
+        same.sort_by_cached_key(|it| it.prospect.rank());
+        let best = same.into_iter().rfind(|it| !is_delivered(it))?;
+        let (nonce, prospect) = (best.nonce, best.prospect.clone());
+        self.take(|it| it.nonce == nonce).map(|_| (nonce, prospect))
     }
 
     /// Takes out the oldest purchase that is `wanted`.
@@ -88,15 +117,23 @@ impl State {
     }
 }
 
+/// Renews a request's purchases when it is dropped, so that their time counts from its failure.
+struct Renewal<'a>(&'a Mutex<State>, Fingerprint);
+
+impl Drop for Renewal<'_> {
+    fn drop(&mut self) {
+        self.0.lock().renew(self.1);
+    }
+}
+
 /// One request's hold on a purchase. If it is dropped unfinished, a retry can take it up.
 #[derive(Debug)]
 pub struct Ticket {
     pub nonce: Nonce,
     /// Whether the purchase may have been claimed already.
     pub is_retry: bool,
+    prospect: Arc<Prospect>,
     unfinished: Option<(PartyKey, Fingerprint, Arc<Mutex<State>>)>,
-    /// The file of a finished purchase, which stays until the ticket goes.
-    leftover: Option<PathBuf>,
 }
 
 impl Nonces {
@@ -104,7 +141,19 @@ impl Nonces {
     pub fn new(seed: [u8; 32]) -> Self {
         let fresh = blake3::Hasher::new_keyed(&seed).finalize_xof();
         let (unfinished, counts) = Default::default();
-        Self(Arc::new(Mutex::new(State { fresh, unfinished, counts, folder: None })))
+        Self(Arc::new(Mutex::new(State { fresh, ran_for_s: 0, unfinished, counts, folder: None })))
+    }
+
+    /// Ages the unfinished purchases, for as long as there can be any.
+    pub fn count_seconds(&self) -> impl Future<Output = ()> + use<> {
+        let state = Arc::downgrade(&self.0);
+        async move {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                let Some(state) = state.upgrade() else { return };
+                state.lock().ran_for_s += 1;
+            }
+        }
     }
 
     /// Their time starts again, since no retry could reach a gateway that was away.
@@ -112,32 +161,68 @@ impl Nonces {
         let records = saved::read(&folder)?;
         let mut state = self.0.lock();
         state.folder = Some(folder);
-        let left_at = Instant::now();
+        let left_at_s = state.ran_for_s;
         for (user, fingerprint, nonce) in records {
-            state.remember(Unfinished { user, fingerprint, nonce, left_at, is_inherited: true });
+            let prospect = Arc::default();
+            state.remember(Unfinished {
+                user,
+                fingerprint,
+                nonce,
+                prospect,
+                left_at_s,
+                is_inherited: true,
+            });
         }
         Ok(())
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.0.lock().unfinished.len()
+    }
+
+    /// If a request with no key could be a retry of several purchases, finds out which of them have been claimed.
+    pub async fn ask_about_claims<F: Future<Output = bool>>(
+        &self,
+        user: &Identity,
+        body: &[u8],
+        is_claimed: impl Fn(Nonce) -> F,
+    ) {
+        let (fingerprint, since) = (secret_hash(user, "request", body), Instant::now());
+        let same = {
+            let mut state = self.0.lock();
+            state.forget_old();
+            let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
+            let same = Vec::from_iter(same.map(|it| (it.nonce, it.prospect.clone())));
+            if same.len() > 1 {
+                state.renew(fingerprint);
+            }
+            same
+        };
+        if same.len() > 1 {
+            let _renewal = Renewal(&self.0, fingerprint);
+            let refresh = |(nonce, prospect): (Nonce, Arc<Prospect>)| {
+                let is_claimed = is_claimed(nonce);
+                async move { prospect.refresh(since, is_claimed).await }
+            };
+            stream::iter(same).for_each_concurrent(ASKED_AT_ONCE, refresh).await;
+        }
     }
 
     pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
         if let Some(key) = idempotency_key {
             let nonce = keyed_nonce(user, key);
-            return Ticket { nonce, is_retry: true, unfinished: None, leftover: None };
+            return Ticket { nonce, is_retry: true, prospect: Arc::default(), unfinished: None };
         }
-        let fingerprint = secret_hash(user, "request", body);
+        let fingerprint = fingerprint(user, body);
         let mut state = self.0.lock();
-        while state.unfinished.front().is_some_and(|it| it.left_at.elapsed() > RETRIED_WITHIN) {
-            state.forget(|_| true);
-        }
+        state.forget_old();
         let earlier = state.take_up(fingerprint);
         let mut nonce = Nonce::default();
         state.fresh.fill(&mut nonce);
-        Ticket {
-            nonce: earlier.unwrap_or(nonce),
-            is_retry: earlier.is_some(),
-            unfinished: Some((user.key(), fingerprint, self.0.clone())),
-            leftover: None,
-        }
+        let is_retry = earlier.is_some();
+        let (nonce, prospect) = earlier.unwrap_or_else(|| (nonce, Arc::default()));
+        let unfinished = Some((user.key(), fingerprint, self.0.clone()));
+        Ticket { nonce, is_retry, prospect, unfinished }
     }
 }
 
@@ -147,15 +232,45 @@ impl Ticket {
         u64::from_le_bytes(secret_hash(user, "seed", &self.nonce))
     }
 
+    /// A try at the purchase begins.
+    pub fn begin(&self) -> UnderWay {
+        UnderWay::new(self.prospect.clone(), self.path())
+    }
+
     /// Whether a retry depends on what this gateway remembers.
     pub fn is_keyless(&self) -> bool {
         self.unfinished.is_some()
     }
 
     /// The client has been sent how the purchase ended, so the same request again means a new one.
-    pub fn finish(&mut self) {
-        self.leftover = self.path();
+    /// Gives its file, which is to be removed.
+    fn finish(&mut self) -> Option<PathBuf> {
+        let path = self.path();
         self.unfinished = None;
+        path
+    }
+
+    /// Finishes the purchase, and gives a way to take that back if the response turns out to be lost.
+    ///
+    /// If that `is_in_doubt`, the file stays until the way is dropped unused. One that went and came back
+    /// would be missed by a gateway that started in between, or lost if this one ended there.
+    pub fn finish_for_now(&mut self, is_in_doubt: bool) -> Option<impl FnOnce() + Send + use<>> {
+        let (nonce, unfinished) = (self.nonce, self.unfinished.clone()?);
+        let prospect = self.prospect.clone();
+        let (kept, file) = match self.finish() {
+            Some(path) if is_in_doubt => (Some(saved::Removal::new(path)), None),
+            path => (None, path.map(|path| (saved::remove(path.clone()), path))),
+        };
+        Some(move || {
+            drop(Self { nonce, is_retry: true, prospect, unfinished: Some(unfinished) });
+            kept.into_iter().for_each(saved::Removal::call_off);
+            if let Some((removal, path)) = file {
+                tokio::spawn(async {
+                    removal.await;
+                    saved::write(path).await;
+                });
+            }
+        })
     }
 
     /// Lets a retry take the purchase up even if the gateway restarts.
@@ -174,14 +289,19 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some((user, fingerprint, state)) = self.unfinished.take() {
-            let (nonce, left_at) = (self.nonce, Instant::now());
-            let purchase = Unfinished { user, fingerprint, nonce, left_at, is_inherited: false };
-            state.lock().remember(purchase);
-        }
-        if let Some(path) = self.leftover.take() {
-            drop(saved::remove(path));
+            let mut state = state.lock();
+            let (nonce, left_at_s) = (self.nonce, state.ran_for_s);
+            let prospect = self.prospect.clone();
+            let purchase =
+                Unfinished { user, fingerprint, nonce, prospect, left_at_s, is_inherited: false };
+            state.remember(purchase);
         }
     }
+}
+
+/// All that a request with no key is known by.
+pub fn fingerprint(user: &Identity, body: &[u8]) -> Fingerprint {
+    secret_hash(user, "request", body)
 }
 
 /// The nonce of the purchase that `user` names with this `Idempotency-Key`.
@@ -216,6 +336,68 @@ mod tests {
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
     }
 
+    /// W35.
+    #[test]
+    fn a_retry_takes_up_what_is_paid_for_then_what_is_under_way_and_then_the_newest() {
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        let [older, paid, under_way, newer] = [(); 4].map(|()| nonces.ticket(&ann, None, b"hi"));
+        let best_first = [paid.nonce, under_way.nonce, newer.nonce, older.nonce];
+        paid.begin().end(true);
+        newer.begin().end(false);
+        let _buying = under_way.begin();
+        drop([older, paid, under_way, newer]);
+        let retries = [(); 4].map(|()| nonces.ticket(&ann, None, b"hi"));
+        assert_eq!(retries.each_ref().map(|it| it.nonce), best_first);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_retries_asks_about_each_purchase_once() {
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        drop([(); 100].map(|()| nonces.ticket(&ann, None, b"hi")));
+        let asked = &Mutex::new(0);
+        let is_claimed = |_| async move {
+            *asked.lock() += 1;
+            sleep(Duration::from_secs(1)).await;
+            false
+        };
+        futures::future::join_all(
+            [(); 50].map(|()| nonces.ask_about_claims(&ann, b"hi", is_claimed)),
+        )
+        .await;
+        assert_eq!(*asked.lock(), 100);
+    }
+
+    /// W35. A retry is refused while the judge is away, and so takes up neither.
+    #[tokio::test(start_paused = true)]
+    async fn purchases_are_remembered_for_as_long_as_their_retries_wait_for_the_judge() {
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        tokio::spawn(nonces.count_seconds());
+        drop([(); 2].map(|()| nonces.ticket(&ann, None, b"hi")));
+        for _ in 0..20 {
+            let asking = nonces.ask_about_claims(&ann, b"hi", |_| std::future::pending());
+            assert!(tokio::time::timeout(Duration::from_secs(30), asking).await.is_err());
+        }
+        sleep(Duration::from_secs(285)).await;
+        let retries = [(); 2].map(|()| nonces.ticket(&ann, None, b"hi"));
+        assert!(retries.iter().all(|it| it.is_retry));
+    }
+
+    /// W39.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_waits_for_five_minutes_in_which_the_gateway_runs() {
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        tokio::spawn(nonces.count_seconds());
+        let abandoned = nonces.ticket(&ann, None, b"hi").nonce;
+        sleep(Duration::from_secs(290)).await;
+        // The clock jumps, as it does for a process that is paused.
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
+
+        sleep(Duration::from_secs(302)).await;
+        assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
+    }
+
     #[test]
     fn no_number_of_one_users_failures_makes_another_pay_twice() {
         let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
@@ -237,8 +419,7 @@ mod tests {
         delivered.save().await;
         cut_short.save().await;
         next.remember_in(folder.path().into()).unwrap();
-        delivered.finish();
-        saved::remove(delivered.leftover.take().unwrap()).await;
+        saved::remove(delivered.finish().unwrap()).await;
 
         let [retry, another] = [(); 2].map(|()| next.ticket(&ann, None, b"hi"));
         assert!(!another.is_retry, "two requests were given one answer");
@@ -256,6 +437,21 @@ mod tests {
         crate::disk::power::cut(cache.path());
         next.remember_in(folder).unwrap();
         assert_eq!(next.ticket(&ann, None, b"hi").nonce, cut_short.nonce);
+    }
+
+    /// W35.
+    #[tokio::test]
+    async fn after_a_restart_a_purchase_that_was_under_way_goes_before_a_later_one_that_had_failed()
+    {
+        let (ann, folder) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [last, next] = [1, 2].map(|seed| Nonces::new([seed; 32]));
+        last.remember_in(folder.path().into()).unwrap();
+        let [under_way, failed] = [(); 2].map(|()| last.ticket(&ann, None, b"hi"));
+        under_way.save().await;
+        failed.save().await;
+        failed.begin().end_unserved().await;
+        next.remember_in(folder.path().into()).unwrap();
+        assert_eq!(next.ticket(&ann, None, b"hi").nonce, under_way.nonce);
     }
 
     #[test]

@@ -80,7 +80,8 @@ impl Heading {
 }
 
 fn with_receipt(mut body: Value, ending: &Ending) -> String {
-    let Bought { receipt, signed, server, output, audit, .. } = &ending.bought;
+    let Bought { receipt, signed, countersigned, server, output, audit, .. } = &ending.bought;
+    let signatures = Vec::from_iter(signed.iter().chain(countersigned).flat_map(encode));
     body["provider"] = ending.provider.as_str().into();
     if let Some(audit) = audit {
         body["audit"] = json!({
@@ -96,7 +97,7 @@ fn with_receipt(mut body: Value, ending: &Ending) -> String {
         "price": receipt.price,
         "claimed_at_ms": receipt.claimed_at,
         "window_closes_at_ms": receipt.window_closes_at,
-        "signed": signed.as_ref().map(|signed| hex::encode(encode(signed))),
+        "signed": signed.is_some().then(|| hex::encode(signatures)),
     });
     let body = body.to_string();
     let Some(logprobs) = &ending.logprobs else { return body };

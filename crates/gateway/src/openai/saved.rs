@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
+use tokio::runtime::Handle;
 use tollgate_protocol::PartyKey;
 
 use crate::disk;
@@ -29,7 +30,7 @@ fn record(name: &[u8]) -> Option<Record> {
     Some((PartyKey(*user), *fingerprint, nonce.try_into().ok()?))
 }
 
-/// Makes `folder` if need be, and reads what it holds.
+/// Makes `folder` if need be, and reads what it holds. The one that was last tried comes last.
 pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
     disk::make_folder(folder)?;
     let mut records = vec![];
@@ -41,10 +42,11 @@ pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
         if tried_at.elapsed().is_ok_and(|age| age > STALE_AFTER) {
             _ = fs::remove_file(entry.path());
         } else {
-            records.push(record);
+            records.push((tried_at, record));
         }
     }
-    Ok(records)
+    records.sort_unstable();
+    Ok(records.into_iter().map(|(_, record)| record).collect())
 }
 
 /// If the disk cannot say, it is taken to be there.
@@ -61,13 +63,53 @@ pub async fn write(path: PathBuf) {
 }
 
 /// It goes ahead whether or not anyone waits for it.
-pub fn remove(path: PathBuf) -> impl Future {
+pub fn remove(path: PathBuf) -> impl Future + Send {
     tokio::task::spawn_blocking(|| fs::remove_file(path))
+}
+
+/// Has [`read`] give it before those whose tries were cut short. It goes ahead whether or not anyone waits for it.
+pub fn put_first(path: PathBuf) -> impl Future + Send {
+    let long_ago = SystemTime::now() - STALE_AFTER / 24;
+    tokio::task::spawn_blocking(move || fs::File::open(path)?.set_modified(long_ago))
+}
+
+/// Removes a file when it is dropped.
+pub struct Removal(Option<PathBuf>);
+
+impl Removal {
+    pub fn new(path: PathBuf) -> Self {
+        Self(Some(path))
+    }
+
+    pub fn call_off(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Removal {
+    fn drop(&mut self) {
+        if let (Some(path), Ok(_)) = (self.0.take(), Handle::try_current()) {
+            drop(remove(path));
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// W35. A retry takes the last, whose order may be running still.
+    #[test]
+    fn purchases_are_read_in_the_order_in_which_they_were_last_tried() {
+        let folder = tempfile::tempdir().unwrap();
+        let records = [5, 2, 8, 1, 9, 3, 7, 4].map(|byte| (PartyKey([0; 32]), [0; 32], [byte; 16]));
+        for place in [3, 0, 6, 1, 7, 4, 2, 5] {
+            let file = fs::File::create(path(folder.path(), &records[place])).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_secs(600 - 60 * place as u64))
+                .unwrap();
+        }
+        assert_eq!(read(folder.path()).unwrap(), records);
+    }
 
     #[test]
     fn an_entry_that_cannot_be_dealt_with_loses_no_other_purchase() {

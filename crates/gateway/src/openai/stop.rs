@@ -3,21 +3,79 @@
 //! A run can stop only at a token, since the judge knows nothing of text. A string that spans
 //! tokens is therefore found here, after the fact, and the run's further tokens are still paid for.
 
+use std::collections::VecDeque;
+
+/// A control token has no text. So stop strings that name one are looked for with control tokens spelt
+/// out, and the others without them. Both searches take one character at a time, so that the first to end decides.
+#[derive(Debug)]
+pub struct Stops {
+    spelt: Stopper,
+    plain: Stopper,
+    /// For each character that `spelt` has taken and not passed on, whether it is text.
+    is_text: VecDeque<bool>,
+    /// The text that has not been shown.
+    held: String,
+    /// How many bytes of that `spelt` and `plain` have passed on.
+    passed: [usize; 2],
+}
+
+impl Stops {
+    pub fn new(stops: Vec<String>, names_control_token: impl Fn(&String) -> bool) -> Self {
+        let (spelt, plain) = stops.into_iter().partition(names_control_token);
+        let (is_text, held, passed) = Default::default();
+        Self { spelt: Stopper::new(spelt), plain: Stopper::new(plain), is_text, held, passed }
+    }
+
+    /// Takes some text, or a control token's name, and gives the text that is now safe to show.
+    pub fn push(&mut self, piece: &str, is_text: bool) -> String {
+        if self.has_stopped() {
+            return String::new();
+        }
+        for character in piece.split_inclusive(|_| true) {
+            self.is_text.push_back(is_text);
+            let mut spelt = self.spelt.push(character);
+            spelt.retain(|_| self.is_text.pop_front() == Some(true));
+            self.passed[0] += spelt.len();
+            if is_text {
+                self.held += character;
+                self.passed[1] += self.plain.push(character).len();
+            }
+            let stopped = self.passed.into_iter().zip([&self.spelt, &self.plain]);
+            if let Some(end) = stopped.filter(|(_, it)| it.has_stopped()).map(|it| it.0).min() {
+                self.held.truncate(end);
+                return self.flush();
+            }
+        }
+        let safe = self.passed[0].min(self.passed[1]);
+        self.passed = self.passed.map(|bytes| bytes - safe);
+        self.held.drain(..safe).collect()
+    }
+
+    /// At the end, the text that was held back for a stop string that never came.
+    pub fn flush(&mut self) -> String {
+        std::mem::take(&mut self.held)
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.spelt.has_stopped() || self.plain.has_stopped()
+    }
+}
+
 /// Passes text on as soon as it cannot be the start of a stop string.
 #[derive(Debug)]
-pub struct Stopper {
+struct Stopper {
     stops: Vec<String>,
     held: String,
     stopped: bool,
 }
 
 impl Stopper {
-    pub fn new(stops: Vec<String>) -> Self {
+    fn new(stops: Vec<String>) -> Self {
         Self { stops, held: String::new(), stopped: false }
     }
 
     /// The text that is now safe to show. It never depends on how the text was split.
-    pub fn push(&mut self, text: &str) -> String {
+    fn push(&mut self, text: &str) -> String {
         if self.stopped {
             return String::new();
         }
@@ -34,12 +92,7 @@ impl Stopper {
         self.held.drain(..safe.unwrap_or(self.held.len())).collect()
     }
 
-    /// The text that was held back for a stop string that never came.
-    pub fn flush(&mut self) -> String {
-        std::mem::take(&mut self.held)
-    }
-
-    pub fn has_stopped(&self) -> bool {
+    fn has_stopped(&self) -> bool {
         self.stopped
     }
 }
@@ -63,10 +116,29 @@ mod tests {
                 stops.iter().filter_map(|stop| text.strip_suffix(stop)).min()
             };
             let expected = (0..=whole.len()).find_map(stopped_at);
-            let mut stopper = Stopper::new(stops.clone());
-            let shown: String = pieces.iter().map(|piece| stopper.push(piece)).collect();
+            let mut stopper = Stops::new(stops.clone(), |_| false);
+            let shown: String = pieces.iter().map(|piece| stopper.push(piece, true)).collect();
             prop_assert_eq!(shown + &stopper.flush(), expected.unwrap_or(&whole));
             prop_assert_eq!(stopper.has_stopped(), expected.is_some());
+        }
+
+        /// W38. `#` is a control token's name.
+        #[test]
+        fn so_it_does_among_control_tokens(whole in "[aé#]{0,12}", stops in vec("[aé#]{1,3}", 0..4)) {
+            let text = |spelt: &str| spelt.replace('#', "");
+            let stopped_at = |end: usize| {
+                let spelt = whole.get(..end)?;
+                let before = |stop: &String| match stop.contains('#') {
+                    true => spelt.strip_suffix(stop).map(text),
+                    false => text(spelt).strip_suffix(stop).map(str::to_owned),
+                };
+                stops.iter().filter_map(before).min()
+            };
+            let expected = (0..=whole.len()).find_map(stopped_at);
+            let mut stopper = Stops::new(stops.clone(), |stop| stop.contains('#'));
+            let shown: String = whole.split_inclusive(|_| true).map(|it| stopper.push(it, it != "#")).collect();
+            prop_assert_eq!(stopper.has_stopped(), expected.is_some());
+            prop_assert_eq!(shown + &stopper.flush(), expected.unwrap_or(text(&whole)));
         }
     }
 }

@@ -256,3 +256,23 @@ async fn wrong_tokens_from_a_server_that_never_claims_fail_a_stream_but_not_a_wh
     assert_eq!(square.buyer.buy_again(streamed).await.unwrap().output, square.truth());
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
 }
+
+/// X17.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_its_receipt_under_two_signatures() {
+    let square = Square::open().await;
+    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
+    let first = purchase(&user, &[&server]);
+    let nonce = first.nonce;
+    let receipt = square.buyer.buy(first).await.unwrap().receipt;
+
+    let retry = async || square.buyer.buy_again(Purchase { nonce, ..purchase(&user, &[]) }).await;
+    let is_signed_twice = async || {
+        let bought = retry().await.unwrap();
+        let signers = [bought.signed, bought.countersigned].map(|signed| {
+            square.client.genesis().replica_that_signed(&signed.filter(|it| it.body == receipt)?)
+        });
+        matches!(signers, [Some(first), Some(second)] if first != second)
+    };
+    crate::square::eventually("two replicas have signed", is_signed_twice).await;
+}

@@ -1,15 +1,17 @@
 //! A server that takes minutes, seen by a buyer whose log time runs ten times too fast.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    Delivery, Excerpt, Identity, LogTime, PlacedOrder, Query, Reply, Token, Topics,
+    Delivery, Excerpt, Identity, LogTime, PlacedOrder, Query, Reply, Settings, Token, Topics,
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
@@ -17,7 +19,7 @@ use tollgate_wire::{
     new_identity,
 };
 
-use crate::square::{PLENTY, Square, purchase};
+use crate::square::{OUTPUT_LEN, PLENTY, Square, purchase};
 
 struct Hasty<T>(T);
 
@@ -105,4 +107,41 @@ async fn a_server_that_drips_a_long_answer_is_left_once_it_is_behind_the_pace() 
     let result = buyer.buy(Purchase { max_tokens, stream: Some(sender), ..short }).await;
     assert_eq!(result, Err(Failure::Unserved));
     assert!(tokens.len() < 20, "it waited for {} tokens", tokens.len());
+}
+
+/// Passes on another's messages, one every three seconds.
+struct Drip(Arc<dyn Seller>);
+
+impl Seller for Drip {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.0.sell(order, prompt).then(|it| sleep(Duration::from_secs(3)).map(|()| it)).boxed()
+    }
+}
+
+/// W33. It claims at once, and would still be streaming when the window closes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_cannot_outlast_its_claims_window_by_dripping_its_tokens() {
+    let settings = Settings { challenge_window_ms: 30_000, ..Settings::default() };
+    let square = Square::open_with(settings).await;
+    let buy_with_lie_at = async |place: usize| {
+        let user = square.party(PLENTY).await;
+        let name = format!("liar-{place}");
+        let liar = square.rogue(&name, move |deal| async move {
+            deal.claim(&deal.truth).await.unwrap();
+            let mut tokens = deal.truth.clone();
+            tokens[place] ^= 1;
+            let say = |(start, token)| Delivery::Excerpt(deal.excerpt(start, &[token]));
+            (0..).zip(tokens).map(say).collect()
+        });
+        let mut liar = liar.await;
+        let drip = Drip(square.seller(&liar));
+        liar.endpoint = square.list(&format!("drip-{place}"), &user, drip).endpoint;
+        let (sender, mut tokens) = mpsc::unbounded_channel();
+        let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
+        let bought = square.buyer.buy(purchase).await.map(|it| it.output);
+        (bought, Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten()))
+    };
+    let (early, late) = tokio::join!(buy_with_lie_at(0), buy_with_lie_at(OUTPUT_LEN as usize - 1));
+    assert_eq!((early.0, late.0), (Err(Failure::Contradicted), Ok(square.truth())));
+    assert_eq!(late.1, square.truth());
 }

@@ -2,8 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
 
 use futures::future::Shared;
 use futures::stream::{self, BoxStream};
@@ -19,8 +21,9 @@ use tollgate_listener::Listener;
 use tollgate_protocol::{By, Delivery, PlacedOrder, Status, Token};
 use tollgate_wire::market::Seller;
 
-use crate::hostile::{gateway, post};
-use crate::square::{PLENTY, PRICE, Square, eventually, purchase};
+use crate::hostile::{gateway, observed_gateway, post};
+use crate::selling::Runs;
+use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually, purchase};
 
 fn files(folder: &Path) -> usize {
     folder.read_dir().unwrap().count()
@@ -260,6 +263,104 @@ async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_writ
         let case = format!("streamed: {is_streamed}, restarted: {is_restarted}");
         assert_eq!(square.funds(&user).await.balance, balance, "{case}");
     }
+}
+
+/// The client hangs up on the gateway's own thread, between the end of the purchase and the last write.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last_write() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    for connection in ["keep-alive", "close"] {
+        let (user, client) = (square.party(PLENTY).await, Arc::new(Mutex::new(None)));
+        let leaving = client.clone();
+        let (folder, link) = (
+            square.dir.path().join(connection),
+            square.dir.path().join(format!("{connection}-link")),
+        );
+        let (saved_in, linked) = (folder.clone(), link.clone());
+        let hang_up = Box::new(move |_: &_| {
+            if leaving.lock().unwrap().take().is_some() {
+                let file = saved_in.read_dir().unwrap().next().unwrap().unwrap();
+                std::fs::hard_link(file.path(), &linked).unwrap();
+            }
+        });
+        let gateway = observed_gateway(&square, &[("sk", &user)], hang_up).await;
+        gateway.remember_in(folder.clone()).unwrap();
+        eventually("the server answers", async || gateway.servers() == 1).await;
+        let served = serve(gateway.clone()).await;
+        let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7,
+            "ignore_eos": true});
+        let body = body.to_string();
+        let head = format!("authorization: Bearer sk\r\nconnection: {connection}");
+        let length = body.len();
+        write!(
+            client.lock().unwrap().insert(TcpStream::connect(served.address).unwrap()),
+            "POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+        .unwrap();
+        let is_over = async || client.lock().unwrap().is_none() && (served.held_bytes)() == 0;
+        eventually("the gateway has let go", is_over).await;
+        eventually("the purchase is unfinished", async || gateway.unfinished() == 1).await;
+        eventually("it is saved", async || files(&folder) == 1).await;
+        // W42. A gateway that ended or started while the file was away would not know of the purchase.
+        assert_eq!(link.metadata().unwrap().nlink(), 2, "its file went, and came back");
+
+        for answers in [1, 2] {
+            assert_eq!(post(gateway.clone().router(), "sk", None, json!({})).await.0, 200);
+            assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(answers));
+        }
+    }
+}
+
+/// A connection is not read while it has the start of another request. So its task does not see the close,
+/// as on a gateway that has been paused. It goes on to write a response that nobody receives.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_no_key_pays_once_though_it_is_read_before_its_clients_close() {
+    let square = Square::open().await;
+    let (user, other) = (square.party(PLENTY).await, square.party(PLENTY).await);
+    let mut runs = None;
+    square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let mut runs = runs.unwrap();
+    let gateway = gateway(&square, &[("sk", &user), ("sk-other", &other)]).await;
+    eventually("the server answers", async || gateway.servers() == 1).await;
+    let served = serve(gateway.clone()).await;
+    let send = |more: &str| {
+        let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN,
+            "ignore_eos": true});
+        let (body, head) =
+            (body.to_string(), "POST /v1/completions HTTP/1.1\r\nauthorization: Bearer sk");
+        let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}{more}", body.len());
+        let mut client = TcpStream::connect(served.address).unwrap();
+        client.write_all(request.as_bytes()).unwrap();
+        client
+    };
+
+    let first = send("G");
+    let abandoned = runs.next().await;
+    drop(first);
+    let mut retry = send("");
+    // Meanwhile a retry that waited for nothing would order.
+    let mut meanwhile = pin!(post(gateway.clone().router(), "sk-other", None, json!({})));
+    loop {
+        tokio::select! {
+            job = runs.next() => runs.release(job),
+            _ = &mut meanwhile => break,
+        }
+    }
+    runs.release(abandoned);
+    tokio::spawn(async move {
+        loop {
+            let job = runs.next().await;
+            runs.release(job);
+        }
+    });
+    let mut status = [0; 12];
+    let status = spawn_blocking(move || retry.read_exact(&mut status).map(|()| status));
+    assert_eq!(&status.await.unwrap().unwrap(), b"HTTP/1.1 200");
+    eventually("every purchase has ended", async || gateway.requests() == 0).await;
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
 
 /// The request was read before the first gateway was told to stop, and goes on after the next has started.

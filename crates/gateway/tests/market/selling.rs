@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Fund, Order, PlacedOrder, Refusal, Root, Terms, Token,
+    Act, Credits, Decline, Delivery, Fund, Offer, Order, PlacedOrder, Refusal, Root, Terms, Token,
     WantedLogprobs,
 };
 use tollgate_server::{Config, Job, Provider, Runner, Server};
@@ -370,4 +370,60 @@ async fn an_offer_is_renewed_while_its_server_lives_and_lapses_when_it_is_gone()
     eventually("the offer is renewed", is_renewed).await;
     drop(server);
     eventually("the offer lapses", async || offers().await.is_empty()).await;
+}
+
+/// X16.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_takes_its_listing_back_from_a_stand_in_that_has_gone() {
+    let square = Square::open().await;
+    let provider = square.provider("first").await;
+    let stand_in = Provider { name: "stand-in".to_owned(), ..provider.clone() };
+    let _first = Server::open(square.config(&provider), vec![provider]).await.unwrap();
+    drop(Server::open(square.config(&stand_in), vec![stand_in]).await.unwrap());
+
+    let listed = async || square.client.offers().await.pop().and_then(|it| it.offer);
+    let is_back = async || listed().await.is_some_and(|offer| offer.endpoint == "first");
+    eventually("the first is listed again", is_back).await;
+}
+
+/// X16. The witness counts the times at which the first would have renewed its offer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_does_not_undo_its_keys_change_of_model() {
+    let square = Square::open().await;
+    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let operator = square.client.party(square.judge.operator().clone());
+    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    let (provider, witness) = (square.provider("first").await, square.provider("witness").await);
+    let (party, key) = (square.client.party(provider.identity.clone()), provider.identity.key());
+    let witness_key = witness.identity.key();
+    let mut other = square.manifest.clone();
+    (other.image.root, other.name) = (tokens_root(&[1]), "other".to_owned());
+    operator.register(other.clone()).await.unwrap();
+    let _first = Server::open(square.config(&provider), vec![provider]).await.unwrap();
+    let _witness = Server::open(square.config(&witness), vec![witness]).await.unwrap();
+
+    let account = async |key| square.client.account(key).await.unwrap();
+    let changed = Offer { model: other.root(), ..account(key).await.offer.unwrap() };
+    // A renewal that is under way may land after the change, so that is made until it lasts.
+    eventually("the change lasts", async || {
+        party.offer(Some(changed.clone())).await.unwrap();
+        let version = account(witness_key).await.offer_version;
+        let has_renewed = async || account(witness_key).await.offer_version > version + 8;
+        eventually("the witness renews its offer", has_renewed).await;
+        account(key).await.offer.as_ref() == Some(&changed)
+    })
+    .await;
+}
+
+/// X16.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_is_stopping_renews_no_offer() {
+    let square = Square::open().await;
+    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let operator = square.client.party(square.judge.operator().clone());
+    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    let provider = square.provider("server").await;
+    let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
+    server.stop_renewing();
+    eventually("the offer lapses", async || square.client.offers().await.is_empty()).await;
 }

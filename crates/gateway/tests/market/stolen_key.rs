@@ -9,7 +9,8 @@ use futures::{FutureExt, TryFutureExt};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, Credits, Delivery, LogTime, Query, Receipt, Reply, Settings, Topics,
+    AnswerNo, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query, Receipt, Reply,
+    Settings, Status, Topics,
 };
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
@@ -67,11 +68,34 @@ async fn a_true_receipt_is_borne_out_with_two_replicas_down_whichever_has_signed
         let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
         let bought = buyer.buy(purchase(&user, &[&server.await])).await.unwrap();
         assert!(bought.signed.is_some());
+        let signer = |it: Option<_>| square.client.genesis().replica_that_signed(&it.unwrap());
+        let second = signer(bought.countersigned);
+        assert!(second.is_some() && second != signer(bought.signed));
     }
 }
 
+type Lie = fn(&mut Reply);
+
 /// The connections to one replica go to a thief.
-struct Diverted(Cluster, ReplicaId);
+struct Diverted(Cluster, ReplicaId, Lie);
+
+impl Square {
+    fn misled_buyer(&self, thief: ReplicaId, lie: Lie) -> Buyer {
+        let cluster = self.judge.cluster();
+        let client = Client::new(cluster.genesis.clone(), Diverted(cluster.clone(), thief, lie), 0);
+        Buyer::new(client, self.endpoints.clone(), self.manifest.clone())
+    }
+
+    /// One whose only auditor never moves.
+    async fn with_idle_auditor() -> Self {
+        let settings = Settings { response_window_ms: 600_000, ..Settings::default() };
+        let square = Self::open_with(settings).await;
+        let auditor = square.client.party(square.party(PLENTY).await);
+        auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
+        auditor.seat(square.manifest.root(), true).await.unwrap();
+        square
+    }
+}
 
 impl Dial for Diverted {
     fn replicas(&self) -> u64 {
@@ -79,16 +103,15 @@ impl Dial for Diverted {
     }
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let is_diverted = replica == self.1;
-        let divert = move |judge| if is_diverted { Arc::new(Passer(judge)) as _ } else { judge };
+        let (is_diverted, lie) = (replica == self.1, self.2);
+        let divert = move |judge| if is_diverted { Arc::new(Liar(judge, lie)) as _ } else { judge };
         self.0.dial(replica).map_ok(divert).boxed()
     }
 }
 
-/// Says that every audit has passed.
-struct Passer(Arc<dyn Judge>);
+struct Liar(Arc<dyn Judge>, Lie);
 
-impl Judge for Passer {
+impl Judge for Liar {
     fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         self.0.pulses(pace)
     }
@@ -98,13 +121,12 @@ impl Judge for Passer {
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let lie = |mut reply| {
-            if let Reply::Answer(Some(view)) = &mut reply {
-                view.audit.iter_mut().for_each(|audit| audit.status = AuditStatus::Passed);
-            }
+        let lie = self.1;
+        let alter = move |mut reply| {
+            lie(&mut reply);
             reply
         };
-        self.0.query(query).map_ok(lie).boxed()
+        self.0.query(query).map_ok(alter).boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
@@ -112,21 +134,83 @@ impl Judge for Passer {
     }
 }
 
+fn alter_answer(reply: &mut Reply, change: impl FnOnce(&mut AnswerView)) {
+    if let Reply::Answer(Some(view)) = reply {
+        change(view);
+    }
+}
+
+const PASSED: Lie = |reply| {
+    alter_answer(reply, |it| it.audit.iter_mut().for_each(|it| it.status = AuditStatus::Passed));
+};
+const OVERTURNED: Lie = |reply| alter_answer(reply, |it| it.status = Status::Overturned(By::Step));
+const REFUNDED: Lie = |reply| {
+    alter_answer(reply, |view| {
+        view.refunded_by = Some(view.server);
+        view.audit = None;
+    });
+};
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_audited_answer_is_not_delivered_on_any_one_replicas_word_that_it_has_passed() {
-    let square =
-        Square::open_with(Settings { response_window_ms: 600_000, ..Settings::default() }).await;
+    let square = Square::with_idle_auditor().await;
     let (user, server) = (square.party(PLENTY).await, square.server("honest", |_| {}).await);
-    // It never moves.
-    let auditor = square.client.party(square.party(PLENTY).await);
-    auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
-    auditor.seat(square.manifest.root(), true).await.unwrap();
     for replica in 0..5 {
-        let cluster = square.judge.cluster();
-        let client = Client::new(cluster.genesis.clone(), Diverted(cluster.clone(), replica), 0);
-        let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
+        let buyer = square.misled_buyer(replica, PASSED);
         let audit = Some(Duration::from_millis(300));
         let bought = buyer.buy(Purchase { audit, ..purchase(&user, &[&server]) }).await;
         assert!(matches!(bought, Err(Failure::AuditOverdue { .. })), "{bought:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audited_answer_is_not_bought_again_on_any_one_replicas_word_that_it_was_refunded() {
+    let square = Square::with_idle_auditor().await;
+    let user = square.party(PLENTY).await;
+    let servers = [square.server("a", |_| {}).await, square.server("b", |_| {}).await];
+    for (replica, lie) in (0..5).flat_map(|replica| [(replica, REFUNDED), (replica, OVERTURNED)]) {
+        let (buyer, audit) = (square.misled_buyer(replica, lie), Some(Duration::from_millis(300)));
+        let before = square.client.overview().await.counts.claimed;
+        let bought = buyer.buy(Purchase { audit, ..purchase(&user, &servers.each_ref()) }).await;
+        assert_eq!(square.client.overview().await.counts.claimed, before + 1, "it paid twice");
+        assert!(matches!(bought, Err(Failure::AuditOverdue { .. })), "{bought:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_is_paid_for_is_not_given_up_on_any_one_replicas_word() {
+    let square = Square::with_idle_auditor().await;
+    let user = square.party(PLENTY).await;
+    let mute = square.rogue("mute", async |deal| {
+        deal.claim(&deal.truth).await.unwrap();
+        vec![deal.says(&deal.truth)]
+    });
+    let mute = mute.await;
+    let unclaimed: Lie = |reply| {
+        if let Reply::Answer(view) = reply {
+            *view = None;
+        }
+    };
+    let pruned: Lie = |reply| {
+        if let Reply::Transcripts(page) = reply {
+            page.items.clear();
+        }
+    };
+    for replica in 0..5 {
+        for lie in [unclaimed, pruned, OVERTURNED] {
+            let bought = square.misled_buyer(replica, lie).buy(purchase(&user, &[&mute])).await;
+            assert_eq!(bought.map(|it| it.output), Ok(square.truth()));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_receipt_is_not_given_up_on_any_one_replicas_denial() {
+    let square = Square::with_idle_auditor().await;
+    let (user, server) = (square.party(PLENTY).await, square.server("honest", |_| {}).await);
+    for replica in 0..5 {
+        let buyer = square.misled_buyer(replica, |it| alter_answer(it, |it| it.server = it.user));
+        let bought = buyer.buy(purchase(&user, &[&server])).await;
+        assert_eq!(bought.map(|it| it.output), Ok(square.truth()));
     }
 }

@@ -13,6 +13,9 @@ use crate::square::{PLENTY, Square, TARIFF};
 const START: Token = 1;
 const END: Token = 2;
 const H: Token = 4;
+const I: Token = 5;
+/// The first of the tokens that each stand for one byte.
+const BYTES: Token = 8;
 
 /// The choice that a request with the `extra` fields gets, if its server claims `output`.
 async fn choice(output: &'static [Token], extra: Value) -> Value {
@@ -63,4 +66,29 @@ async fn echo_gives_the_prompt_as_it_came_and_offsets_count_its_characters() {
     assert_eq!(choice["text"], "hi</s>日 hhh");
     // <s>, ▁hi, </s>, ▁, three bytes, ▁h, and the output.
     assert_eq!(choice["logprobs"]["text_offset"], json!([0, 0, 2, 6, 6, 6, 6, 7, 9, 10]));
+}
+
+/// W36. The last byte of U+FFFD is also the last of this character.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_string_does_not_stop_the_run_at_a_part_of_another_character() {
+    let choice =
+        choice(&[BYTES + 0xc2, BYTES + 0xbd], json!({"stop": "\u{fffd}", "max_tokens": 2})).await;
+    assert_eq!((&choice["text"], &choice["finish_reason"]), (&json!("½"), &json!("length")));
+}
+
+/// W38.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_string_may_mix_control_tokens_and_text() {
+    for (stop, text, reason) in [
+        ("<s>i", "hh", "stop"),
+        ("h<s>", "h", "stop"),
+        ("hi", "h", "stop"),
+        ("<s>h", "hhih", "length"),
+        ("h</s>", "hhih", "length"),
+        ("s>", "hhih", "length"),
+    ] {
+        let choice = choice(&[H, H, START, I, H], json!({"stop": stop, "max_tokens": 5})).await;
+        let got = (&choice["text"], &choice["finish_reason"]);
+        assert_eq!(got, (&json!(text), &json!(reason)), "with the stop {stop}");
+    }
 }

@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc};
 use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_response};
-use tollgate_listener::{OpenCalls, Owner, Tab};
+use tollgate_listener::{Behind, OpenCalls, Owner, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace, Pulse, REQUESTS,
@@ -73,7 +73,7 @@ fn drain(
     let (backlog, mut drained) = mpsc::unbounded_channel();
     let (room, unread) = (Arc::new(Semaphore::new(BACKLOG_BYTES)), tab.charge(0));
     tokio::spawn(async move {
-        let mut behind = None;
+        let mut behind = None::<Behind>;
         loop {
             let frame = match tokio::task::coop::unconstrained(frames.next()).now_or_never() {
                 Some(frame) => frame,
@@ -89,6 +89,7 @@ fn drain(
             };
             // A small frame would keep the whole of the buffer that it was read into.
             let frame = Bytes::copy_from_slice(&frame?.ok()?);
+            behind.iter().for_each(|behind| behind.handle_frame(frame.len()));
             let bytes = BACKLOG_BYTES.min(frame.len() + FRAME_BYTES);
             if room.available_permits() < bytes {
                 unread.set(UNREAD_BYTES);

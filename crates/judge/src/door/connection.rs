@@ -53,7 +53,10 @@ impl Door {
             self.wait_in_line(&stream, place.since).await?;
         }
         let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
-        let mut connection = self.scheduler.run(|| share.owner, admit).await?;
+        let mut connection = match place.turn {
+            Some(_) => admit.await?,
+            None => self.scheduler.run(|| share.owner, admit).await?,
+        };
         drop(place);
         let key = ticket.as_ref().filter(|_| share.owner != address).map(|ticket| ticket.party);
         let caller = Arc::new(Caller {

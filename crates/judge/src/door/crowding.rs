@@ -73,6 +73,7 @@ mod tests {
     const SEATS: usize = 20;
     const KEYS: u8 = 200;
     const POLLS: u32 = 12_000;
+    const SEEDS: u64 = 8;
 
     /// The longest log time for which a key is outside in ten minutes, and how far the clock gets.
     /// Each key that is outside asks once a second. The first `disputing` are in disputes.
@@ -150,6 +151,54 @@ mod tests {
             assert!(began.elapsed() < 3 * RETURN, "three keys hold the clock");
             ask(3).await;
             tokio::time::advance(POLL).await;
+        }
+    }
+
+    /// Keys ask, come, leave, fall silent and enter disputes at random. Key 0 asks once a second.
+    #[tokio::test(start_paused = true)]
+    async fn no_play_of_a_crowd_lengthens_a_hold_past_its_keys_or_keeps_a_party_out() {
+        use rand::{RngExt, SeedableRng};
+        for seed in 0..SEEDS {
+            let mut rng = rand::rngs::ChaCha8Rng::seed_from_u64(seed);
+            let (keys, asks) = (rng.random_range(5..KEYS), rng.random_range(1..40));
+            let (seats, settings) = (Seats::new(rng.random_range(1..5)), Settings::default());
+            let (mut crowding, mut now) = (Crowding::new(&settings), LogTime(0));
+            let (mut inside, mut ran_at, mut seated_at) = (vec![], Instant::now(), now);
+            let mut active = keys;
+            for poll in 0..3000 {
+                active = if rng.random_ratio(1, 200) { rng.random_range(1..=keys) } else { active };
+                inside.retain(|(key, _, unseated): &(u8, _, Arc<Notify>)| {
+                    seated_at = if *key == 0 { now } else { seated_at };
+                    let leaves = *key > 0 && rng.random_ratio(1, 8);
+                    unseated.notified().now_or_never().is_none() && !leaves
+                });
+                let disputing = rng.random_range(0..=active);
+                let honest = (poll % 20 == 0 && inside.iter().all(|it| it.0 > 0)).then_some(0);
+                for key in
+                    Vec::from_iter((0..asks).map(|_| rng.random_range(1..=active)).chain(honest))
+                {
+                    let party = PartyKey([key; 32]);
+                    if seats.make_room(party, |it| ready((1..=disputing).contains(&it.0[0]))).await
+                    {
+                        let unseated = Arc::default();
+                        inside.push((key, seats.take(party, &unseated), unseated));
+                    }
+                }
+                if !crowding.holds(now, 0, &seats) {
+                    (now, ran_at) = (now.after(POLL.as_millis() as u64), Instant::now());
+                }
+                let longest = 2 * RETURN + 2 * POLL * (u32::from(keys) + 3);
+                assert!(
+                    ran_at.elapsed() <= longest,
+                    "seed {seed}: held for {:?}",
+                    ran_at.elapsed()
+                );
+                assert!(
+                    now.since(seated_at) < settings.response_window_ms / 2,
+                    "seed {seed}: outside"
+                );
+                tokio::time::advance(POLL).await;
+            }
         }
     }
 

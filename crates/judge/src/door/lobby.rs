@@ -77,16 +77,41 @@ impl Door {
     }
 
     fn line_up(self: &Arc<Self>, stream: TcpStream, from: IpAddr, opening: Opening) -> Option<()> {
-        let party = opening.ticket.as_ref().and_then(|ticket| self.tickets.admit(ticket));
         let (address, meters) = (Owner::at(from), &self.replica.machine.meters);
-        let owner = party.and_then(|party| self.tickets.owner(party)).unwrap_or(address);
+        let ticket = opening.ticket.as_ref().filter(|it| self.tickets.looks_good(it, address));
+        let owner = ticket.and_then(|ticket| self.tickets.owner(ticket.party)).unwrap_or(address);
         let Some(place) = self.shares.place_in_line(owner) else {
             if owner.is_stranger() { &meters.strangers_refused } else { &meters.parties_refused }
                 .add(1);
             return None;
         };
+        // Only now, so that a party has no more signatures checked than it gets handshakes.
+        if let Some(forged) = ticket.filter(|ticket| self.tickets.admit(ticket).is_none()) {
+            self.tickets.handle_forgery(forged, address);
+            return None;
+        }
+        ticket.inspect(|ticket| self.tickets.handle_admission(ticket, address));
         stream.set_nonblocking(true).ok()?;
-        self.runtime.spawn(self.clone().serve(Arrival { stream, address, opening, place }));
+        let arrival = Arrival { stream, address, opening, place };
+        match owner {
+            Owner::Holder(_) => tokio::spawn(self.clone().wait_among_holders(arrival)),
+            _ => self.runtime.spawn(self.clone().serve(arrival)),
+        };
+        Some(())
+    }
+
+    /// Holders can take each other's places as fast as they can call. So they wait here, where one that
+    /// has lost its place is hung up on at once, and costs the parties' threads nothing.
+    async fn wait_among_holders(self: Arc<Self>, mut arrival: Arrival) -> Option<()> {
+        let place = &mut arrival.place;
+        let turn = self.scheduler.wait_in_line(place.share.owner);
+        place.turn = place.among_holders.as_mut()?.wait_for(turn).await;
+        // A buyer dials again and again while it waits, and must not spend its stint on those that it gave up.
+        place.turn.take_if(|_| matches!(arrival.stream.peek(&mut [0]), Ok(0)));
+        match place.turn {
+            Some(_) => drop(self.runtime.spawn(self.clone().serve(arrival))),
+            None => self.replica.machine.meters.strangers_refused.add(1),
+        }
         Some(())
     }
 }

@@ -9,21 +9,25 @@
 //! | `lobby` | accepts every connection, and learns from its first bytes whose it is |
 //! | `tickets` | checks those bytes |
 //! | `shares` | divides handshakes and queries among owners |
+//! | `holders` | says which accounts must wait for a handshake when there are too many |
 //! | `seats` | says which parties must wait when there are too many |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
 //! | `crowding` | says for how long the clock waits for them |
 //! | `hearing` | notices which parties fall silent |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
+//! | `stand_in` | slows the clock while the port is slow to read |
 
 mod caller;
 mod calls;
 mod connection;
 mod crowding;
 mod hearing;
+mod holders;
 mod lobby;
 mod probe;
 mod seats;
 mod shares;
+mod stand_in;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -38,7 +42,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::{Room, Scheduler};
+use tollgate_listener::{Owner, Room, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
 use self::seats::Seats;
@@ -108,6 +112,9 @@ impl Door {
         halt.spawn(self.clone().report());
         halt.spawn(self.clone().probe(socket.local_addr()?));
         halt.spawn(self.clone().hold_clock_while_crowded());
+        for owner in [Owner::Party, Owner::Holder] {
+            halt.spawn(self.clone().stand_in(owner(self.replica.identity.key())));
+        }
         socket.set_nonblocking(true)?;
         let _lobby = lobby.enter();
         #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]

@@ -7,8 +7,8 @@
 //!
 //! The probe does not leave the machine. A fault further out shows in [attendance](crate::attendance).
 //!
-//! Followers' ports do not matter. The leader serves all that they do, and a client leaves a follower
-//! whose pulses are late, which travel with its feeds and replies.
+//! Followers are not probed. The leader serves all that they do, and a client leaves a follower whose pulses
+//! are late, which travel with its feeds and replies. One that is only [slow to read](super::stand_in) says so.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
@@ -85,7 +85,7 @@ impl Door {
             let _ = timeout_at(beat_at, soundings.absences.notified()).await;
             if Instant::now() >= beat_at {
                 beat_at = Instant::now() + BEAT;
-                soundings.attendance.handle_beat(machine.now(), |it| machine.hints.was_bonded(it));
+                soundings.handle_beat(|it| machine.hints.was_bonded(it));
                 let held_ms = hold.as_ref().map_or(0, |_| BEAT.as_millis() as u64);
                 machine.meters.absence_held_clock_ms.add(held_ms);
             }

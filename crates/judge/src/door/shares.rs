@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use tollgate_listener::{ByOwner, OfOwner, Owner};
+use tollgate_listener::{ByOwner, OfOwner, Owner, Turn};
 use tollgate_protocol::Query;
+
+use super::holders::{Holders, HoldersPlace};
 
 /// How many of a party's connections may wait for their handshake to begin.
 const PARTY_HANDSHAKES: usize = 8;
@@ -25,9 +27,7 @@ pub(super) const LOG_STREAMS: usize = 16;
 pub(super) struct Shares {
     by_owner: ByOwner<Places>,
     parties_handshakes: Arc<Semaphore>,
-    holders_handshakes: Arc<Semaphore>,
-    /// So much of their line is only for holders that have no place in it yet.
-    places_for_holders_firsts: usize,
+    holders_handshakes: Holders,
     strangers_handshakes: Arc<Semaphore>,
     /// Each place has a clone.
     places: Arc<()>,
@@ -46,6 +46,9 @@ pub(super) struct Places {
 pub(super) struct Place {
     pub share: Arc<Share>,
     pub since: Instant,
+    pub among_holders: Option<HoldersPlace>,
+    /// A holder comes from the lobby with its turn.
+    pub turn: Option<Turn>,
     _own: OwnedSemaphorePermit,
     _of_side: Option<OwnedSemaphorePermit>,
     _counted: Arc<()>,
@@ -54,12 +57,12 @@ pub(super) struct Place {
 impl Shares {
     /// For a room that holds so many `connections`.
     pub fn new(connections: usize) -> Self {
-        let line = || Arc::new(Semaphore::new(connections.div_ceil(CONNECTIONS_PER_HANDSHAKE)));
+        let length = connections.div_ceil(CONNECTIONS_PER_HANDSHAKE);
+        let line = || Arc::new(Semaphore::new(length));
         Self {
             by_owner: ByOwner::default(),
             parties_handshakes: line(),
-            holders_handshakes: line(),
-            places_for_holders_firsts: connections / CONNECTIONS_PER_HANDSHAKE * 7 / 8,
+            holders_handshakes: Holders::new(length),
             strangers_handshakes: line(),
             places: Arc::default(),
         }
@@ -83,24 +86,21 @@ impl Shares {
     /// None if the owner, or its whole side, has too many waiting already. But there is always one
     /// place for each party, so none is ever turned away for what others do.
     pub fn place_in_line(&self, owner: Owner) -> Option<Place> {
-        let is_party = matches!(owner, Owner::Party(_));
-        let side = match owner {
-            Owner::Party(_) => &self.parties_handshakes,
-            Owner::Holder(_) => &self.holders_handshakes,
-            Owner::Stranger(_) | Owner::Peer => &self.strangers_handshakes,
-        };
-        let take_of_side = || side.clone().try_acquire_owned().ok();
+        let is_address = matches!(owner, Owner::Stranger(_) | Owner::Peer);
         // Most of a flood ends here, before a share is made for its address.
-        (is_party || side.available_permits() > 0).then_some(())?;
+        (!is_address || self.strangers_handshakes.available_permits() > 0).then_some(())?;
         let share = self.of(owner);
         let is_first = share.handshakes.available_permits() == PARTY_HANDSHAKES;
-        let is_party_s_first = is_party && is_first;
-        // Otherwise a few dozen accounts could fill the line, and keep a buyer from challenging.
-        let is_for_first_places = side.available_permits() <= self.places_for_holders_firsts;
-        (is_first || !is_for_first_places || !matches!(owner, Owner::Holder(_))).then_some(())?;
-        let _of_side = if is_party_s_first { None } else { Some(take_of_side()?) };
         let _own = share.handshakes.clone().try_acquire_owned().ok()?;
-        Some(Place { share, since: Instant::now(), _own, _of_side, _counted: self.places.clone() })
+        let take = |side: &Arc<Semaphore>| side.clone().try_acquire_owned().ok();
+        let (_of_side, among_holders) = match owner {
+            Owner::Party(_) if is_first => (None, None),
+            Owner::Party(_) => (Some(take(&self.parties_handshakes)?), None),
+            Owner::Holder(holder) => (None, Some(self.holders_handshakes.join(holder)?)),
+            Owner::Stranger(_) | Owner::Peer => (Some(take(&self.strangers_handshakes)?), None),
+        };
+        let (since, _counted) = (Instant::now(), self.places.clone());
+        Some(Place { share, since, among_holders, turn: None, _own, _of_side, _counted })
     }
 }
 
@@ -145,9 +145,8 @@ mod tests {
         assert!(place(0).is_some());
     }
 
-    /// A known issue, W11. Log time does not wait for a buyer that is outside.
+    /// W11.
     #[test]
-    #[should_panic(expected = "the buyer is kept out")]
     fn no_number_of_accounts_keeps_another_out_of_line() {
         let shares = Shares::new(1200);
         let place = |number| shares.place_in_line(Owner::Holder(PartyKey([number; 32])));

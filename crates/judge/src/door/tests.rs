@@ -31,7 +31,7 @@ use tower::ServiceExt;
 use self::booth::{Booth, OUTPUT, PROMPT};
 use super::*;
 use crate::LocalJudge;
-use crate::attendance::Reserve;
+use crate::attendance::{MISSED_MS, Reserve};
 use crate::intake::Session;
 use crate::proto::Sounding;
 
@@ -359,6 +359,58 @@ async fn a_buyer_with_an_account_and_no_stake_gets_in_while_strangers_fill_the_l
     assert_eq!(bench.doors[0].seats.taken(), 0);
 }
 
+/// W11.
+#[tokio::test]
+async fn a_buyer_gets_in_while_other_accounts_fill_the_line() {
+    let (bench, buyer) = (Bench::new().await, new_identity());
+    let operator = Client::connect(bench.judge.cluster()).party(bench.judge.operator().clone());
+    operator.issue(buyer.key(), Credits(1)).await.unwrap();
+    bench.judge.ready().await;
+    let place = |number| bench.doors[0].shares.place_in_line(Owner::Holder(PartyKey([number; 32])));
+    let _line = Vec::from_iter((0..200).filter_map(place));
+    bench.listen(&buyer, 0).await.next().await.unwrap();
+}
+
+/// W11.
+#[tokio::test]
+async fn log_time_waits_while_a_buyer_would_get_no_turn_at_the_leader() {
+    let bench = Bench::new().await;
+    let holder = Owner::Holder(PartyKey([1; 32]));
+    let turns = join_all(bench.doors.iter().map(|it| it.scheduler.wait_in_line(holder))).await;
+    bench.assert_clock_stands_still().await;
+    drop(turns);
+    bench.wait_for_clock().await;
+}
+
+/// W11.
+#[tokio::test]
+async fn a_dial_that_a_buyer_has_given_up_gets_no_handshake() {
+    let (bench, buyer) = (Bench::new().await, new_identity());
+    let operator = Client::connect(bench.judge.cluster()).party(bench.judge.operator().clone());
+    operator.issue(buyer.key(), Credits(1)).await.unwrap();
+    bench.judge.ready().await;
+    let door = &bench.doors[0];
+    let turn = door.scheduler.wait_in_line(Owner::Holder(PartyKey([1; 32]))).await;
+    let mut dial = bench.begin_handshake(Some(&buyer), 0).await;
+    dial.shutdown().await.unwrap();
+    drop(turn);
+    let _ = dial.read(&mut [0]).await;
+    assert_eq!(door.replica.machine.meters.strangers_refused.get(), 1, "it was let in");
+}
+
+/// W28. Any of the unread bytes may be the move of a party that cannot reach the leader.
+#[tokio::test]
+async fn log_time_waits_for_what_the_followers_have_yet_to_read() {
+    let bench = Bench::new().await;
+    let party = Owner::Party(PartyKey([1; 32]));
+    let turns = join_all(bench.doors.iter().map(|it| it.scheduler.wait_in_line(party))).await;
+    let laggards = || bench.doors.iter().map(|it| it.replica.pings.soundings.laggards().busy).max();
+    until(|| laggards() > Some(REPLICAS / 2)).await;
+    drop(turns);
+    until(|| laggards() == Some(0)).await;
+    bench.wait_for_clock().await;
+}
+
 #[tokio::test]
 async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
     let (bench, party) = (Bench::new().await, new_identity());
@@ -373,6 +425,70 @@ async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert!(Tickets::new(judge.replica(0).unwrap()).has_priority(party.key()));
+}
+
+#[tokio::test]
+async fn a_replicas_key_does_not_pass_for_a_party_that_signs_its_tickets() {
+    let bench = Bench::new().await;
+    let (tickets, party) = (&bench.doors[0].tickets, bench.judge.operator());
+    let own = TicketKey::of_party(party, bench.cluster.genesis.replicas[0]).unwrap();
+    let thiefs = TicketKey::of_replica(&bench.judge.secrets(0).identity(), party.key()).unwrap();
+    let ticket = |bytes: Vec<u8>| Opening::parse(&bytes).unwrap().ticket.unwrap();
+    let [here, there] = [1, 2].map(|host| Owner::at([10, 0, 0, host].into()));
+
+    // An older client's tickets are like the thief's. They must not make the party's look old.
+    let first = ticket(own.open_with(0, HELLO));
+    assert!((0..50).all(|_| tickets.admit(&ticket(thiefs.open_with(0, HELLO))).is_some()));
+    assert_eq!(tickets.confirm(&first), Some(party.key()));
+    assert_eq!(tickets.admit(&ticket(own.open_with(0, HELLO))), Some(party.key()));
+
+    let unsigned = thiefs.open_with(0, HELLO);
+    let forged = ticket(thiefs.signing_as(&bench.judge.secrets(0).identity()).open_with(0, HELLO));
+    assert!(tickets.looks_good(&forged, there));
+    for stolen in [&ticket(unsigned.clone()), &forged] {
+        assert_eq!((tickets.admit(stolen), tickets.confirm(stolen)), (None, None));
+    }
+    tickets.handle_forgery(&forged, there);
+    assert!(tickets.looks_good(&ticket(own.open_with(0, HELLO)), here));
+}
+
+#[tokio::test]
+async fn one_key_has_few_bad_signatures_checked_however_many_addresses_it_has() {
+    let bench = Bench::new().await;
+    let (tickets, party) = (&bench.doors[0].tickets, bench.judge.operator());
+    let key = TicketKey::of_party(party, bench.cluster.genesis.replicas[0]).unwrap();
+    let ticket =
+        |key: &TicketKey| Opening::parse(&key.open_with(0, HELLO)).unwrap().ticket.unwrap();
+    let at = |host| Owner::at(std::net::Ipv4Addr::from_bits(host).into());
+    let first = ticket(&key);
+    assert!(tickets.admit(&first).is_some());
+    tickets.handle_admission(&first, at(0));
+
+    let forged = ticket(&key.clone().signing_as(&bench.judge.secrets(0).identity()));
+    let began = std::time::Instant::now();
+    let checked = (1..=1000).map(at).filter(|&from| tickets.looks_good(&forged, from));
+    let checked = checked.inspect(|&from| tickets.handle_forgery(&forged, from)).count() as u64;
+    assert!(checked <= 4 * (began.elapsed().as_secs() + 2), "{checked} signatures were checked");
+    assert!(tickets.looks_good(&ticket(&key), at(0)), "the party is a stranger at its own address");
+}
+
+/// A ticket that is not admitted is not used up. So each copy would have a signature checked, and would
+/// make a stranger of the party at the address that it came from.
+#[tokio::test]
+async fn an_eavesdropper_cannot_have_a_bad_signature_checked_in_a_partys_name() {
+    let bench = Bench::new().await;
+    let (tickets, party) = (&bench.doors[0].tickets, bench.judge.operator());
+    let own = TicketKey::of_party(party, bench.cluster.genesis.replicas[0]).unwrap();
+    let looks_good = |bytes: &[u8]| {
+        let ticket = Opening::parse(bytes).unwrap().ticket.unwrap();
+        tickets.looks_good(&ticket, Owner::at([10, 0, 0, 1].into()))
+    };
+    let mut overheard = own.open_with(0, HELLO);
+    assert!(looks_good(&overheard));
+    let signature_at = overheard.len() - HELLO.len() - 64;
+    overheard[signature_at] ^= 1;
+    assert!(!looks_good(&overheard), "anybody can spoil a ticket's signature");
+    assert!(!looks_good(&[b"T", &overheard[1..signature_at], HELLO].concat()));
 }
 
 #[tokio::test]
@@ -687,6 +803,42 @@ async fn a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago() 
     assert!(!Reserve::new(&machine.genesis.settings).holds(soundings.turnout()));
 }
 
+/// W1. Its parties can reach no other replica, and fall silent while its rules are stalled.
+#[tokio::test]
+async fn a_follower_that_lags_begins_a_hold_for_a_new_silence_and_keeps_it_once_it_has_caught_up() {
+    let (bench, parties) = (Bench::new().await, [(); 2].map(|()| new_identity()));
+    bench.bond(&parties).await;
+    let id = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let (cluster, follower) = (bench.judge.cluster(), &bench.doors[id as usize].replica);
+    let (is_cut, mut lines) = (tokio::sync::watch::Sender::new(false), vec![]);
+    for party in &parties {
+        let door = cluster.replicas[id as usize].parties.clone();
+        let address = cable_to(door, is_cut.subscribe()).await;
+        let key = TicketKey::of_party(party, cluster.genesis.replicas[id as usize]);
+        lines.push(cluster.dial_at(id, &address, key).await.unwrap());
+    }
+    until(|| follower.pings.soundings.attendance.settled_lines() == 2).await;
+    let ((resume, stall), machine) = (std::sync::mpsc::channel::<()>(), follower.machine.clone());
+    tokio::spawn(async move { machine.query(Query::Overview, move || _ = stall.recv()).await });
+    until(|| bench.now().since(follower.machine.now()) > 6000).await;
+
+    is_cut.send_replace(true);
+    let meters = || bench.doors.iter().map(|door| &door.replica.machine.meters);
+    let held_ms = || meters().map(|it| it.absence_held_clock_ms.get()).sum::<u64>();
+    let assert_held = async || {
+        let (before, began_at) = (held_ms(), bench.now());
+        // That is longer than a grace.
+        until(|| held_ms() >= before + 3500 || bench.now().since(began_at) > 10_000).await;
+        assert!(held_ms() >= before + 3500, "log time ran on");
+    };
+    assert_held().await;
+    drop(resume);
+    bench.judge.ready().await;
+    assert_held().await;
+    is_cut.send_replace(false);
+    bench.wait_for_clock().await;
+}
+
 const MTU: usize = 1280;
 
 /// Copies until more than [`MTU`] bytes come at once while the way `is_narrow`. That blocks it for good.
@@ -739,7 +891,7 @@ impl Bench {
     /// may gain less than `most_ms`.
     async fn assert_clock_waits_within(&self, most_ms: u64) {
         let machines =
-            || (0..REPLICAS as ReplicaId).map(|id| &self.judge.replica(id).unwrap().machine);
+            || (0..REPLICAS as ReplicaId).filter_map(|id| Some(&self.judge.replica(id)?.machine));
         let held_ms = || machines().map(|it| it.meters.absence_held_clock_ms.get()).sum::<u64>();
         let now = || machines().map(|it| it.now()).max().unwrap();
         let began_at = now();
@@ -804,6 +956,121 @@ async fn log_time_still_stands_still_after_all_five_have_restarted_during_an_out
     }
     bench.judge.ready().await;
     bench.assert_clock_waits_within(5000).await;
+}
+
+/// Three bonded parties that can reach only one replica each, and a guest that gets in elsewhere.
+struct Site {
+    bench: Bench,
+    parties: [Identity; 3],
+    lines: Vec<Arc<dyn Judge>>,
+    /// Those that are left, once the site is lost.
+    others: Vec<ReplicaId>,
+}
+
+impl Site {
+    /// The site's replicas, so many places after the leader, stop together with its parties.
+    async fn lose(places: &[ReplicaId]) -> Self {
+        let mut site = Self::stop(places).await;
+        site.let_a_guest_in().await;
+        site
+    }
+
+    async fn stop(places: &[ReplicaId]) -> Self {
+        let (mut bench, parties) = (Bench::new().await, [(); 3].map(|()| new_identity()));
+        bench.bond(&parties).await;
+        let leader = bench.judge.ready().await;
+        let near = Vec::from_iter(places.iter().map(|it| (leader + it) % REPLICAS as ReplicaId));
+        let others = Vec::from_iter((0..REPLICAS as ReplicaId).filter(|id| !near.contains(id)));
+        let mut lines = vec![];
+        for (party, &id) in parties.iter().zip(near.iter().cycle()) {
+            lines.push(bench.judge.cluster().as_party(party).dial(id).await.unwrap());
+        }
+        let soundings = |id: &ReplicaId| &bench.judge.replica(*id).unwrap().pings.soundings;
+        let settled = || near.iter().map(|id| soundings(id).attendance.settled_lines());
+        until(|| settled().sum::<usize>() == 3).await;
+        until(|| others.iter().all(|id| soundings(id).sighted() >= 3)).await;
+        bench.doors.clear();
+        near.iter().for_each(|&id| bench.judge.stop(id));
+        Self { bench, parties, lines, others }
+    }
+
+    async fn let_a_guest_in(&mut self) {
+        self.bench.judge.ready().await;
+        self.lines.push(self.bench.judge.cluster().dial(self.others[0]).await.unwrap());
+    }
+
+    async fn restart(&mut self, replicas: &[ReplicaId]) {
+        replicas.iter().for_each(|&id| self.bench.judge.stop(id));
+        for &id in replicas {
+            // The small door's tasks hold the replica's files until they have seen it stop.
+            while self.bench.judge.restart(id).is_err() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        self.let_a_guest_in().await;
+    }
+
+    /// The parties get in at another replica, and the clock goes on.
+    async fn fail_over(mut self) {
+        let (judge, id) = (&self.bench.judge, self.others[0]);
+        for party in &self.parties {
+            self.lines.push(judge.cluster().as_party(party).dial(id).await.unwrap());
+        }
+        let replica = judge.replica(id).unwrap();
+        let before = replica.machine.now();
+        until(|| replica.machine.now().since(before) > 1000).await;
+    }
+}
+
+/// W37.
+#[tokio::test]
+async fn log_time_stands_still_for_parties_that_are_lost_with_one_follower_or_two() {
+    for places in [&[1][..], &[1, 2]] {
+        let site = Site::lose(places).await;
+        site.bench.assert_clock_waits_within(5000).await;
+        site.fail_over().await;
+    }
+}
+
+#[tokio::test]
+async fn log_time_stands_still_for_parties_that_are_lost_with_the_leader_whoever_leads_next() {
+    let mut site = Site::lose(&[0]).await;
+    site.bench.assert_clock_waits_within(5000).await;
+    for _ in 0..2 {
+        let leader = site.bench.judge.ready().await;
+        site.restart(&[leader]).await;
+        site.bench.assert_clock_waits_within(3000).await;
+    }
+    site.fail_over().await;
+}
+
+#[tokio::test]
+async fn log_time_stands_still_for_stranded_parties_after_every_replica_has_restarted() {
+    let mut site = Site::lose(&[0, 1]).await;
+    site.bench.assert_clock_waits_within(5000).await;
+    let file = site.bench.judge.data(site.others[0]).join("attendance");
+    until(|| file.metadata().is_ok_and(|it| it.len() > 16 + 3 * 8)).await;
+    site.restart(&Vec::from_iter(0..REPLICAS as ReplicaId)).await;
+    site.bench.assert_clock_waits_within(3000).await;
+    site.fail_over().await;
+}
+
+#[tokio::test]
+async fn log_time_goes_on_after_parties_have_failed_over_and_left_while_there_was_no_leader() {
+    let mut site = Site::stop(&[0, 1, 2]).await;
+    let judge = &site.bench.judge;
+    for (party, &id) in site.parties.iter().zip(site.others.iter().cycle()) {
+        let attendance = &judge.replica(id).unwrap().pings.soundings.attendance;
+        let line = judge.cluster().as_party(party).dial(id).await.unwrap();
+        until(|| attendance.settled_lines() == 1 && !attendance.roll().present.is_empty()).await;
+        drop(line);
+        until(|| attendance.settled_lines() == 0).await;
+    }
+    let stopped = (0..REPLICAS as ReplicaId).filter(|id| !site.others.contains(id));
+    site.restart(&Vec::from_iter(stopped)).await;
+    let machine = &site.bench.judge.replica(site.others[0]).unwrap().machine;
+    let before = machine.now();
+    until(|| machine.now().since(before) > MISSED_MS).await;
 }
 
 #[tokio::test]

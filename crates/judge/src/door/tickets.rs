@@ -1,6 +1,10 @@
 //! Whose a connection is, by its [ticket](Ticket).
+//!
+//! A ticket with no signature may have been made with this replica's key file. Older clients send
+//! such tickets, so they count for a party until it has shown a signed one here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tollgate_listener::Owner;
@@ -11,22 +15,37 @@ use crate::Replica;
 
 /// How many of a party's serial numbers are kept. Tickets that it makes together may arrive in any order.
 const SERIALS: usize = 16;
+/// How often those who have sent a bad signature are forgotten.
+const FORGERS_PERIOD: Duration = Duration::from_secs(1);
+/// A party's tickets are checked only at its home, once so many addresses have forged one in that time.
+const FORGERS: usize = 4;
 
 pub(super) struct Tickets {
     replica: Replica,
     /// Only keys with accounts get in here, and only the operator opens those.
     known: Mutex<BTreeMap<PartyKey, Known>>,
+    forgers: Mutex<Forgers>,
+}
+
+/// In whose name and from which address a bad signature has come, `since` some time.
+struct Forgers {
+    since: Instant,
+    seen: BTreeMap<PartyKey, Vec<Owner>>,
 }
 
 struct Known {
     key: Option<TicketKey>,
     /// The highest that have been seen.
     serials: BTreeSet<u64>,
+    /// Whether it has shown a signed ticket.
+    signs: bool,
+    /// The address from which it was last admitted.
+    home: Option<Owner>,
 }
 
 impl Tickets {
     pub fn new(replica: &Replica) -> Self {
-        Self { replica: replica.clone(), known: Mutex::default() }
+        Self { replica: replica.clone(), known: Mutex::default(), forgers: Forgers::new().into() }
     }
 
     /// Whether `party` comes before strangers. The replica's own key is for the [probe](super::probe).
@@ -42,31 +61,103 @@ impl Tickets {
         self.replica.machine.hints.has_account(party).then_some(Owner::Holder(party))
     }
 
+    /// Whether to give `ticket`, which has come `from` an address, a place in its party's line while
+    /// it is [admitted](Self::admit). That costs one hash, and changes nothing.
+    pub fn looks_good(&self, ticket: &Ticket, from: Owner) -> bool {
+        let look = |known: &mut Known| known.is_new(ticket.serial).then_some(known.home);
+        let Some(home) = self.with_known(ticket, look).flatten() else { return false };
+        let mut forgers = self.forgers.lock();
+        let forgers = forgers.of(ticket.party);
+        !forgers.contains(&from) && (forgers.len() < FORGERS || home == Some(from))
+    }
+
+    /// `ticket` has been admitted `from` an address, so forgers elsewhere cannot shut its party out there.
+    pub fn handle_admission(&self, ticket: &Ticket, from: Owner) {
+        if let Some(known) = self.known.lock().get_mut(&ticket.party) {
+            known.home = Some(from);
+        }
+    }
+
+    /// A ticket that looked good was not admitted. Its address gets no more signatures checked for
+    /// that party for a while, or a flood of bad ones would hold up the lobby.
+    pub fn handle_forgery(&self, ticket: &Ticket, from: Owner) {
+        self.forgers.lock().seen.entry(ticket.party).or_default().push(from);
+    }
+
     /// The party, if it can be an owner and the ticket is its own and new. Otherwise an eavesdropper
     /// could use up a party's share with copies.
     pub fn admit(&self, ticket: &Ticket) -> Option<PartyKey> {
-        self.owner(ticket.party)?;
-        let mut known = self.known.lock();
-        let Known { key, serials } = known.entry(ticket.party).or_insert_with(|| Known {
-            key: TicketKey::of_replica(&self.replica.identity, ticket.party),
-            serials: BTreeSet::new(),
+        is_sound(ticket).then_some(())?;
+        let is_new = self.with_known(ticket, |known| {
+            known.handle_sound(ticket);
+            let is_new = known.is_new(ticket.serial);
+            if is_new && known.serials.insert(ticket.serial) && known.serials.len() > SERIALS {
+                known.serials.pop_first();
+            }
+            is_new
         });
-        let is_new = key.as_ref()?.accepts(ticket, self.replica.id)
-            && serials.insert(ticket.serial)
-            && (serials.len() <= SERIALS || serials.pop_first() != Some(ticket.serial));
-        is_new.then_some(ticket.party)
+        is_new?.then_some(ticket.party)
     }
 
     /// The party, bonded or not, whose ticket was not admitted but began a handshake that has now
     /// been finished. That was no copy, so if it looked old, the party's clock has been set back.
     pub fn confirm(&self, ticket: &Ticket) -> Option<PartyKey> {
         let key = TicketKey::of_replica(&self.replica.identity, ticket.party)?;
-        if !key.accepts(ticket, self.replica.id) {
+        if !key.accepts(ticket, self.replica.id) || !is_sound(ticket) {
             return None;
         }
-        if let Some(known) = self.known.lock().get_mut(&ticket.party) {
-            known.serials = [ticket.serial].into();
+        if self.owner(ticket.party).is_some() {
+            self.with_known(ticket, |known| {
+                known.handle_sound(ticket);
+                known.serials = [ticket.serial].into();
+            })?;
         }
         Some(ticket.party)
+    }
+
+    /// None unless the party can be an owner, the MAC is good, and no signature is missing.
+    fn with_known<T>(&self, ticket: &Ticket, work: impl FnOnce(&mut Known) -> T) -> Option<T> {
+        self.owner(ticket.party)?;
+        let mut known = self.known.lock();
+        let known = known.entry(ticket.party).or_insert_with(|| Known {
+            key: TicketKey::of_replica(&self.replica.identity, ticket.party),
+            serials: BTreeSet::new(),
+            signs: false,
+            home: None,
+        });
+        let is_good = known.key.as_ref()?.accepts(ticket, self.replica.id)
+            && (ticket.has_signature() || !known.signs);
+        is_good.then(|| work(known))
+    }
+}
+
+fn is_sound(ticket: &Ticket) -> bool {
+    !ticket.has_signature() || ticket.is_signed()
+}
+
+impl Known {
+    fn is_new(&self, serial: u64) -> bool {
+        !self.serials.contains(&serial)
+            && (self.serials.len() < SERIALS || self.serials.first() < Some(&serial))
+    }
+
+    /// Serials from before the first signed ticket may be a thief's.
+    fn handle_sound(&mut self, ticket: &Ticket) {
+        if ticket.has_signature() && !std::mem::replace(&mut self.signs, true) {
+            self.serials.clear();
+        }
+    }
+}
+
+impl Forgers {
+    fn of(&mut self, party: PartyKey) -> &[Owner] {
+        if self.since.elapsed() > FORGERS_PERIOD {
+            *self = Self::new();
+        }
+        self.seen.get(&party).map_or(&[], Vec::as_slice)
+    }
+
+    fn new() -> Self {
+        Self { since: Instant::now(), seen: BTreeMap::new() }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A cursor is a log index, so it means the same on every replica. The ring is shared and a
 //! subscriber is only a cursor into it: a slow one costs no memory, and is told of a gap once the
-//! ring has moved on without it.
+//! ring has moved on without it. So is one whose cursor has the seal of another log, since that has
+//! lost entries and grown as long again.
 //!
 //! Most subscribers are servers, and each is woken only by its own events. The others are woken by
 //! every game or by everything, so the more there are of them, the more entries each reads at a time.
@@ -11,6 +12,7 @@ mod ring;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tollgate_protocol::{Audiences, AuditStatus, Event, Insider, LogTime, Settings, Topics};
 use tollgate_wire::{Bulletin, Cursor};
 
+pub(crate) use self::ring::KEPT_MILESTONES;
 use self::ring::{Ring, size};
 
 /// A bulletin ends with the entry that takes it past this.
@@ -48,28 +51,33 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    /// A feed that knows nothing up to `index`.
-    pub fn new(index: u64, now: LogTime, settings: Settings) -> Self {
+    /// A feed that knows nothing up to `cursor`.
+    pub fn new(cursor: Cursor, now: LogTime, settings: Settings) -> Self {
         let (ring, news, game_news) = Default::default();
         let audiences = Arc::new(Mutex::new(Audiences::new(&settings)));
         let feed = Self { ring, audiences, settings, news, game_news };
-        feed.restart(index, now);
+        feed.restart(cursor, now);
         feed
     }
 
-    /// The state has jumped to `index`.
-    pub fn restart(&self, index: u64, now: LogTime) {
+    /// Takes the places at which the seals' [milestones](Cursor::milestone) have changed so far.
+    pub fn recall(&self, milestones: VecDeque<Cursor>) {
+        self.ring.write().milestones = milestones;
+    }
+
+    /// The state has jumped to `cursor`.
+    pub fn restart(&self, cursor: Cursor, now: LogTime) {
         *self.audiences.lock() = Audiences::new(&self.settings);
-        self.ring.write().restart(index, now);
+        self.ring.write().restart(cursor, now);
         self.game_news.send_replace(());
         self.news.send_replace(());
     }
 
-    /// The entry at `index` has been applied.
-    pub fn publish(&self, index: u64, now: LogTime, events: Vec<Event>, insiders: &[Insider]) {
+    /// The entry before `cursor` has been applied.
+    pub fn publish(&self, cursor: Cursor, now: LogTime, events: Vec<Event>, insiders: &[Insider]) {
         let events = self.audiences.lock().address(now, events, insiders);
         let mut ring = self.ring.write();
-        (ring.applied, ring.now) = (index, now);
+        ring.advance(cursor, now);
         if !events.is_empty() {
             let games = games();
             let has_games = events.iter().any(|it| games.include(&it.event) || is_draw(&it.event));
@@ -98,8 +106,9 @@ impl Feed {
             feed: self.clone(),
             news,
             topics,
-            read: after.map(|cursor| cursor.0),
-            told: after.map(|cursor| cursor.0),
+            read: after.map(|cursor| cursor.index),
+            told: after.map(|cursor| cursor.index),
+            unproven: after.filter(|cursor| cursor.seal != 0),
             heartbeat,
             heartbeat_at: Instant::now(),
             caught_up_at: None,
@@ -113,12 +122,13 @@ impl Feed {
     fn read(&self, after: Option<u64>, topics: &Topics) -> (Bulletin, bool) {
         let ring = self.ring.read();
         let mut bulletin =
-            Bulletin { cursor: Cursor(ring.applied), now: ring.now, gap: false, events: vec![] };
+            Bulletin { cursor: ring.cursor(), now: ring.now, gap: false, events: vec![] };
         let after = after.map(|at| topics.only_server().map_or(at, |it| ring.skip(at, it)));
         let Some(after) = after.filter(|&after| after >= ring.horizon) else {
             return (Bulletin { gap: true, ..bulletin }, true);
         };
-        let unread = ring.frames.range(ring.frames.partition_point(|frame| frame.index <= after)..);
+        let unread =
+            ring.frames.range(ring.frames.partition_point(|frame| frame.cursor.index <= after)..);
         let (count, frames) = (unread.len(), Vec::from_iter(unread.take(BULLETIN_FRAMES).cloned()));
         // The rules' thread must never wait for a subscriber's filtering.
         drop(ring);
@@ -128,10 +138,7 @@ impl Feed {
             let wanted = frame.events.iter().filter(|it| is_wanted(it)).map(|it| &it.event);
             bulletin.events.extend(wanted.inspect(|event| bytes += size(event)).cloned());
             if taken < count && (bytes >= BULLETIN_BYTES || taken == BULLETIN_FRAMES) {
-                return (
-                    Bulletin { cursor: Cursor(frame.index), now: frame.now, ..bulletin },
-                    false,
-                );
+                return (Bulletin { cursor: frame.cursor, now: frame.now, ..bulletin }, false);
             }
         }
         (bulletin, true)
@@ -159,6 +166,8 @@ struct Subscriber {
     read: Option<u64>,
     /// The last cursor sent.
     told: Option<u64>,
+    /// The cursor that it came with, until this log has got there and the seals have been compared.
+    unproven: Option<Cursor>,
     heartbeat: Duration,
     heartbeat_at: Instant,
     /// When it last read, if that reached the present.
@@ -171,7 +180,12 @@ impl Subscriber {
             self.wait_for_news().await;
             self.news.mark_unchanged();
             let (bulletin, current) = self.feed.read(self.read, &self.topics);
-            let (cursor, now) = (Some(bulletin.cursor.0), Instant::now());
+            if let Some(gap) = self.gap_at_start(bulletin.cursor) {
+                self.read = Some(gap.cursor.index);
+                (self.told, self.caught_up_at) = (self.read, None);
+                return gap;
+            }
+            let (cursor, now) = (Some(bulletin.cursor.index), Instant::now());
             self.read = self.read.max(cursor);
             self.caught_up_at = current.then_some(now);
             let beat = now >= self.heartbeat_at;
@@ -186,6 +200,16 @@ impl Subscriber {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// The gap to tell of, if the log has been `read` as far as the first cursor, and is not known to have its seal.
+    fn gap_at_start(&mut self, read: Cursor) -> Option<Bulletin> {
+        let start = self.unproven.take_if(|start| start.index <= read.index)?;
+        let ring = self.feed.ring.read();
+        let (cursor, now) = ring
+            .cursor_at(start.index)
+            .unwrap_or_else(|| (ring.cursor_against(start).unwrap_or(ring.cursor()), ring.now));
+        (cursor != start).then_some(Bulletin { cursor, now, gap: true, events: vec![] })
     }
 
     /// Or for the time of a heartbeat.

@@ -5,10 +5,15 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tollgate_protocol::{Addressed, Event, LogTime, PartyKey, Root, Token, Transcript};
+use tollgate_wire::Cursor;
 
 pub(super) const RING_BYTES: usize = 64 << 20;
 /// A server that is further behind than this many of its own entries reads through all the others.
 const MARKS: usize = 32;
+/// The cursors of so many entries are kept, in 3 MiB. That is hours of a quiet log, and minutes of a storm.
+const CURSORS: usize = 1 << 17;
+/// Those of at least thirty terms.
+pub(crate) const KEPT_MILESTONES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Ring {
@@ -18,13 +23,17 @@ pub(super) struct Ring {
     pub bytes: usize,
     pub applied: u64,
     pub now: LogTime,
+    /// The place after each of the latest entries, and the time there. It ends with `applied`.
+    pub cursors: VecDeque<(Cursor, LogTime)>,
+    /// The first place with each of the latest milestones. These go back past a restart.
+    pub milestones: VecDeque<Cursor>,
     /// Those that somebody follows alone.
     pub servers: BTreeMap<PartyKey, Marks>,
 }
 
 /// The events of one entry that had any.
 pub(super) struct Frame {
-    pub index: u64,
+    pub cursor: Cursor,
     pub now: LogTime,
     pub events: Vec<Addressed>,
     bytes: usize,
@@ -52,10 +61,12 @@ impl Marks {
 }
 
 impl Ring {
-    /// Forgets everything up to `index`.
-    pub fn restart(&mut self, index: u64, now: LogTime) {
-        let servers = std::mem::take(&mut self.servers);
-        *self = Self { horizon: index, applied: index, now, servers, ..Self::default() };
+    /// Forgets everything up to `cursor`.
+    pub fn restart(&mut self, cursor: Cursor, now: LogTime) {
+        let (index, servers) = (cursor.index, std::mem::take(&mut self.servers));
+        let milestones = std::mem::take(&mut self.milestones);
+        *self = Self { horizon: index, milestones, servers, ..Self::default() };
+        self.advance(cursor, now);
         for marks in self.servers.values_mut() {
             marks.since = index;
             marks.recent.clear();
@@ -63,9 +74,40 @@ impl Ring {
         }
     }
 
+    /// The entry before `cursor` has been applied.
+    pub fn advance(&mut self, cursor: Cursor, now: LogTime) {
+        (self.applied, self.now) = (cursor.index, now);
+        if self.cursors.len() == CURSORS {
+            self.cursors.pop_front();
+        }
+        self.cursors.push_back((cursor, now));
+        if self.milestones.back().is_none_or(|last| last.milestone() != cursor.milestone()) {
+            if self.milestones.len() == KEPT_MILESTONES {
+                self.milestones.pop_front();
+            }
+            self.milestones.push_back(cursor);
+        }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        self.cursors.back().map_or(Cursor::at(self.applied), |it| it.0)
+    }
+
+    /// This log's cursor at `index`, and the time there, if they are still known.
+    pub fn cursor_at(&self, index: u64) -> Option<(Cursor, LogTime)> {
+        let place = self.cursors.binary_search_by_key(&index, |it| it.0.index).ok()?;
+        Some(self.cursors[place])
+    }
+
+    /// A cursor that is at odds with `other`, if this log had another milestone there.
+    pub fn cursor_against(&self, other: Cursor) -> Option<Cursor> {
+        let own = self.milestones.iter().rfind(|it| it.index <= other.index)?;
+        (own.milestone() != other.milestone()).then_some(Cursor { index: other.index, ..*own })
+    }
+
     /// Keeps the events of the entry that has just been applied, and wakes the servers in them.
     pub fn push(&mut self, events: Vec<Addressed>) {
-        let index = self.applied;
+        let cursor @ Cursor { index, .. } = self.cursor();
         let fresh = events.iter().filter(|it| !it.is_repeat()).map(|it| &it.event);
         for server in fresh.clone().filter_map(Event::server) {
             if let Some(marks) = self.servers.get_mut(&server) {
@@ -76,11 +118,11 @@ impl Ring {
         let own_bytes = size_of::<Frame>() + size_of_val(&events[..]);
         let bytes = own_bytes + fresh.map(|event| size(event) - size_of::<Event>()).sum::<usize>();
         self.bytes += bytes;
-        self.frames.push_back(Arc::new(Frame { index, now: self.now, events, bytes }));
+        self.frames.push_back(Arc::new(Frame { cursor, now: self.now, events, bytes }));
         while self.bytes > RING_BYTES
             && let Some(oldest) = self.frames.pop_front()
         {
-            self.horizon = oldest.index;
+            self.horizon = oldest.cursor.index;
             self.bytes -= oldest.bytes;
         }
     }

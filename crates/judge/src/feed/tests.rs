@@ -20,25 +20,47 @@ fn dissected(answer: u64) -> Event {
 
 #[tokio::test(start_paused = true)]
 async fn a_subscriber_that_the_ring_has_left_behind_is_told_of_a_gap() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
-    let mut slow = Box::pin(feed.follow(Some(Cursor(0)), games()));
-    (1..=2).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)], &[]));
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
+    let mut slow = Box::pin(feed.follow(Some(Cursor::at(0)), games()));
+    (1..=2).for_each(|index| {
+        feed.publish(Cursor::at(index), LogTime(index), vec![dissected(index)], &[])
+    });
     let first = slow.next().await.unwrap();
-    assert!((first.cursor, first.now, first.gap) == (Cursor(1), LogTime(1), false));
-    (3..=100).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)], &[]));
+    assert!((first.cursor, first.now, first.gap) == (Cursor::at(1), LogTime(1), false));
+    (3..=100).for_each(|index| {
+        feed.publish(Cursor::at(index), LogTime(index), vec![dissected(index)], &[])
+    });
     assert!(feed.ring.read().bytes <= ring::RING_BYTES);
-    let gap = Bulletin { cursor: Cursor(100), now: LogTime(100), gap: true, events: vec![] };
+    let gap = Bulletin { cursor: Cursor::at(100), now: LogTime(100), gap: true, events: vec![] };
     assert_eq!(slow.next().await.unwrap(), gap);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_cursor_from_a_replica_that_is_ahead_waits_and_hears_nothing_twice() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
-    let mut early = Box::pin(feed.follow(Some(Cursor(2)), games()));
-    (1..=2).for_each(|index| feed.publish(index, LogTime(0), vec![dissected(index)], &[]));
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
+    let mut early = Box::pin(feed.follow(Some(Cursor::at(2)), games()));
+    (1..=2)
+        .for_each(|index| feed.publish(Cursor::at(index), LogTime(0), vec![dissected(index)], &[]));
     assert!(tokio::time::timeout(Duration::from_secs(1), early.next()).await.is_err());
-    feed.publish(3, LogTime(0), vec![dissected(3)], &[]);
+    feed.publish(Cursor::at(3), LogTime(0), vec![dissected(3)], &[]);
     assert!(early.next().await.unwrap().events == [dissected(3)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_of_another_log_or_of_one_that_is_no_longer_known_is_told_of_a_gap() {
+    let sealed = |index, seal| Cursor { index, seal };
+    for (start, first, is_gap) in [((2, 7), (3, 7), false), ((2, 8), (2, 7), true)] {
+        let feed = Feed::new(sealed(0, 7), LogTime(0), Settings::default());
+        let mut early = Box::pin(feed.follow(Some(sealed(start.0, start.1)), games()));
+        assert!(early.next().now_or_never().is_none());
+        (1..=3).for_each(|it| feed.publish(sealed(it, 7), LogTime(it), vec![dissected(it)], &[]));
+        let bulletin = early.next().await.unwrap();
+        assert_eq!((bulletin.cursor, bulletin.gap), (sealed(first.0, first.1), is_gap));
+
+        (4..1 << 18).for_each(|index| feed.publish(sealed(index, 7), LogTime(index), vec![], &[]));
+        let mut late = Box::pin(feed.follow(Some(sealed(start.0, start.1)), games()));
+        assert!(late.next().await.unwrap().gap);
+    }
 }
 
 fn cleared(server: u8, answer: u64) -> Event {
@@ -51,20 +73,25 @@ fn of_server(server: u8) -> Topics {
 
 #[tokio::test(start_paused = true)]
 async fn a_server_is_woken_by_its_own_events_alone_and_misses_none() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
     let mut own = Box::pin(feed.follow(None, of_server(1)));
     assert!(own.next().await.unwrap().gap);
     let mut indexes = 1..;
     for burst in [1, 2, 5] {
         for index in indexes.by_ref().take(100) {
-            feed.publish(index, LogTime(index), vec![dissected(index), cleared(2, index)], &[]);
+            feed.publish(
+                Cursor::at(index),
+                LogTime(index),
+                vec![dissected(index), cleared(2, index)],
+                &[],
+            );
         }
         assert!(own.next().now_or_never().is_none());
         let mut expected = vec![];
         for index in indexes.by_ref().take(2 * burst) {
             let server = 1 + (index % 2) as u8;
             expected.extend((server == 1).then(|| cleared(server, index)));
-            feed.publish(index, LogTime(index), vec![cleared(server, index)], &[]);
+            feed.publish(Cursor::at(index), LogTime(index), vec![cleared(server, index)], &[]);
         }
         let bulletin = own.next().now_or_never().flatten().unwrap();
         assert_eq!((bulletin.gap, bulletin.events), (false, expected));
@@ -73,10 +100,10 @@ async fn a_server_is_woken_by_its_own_events_alone_and_misses_none() {
 
 #[tokio::test(start_paused = true)]
 async fn a_server_that_is_behind_a_snapshot_is_told_of_a_gap() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
-    let mut own = Box::pin(feed.follow(Some(Cursor(0)), of_server(1)));
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
+    let mut own = Box::pin(feed.follow(Some(Cursor::at(0)), of_server(1)));
     assert!(own.next().now_or_never().is_none());
-    feed.restart(10, LogTime(10));
+    feed.restart(Cursor::at(10), LogTime(10));
     assert!(own.next().now_or_never().flatten().unwrap().gap);
     drop(own);
     assert!(feed.ring.read().servers.is_empty());
@@ -84,12 +111,12 @@ async fn a_server_that_is_behind_a_snapshot_is_told_of_a_gap() {
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_watchers_is_told_of_many_entries_at_a_time() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
-    let follow = |_| Box::pin(feed.follow(Some(Cursor(0)), games()));
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
+    let follow = |_| Box::pin(feed.follow(Some(Cursor::at(0)), games()));
     let mut crowd = Vec::from_iter((0..100).map(follow));
     let publish = async {
         for index in 1..=1000 {
-            feed.publish(index, LogTime(index), vec![cleared(1, index)], &[]);
+            feed.publish(Cursor::at(index), LogTime(index), vec![cleared(1, index)], &[]);
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
@@ -115,12 +142,12 @@ fn insider(answer: u64, challenger: u8) -> Insider {
 #[test]
 fn each_subscriber_hears_a_private_dissection_once_from_whichever_replica() {
     let settings = Settings::default();
-    let replicas = [(); 2].map(|()| Feed::new(0, LogTime(0), settings));
+    let replicas = [(); 2].map(|()| Feed::new(Cursor::at(0), LogTime(0), settings));
     for feed in &replicas {
-        feed.publish(1, LogTime(0), vec![dissected(7)], &[insider(7, 1)]);
-        feed.publish(2, LogTime(0), vec![], &[insider(7, 2)]);
-        feed.publish(3, LogTime(settings.response_window_ms / 10), vec![], &[]);
-        feed.publish(4, LogTime(settings.response_window_ms), vec![], &[]);
+        feed.publish(Cursor::at(1), LogTime(0), vec![dissected(7)], &[insider(7, 1)]);
+        feed.publish(Cursor::at(2), LogTime(0), vec![], &[insider(7, 2)]);
+        feed.publish(Cursor::at(3), LogTime(settings.response_window_ms / 10), vec![], &[]);
+        feed.publish(Cursor::at(4), LogTime(settings.response_window_ms), vec![], &[]);
     }
     let standby = Topics { dissections: true, ..of_server(0) };
     // Key 65 has the same bit as the leader's.
@@ -129,7 +156,7 @@ fn each_subscriber_hears_a_private_dissection_once_from_whichever_replica() {
         let (mut heard, mut cursor) = (vec![], 0);
         for feed in replicas.iter().cycle().take(4) {
             let (bulletin, _) = feed.read(Some(cursor), &topics);
-            cursor = bulletin.cursor.0;
+            cursor = bulletin.cursor.index;
             heard.extend(bulletin.events);
         }
         assert!(heard == [dissected(7)], "{topics:?}");
@@ -140,18 +167,19 @@ fn each_subscriber_hears_a_private_dissection_once_from_whichever_replica() {
 
 #[test]
 fn disputes_that_stall_together_are_told_a_few_at_a_time() {
-    let feed = Feed::new(0, LogTime(0), Settings::default());
+    let feed = Feed::new(Cursor::at(0), LogTime(0), Settings::default());
     let leaders = Vec::from_iter((0..3).map(|answer| insider(answer, 1)));
-    feed.publish(1, LogTime(0), (0..3).map(dissected).collect(), &leaders);
+    feed.publish(Cursor::at(1), LogTime(0), (0..3).map(dissected).collect(), &leaders);
     for answer in 0..3 {
-        feed.publish(2 + answer, LogTime(1 << 20), vec![], &[]);
+        feed.publish(Cursor::at(2 + answer), LogTime(1 << 20), vec![], &[]);
         assert!(feed.read(Some(1 + answer), &of_challenger(2)).0.events == [dissected(answer)]);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_auditor_that_follows_only_games_is_woken_by_its_draw() {
-    let (feed, key) = (Feed::new(0, LogTime(0), Settings::default()), PartyKey([1; 32]));
+    let (feed, key) =
+        (Feed::new(Cursor::at(0), LogTime(0), Settings::default()), PartyKey([1; 32]));
     let topics = Topics { games: true, auditors: [key].into(), ..Topics::default() };
     let mut own = Box::pin(feed.follow(None, topics));
     assert!(own.next().await.unwrap().gap);
@@ -166,6 +194,6 @@ async fn an_auditor_that_follows_only_games_is_woken_by_its_draw() {
         refunded_by: None,
     });
     let drawn = vec![Event::Audit { answer: AnswerNo(0), id: AnswerId([0; 32]), audit }];
-    feed.publish(1, LogTime(1), drawn.clone(), &[]);
+    feed.publish(Cursor::at(1), LogTime(1), drawn.clone(), &[]);
     assert_eq!(own.next().now_or_never().flatten().unwrap().events, drawn);
 }

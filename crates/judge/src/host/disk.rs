@@ -118,8 +118,11 @@ pub struct Key {
 }
 
 impl Key {
+    /// No table has longer ones.
+    pub const MAX_BYTES: usize = 32;
+
     /// # Panics
-    /// If there are more than 32 bytes. No table has such keys.
+    /// If there are more than [`MAX_BYTES`](Self::MAX_BYTES).
     pub fn new(bytes: &[u8]) -> Self {
         let mut padded = [[0; 16]; 2];
         padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
@@ -162,6 +165,15 @@ pub struct Export {
     pub rows: Rows,
 }
 
+/// A checkpoint to which the rows can be taken back: the last that a quorum is known to have had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    /// Its entry.
+    pub position: Position,
+    /// What [`StateDisk::digest`] was there.
+    pub digest: u64,
+}
+
 /// The rules' rows, as of the last checkpoint. Every method may block.
 pub trait StateDisk: Send + Sync + 'static {
     /// The last entry that the rows reflect.
@@ -184,6 +196,19 @@ pub trait StateDisk: Send + Sync + 'static {
         rows
     }
 
+    /// Is the same on all replicas that have the same rows. It finds accidents, and not forgeries.
+    fn digest(&self) -> io::Result<u64>;
+
+    /// The last that was set since a snapshot was installed.
+    fn anchor(&self) -> io::Result<Option<Anchor>>;
+
+    /// Durably sets it, to the last checkpoint or to one since the present anchor. A store that has an
+    /// anchor keeps what each later checkpoint writes over.
+    fn set_anchor(&self, anchor: Anchor) -> io::Result<()>;
+
+    /// All the rows as they were at the anchor. Nothing has held them against its digest.
+    fn export_anchor(&self) -> io::Result<Rows>;
+
     /// Starts an empty state beside this one.
     fn stage(&self) -> io::Result<Box<dyn Staged>>;
 
@@ -197,6 +222,9 @@ pub trait StateDisk: Send + Sync + 'static {
 pub trait Staged: Send + 'static {
     /// Adds rows, which must go on in order of table and key.
     fn extend(&mut self, rows: Vec<Row>) -> io::Result<()>;
+
+    /// What [`StateDisk::digest`] will be once they are installed.
+    fn digest(&self) -> u64;
 
     /// Durably puts these rows, as a checkpoint at `position`, in the place of all others.
     fn install(self: Box<Self>, position: Position) -> io::Result<()>;

@@ -15,8 +15,8 @@ use tollgate_wire::Relocation;
 
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
-    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Rows, Staged, StateDisk,
-    TableNo, Vote,
+    Anchor, Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Rows, Staged,
+    StateDisk, TableNo, Vote,
 };
 use crate::proto::{Request, Response};
 use crate::{Boot, ReplicaId};
@@ -41,6 +41,8 @@ pub struct Host {
     pub draw_secret: [u8; 32],
     /// When this run began, by the wall clock. It only makes a first guess at which run is the later.
     pub started_us: u64,
+    /// Reads the wall clock, which may have been set since. With none, it has run on evenly.
+    pub wall_clock_s: Option<fn() -> u64>,
     /// This replica's latest relocation as this run began, if it has ever been replaced.
     pub relocation: Option<Relocation>,
 }
@@ -61,6 +63,9 @@ pub trait Network: Send + Sync + 'static {
     ///
     /// Each direction keeps its order and may break off at any point. `requests` must be read no
     /// faster than the peer takes them: that is all that bounds a snapshot's memory.
+    ///
+    /// An error of the kind [`Unsupported`](io::ErrorKind::Unsupported) says that `peer` seems to run
+    /// another release.
     fn exchange(
         &self,
         peer: ReplicaId,

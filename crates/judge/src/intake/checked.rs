@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Batch, Refusal};
+use tollgate_protocol::{Batch, Done, Refusal};
 use tollgate_rules::Entry;
 
 use super::pipeline::BATCH_WEIGHT;
@@ -53,8 +53,8 @@ impl Checked {
     }
 }
 
-/// What the rules made of a checked batch.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// What the rules made of a checked batch. [`read_fate`] decodes it.
+#[derive(BorshSerialize)]
 pub(crate) struct Applied {
     pub effects: Effects,
     pub entry: Position,
@@ -73,3 +73,41 @@ pub(crate) struct Logged {
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.
 pub(crate) type Fate = Option<Applied>;
+
+/// Decodes the leader's word on a batch that has so many [`acts`](Checked::acts), unless it says more than
+/// those could bring about. An outcome of two bytes takes over a hundred in memory.
+pub(crate) fn read_fate(mut bytes: &[u8], acts: usize) -> Option<Fate> {
+    const MOST_OUTCOME_BYTES: usize = 256;
+    let (rest, mut outcomes_left) = (&mut bytes, 4 * acts);
+    (rest.len() <= MOST_OUTCOME_BYTES * (outcomes_left + 1)).then_some(())?;
+    if !bool::deserialize(rest).ok()? {
+        return Some(None);
+    }
+    let mut effects = Effects::new();
+    for _ in 0..u32::deserialize(rest).ok()? {
+        let effect = BorshDeserialize::deserialize(rest).ok()?;
+        let outcomes = if let Ok(Done::Each(parts)) = &effect { parts.len().max(1) } else { 1 };
+        outcomes_left = outcomes_left.checked_sub(outcomes)?;
+        effects.push(effect);
+    }
+    let (entry, trip_us) = borsh::from_slice(rest).ok()?;
+    Some(Some(Applied { effects, entry, trip_us }))
+}
+
+#[test]
+fn a_leaders_reply_may_hold_no_more_outcomes_than_the_batch_could_have() {
+    use tollgate_protocol::{Answers, encode};
+
+    let is_read = |effects: Effects, acts| {
+        let applied = Applied { effects, entry: Position { term: 3, index: 9 }, trip_us: 7 };
+        let bytes = encode(&Some(applied));
+        read_fate(&bytes, acts).is_some_and(|fate| encode(&fate) == bytes)
+    };
+    let each = |parts| Ok(Done::Each(vec![Err(Refusal::Late); parts]));
+    assert!(matches!(read_fate(&encode(&Fate::None), 1), Some(None)));
+    assert!(is_read(vec![each(Answers::MOST), Ok(Done::Accepted)], Answers::MOST / 4 + 1));
+    assert!(!is_read(vec![Ok(Done::Accepted); 5], 1));
+    assert!(!is_read(vec![each(4); 2], 1));
+    assert!(!is_read(vec![each(Answers::MOST + 1)], 1000));
+    assert!(!is_read(vec![Err(Refusal::malformed(&"x".repeat(1 << 20)))], 1));
+}

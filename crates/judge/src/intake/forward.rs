@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use tokio::sync::{Notify, oneshot, watch};
 use tollgate_protocol::encode;
 
-use super::checked::{Checked, Fate};
+use super::checked::{Checked, Fate, read_fate};
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::FairQueue;
 use crate::ReplicaId;
@@ -71,21 +71,22 @@ impl Forwarder {
         let (mut waiting, mut ids, mut weight) = (BTreeMap::new(), 0.., 0);
         loop {
             while weight < FORWARDED_WEIGHT
-                && let Some((batch, fate, _wait)) = self.queue.pop()
+                && let Some((batch, fate, wait)) = self.queue.pop()
             {
+                wait.iter().for_each(Wait::note_progress);
                 let id = ids.next()?;
                 let forward = Forward { id, batch: encode(&batch).into() };
                 requests.unbounded_send(request::Kind::Forward(forward)).ok()?;
                 weight += batch.weight();
-                waiting.insert(id, (batch.weight(), fate));
+                waiting.insert(id, (batch.weight(), batch.acts, fate));
             }
             tokio::select! {
                 biased;
                 response = responses.next() => {
                     let response::Kind::Forwarded(told) = response?.ok()? else { return None };
-                    let (freed, fate) = waiting.remove(&told.id)?;
+                    let (freed, acts, fate) = waiting.remove(&told.id)?;
                     weight -= freed;
-                    let _ = fate.send(borsh::from_slice(&told.fate).ok()?);
+                    let _ = fate.send(read_fate(&told.fate, acts)?);
                 }
                 () = self.pushed.notified() => {}
             }

@@ -159,7 +159,10 @@ impl Intake {
             }
             Flow::Stranger(_) => None,
         };
-        let (refusals, rest) = match self.screen(batch, flow, cost, term).await {
+        let screened = self.screen(batch, flow, cost, term).await;
+        // To check signatures is no progress for those that wait to be forwarded.
+        hold.1.iter().filter(|_| self.forwarder.queue().is_empty()).for_each(Wait::note_progress);
+        let (refusals, rest) = match screened {
             Some(Ok(Screened { refusals, rest: Some(rest) })) => (refusals, rest),
             unlogged => {
                 paid.into_iter().for_each(Charge::cancel);

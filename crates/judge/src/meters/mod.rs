@@ -82,12 +82,12 @@ meters! {
     snapshots_installed, true, "Snapshots taken over from a leader";
     connections, true, "Connections accepted at the parties' port";
     handshakes, true, "TLS handshakes finished there";
-    strangers_refused, true, "Connections without a ticket that found the line for a handshake full";
+    strangers_refused, true, "Connections without a stake that found the line for a handshake full, or lost their place in it";
     parties_refused, true, "Bonded parties' connections that were refused because the same party had others waiting for a handshake";
     parties_crowded_out, true, "Bonded parties' connections that were closed because there were too many parties";
     parties_told_to_wait, true, "Bonded parties' connections that were refused because every seat was taken";
     seats_taken, false, "Connections that bonded parties have open";
-    door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in";
+    door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in, or buyers waited for their turns";
     absence_held_clock_ms, false, "Time for which this replica, as leader, held log time because most bonded parties had fallen silent";
     backlog_holds, true, "Times that this replica, as leader, has held log time because followers were behind with parties' batches";
     uncalled_held_clock_ms, false, "Time for which this replica, as leader, held log time because no quorum could call it";

@@ -9,7 +9,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -89,23 +91,36 @@ impl AddressBook {
     pub async fn identify(&self, headers: &MetadataMap) -> Result<Caller, Status> {
         let Some(address) = headers.get(CALLER) else { return Ok(Caller::Operator) };
         let address = address.to_str().unwrap_or_default();
-        let listed = (0..)
+        let shown = headers.get(PASS).map_or(&[][..], |pass| pass.as_bytes());
+        // Two are listed at one address after a slip, or while only one of two moves is known here.
+        // A certificate names its replica, so only the right one can be called back.
+        let call_back = |id: ReplicaId, route: Route| async move {
+            let Route { channels: [control, ..], pass, .. } = route;
+            (id, pass.matches(shown, self.own.0, control).await)
+        };
+        let mut calls: FuturesUnordered<_> = (0..)
             .zip(&*self.routes.borrow())
-            .find_map(|(id, route)| (route.at.parties == address).then(|| (id, route.clone())));
-        let Some((id, Route { channels: [control, ..], pass, .. })) = listed else {
-            return Err(Status::permission_denied(format!(
+            .filter(|(_, route)| route.at.parties == address)
+            .map(|(id, route)| call_back(id, route.clone()))
+            .collect();
+        let mut refusal = None;
+        while let Some((id, is_its)) = calls.next().await {
+            refusal = match is_its {
+                Some(true) => return Ok(Caller::Replica(id)),
+                Some(false) => Some(Status::permission_denied(format!(
+                    "another process answers for replica {id}; if you have been replaced, stop"
+                ))),
+                None => refusal.or_else(|| {
+                    Some(Status::unavailable(format!("I cannot call replica {id} back")))
+                }),
+            };
+        }
+        Err(refusal.unwrap_or_else(|| {
+            Status::permission_denied(format!(
                 "I know of no replica at {address}; if that one has been replaced, stop it, \
                  and if it is the replacement, start it with the newest cluster file"
-            )));
-        };
-        let shown = headers.get(PASS).map_or(&[][..], |pass| pass.as_bytes());
-        match pass.matches(shown, self.own.0, control).await {
-            Some(true) => Ok(Caller::Replica(id)),
-            Some(false) => Err(Status::permission_denied(format!(
-                "another process answers for replica {id}; if you have been replaced, stop"
-            ))),
-            None => Err(Status::unavailable(format!("I cannot call replica {id} back"))),
-        }
+            ))
+        }))
     }
 
     /// Notes that a peer has refused to deal with this process.

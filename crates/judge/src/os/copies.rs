@@ -17,6 +17,16 @@ use crate::roster::Record;
 
 const PREFIX: &str = "born-";
 
+/// Whether any replica has ever started on `data`, or on what it is a copy of.
+pub(crate) fn has_been_run(data: &Path) -> io::Result<bool> {
+    for entry in std::fs::read_dir(data)? {
+        if entry?.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Has `log`, which is in `folder` of `data`, no longer count as whole if it has been copied.
 pub fn notice_copy(data: &Path, folder: &Path, log: &(dyn LogDisk + 'static)) -> io::Result<()> {
     let file = folder.join(watermark::FILE);

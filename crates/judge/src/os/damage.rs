@@ -68,7 +68,7 @@ impl Specimen {
                     table.major_compact().unwrap();
                 }
             }
-            generation.forget_games().unwrap();
+            generation.forget_pruned().unwrap();
         }
         if flushes_all {
             generation.flush();

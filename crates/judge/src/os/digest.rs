@@ -11,6 +11,7 @@ use std::io;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::encode;
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -57,6 +58,11 @@ impl Digest {
     }
 }
 
+/// One number for all the tables, for replicas to compare.
+pub fn combine(digests: &Digests) -> u64 {
+    xxh3_64(&encode(digests))
+}
+
 fn hash(key: &[u8], value: &[u8]) -> u128 {
     xxh3_128_with_seed(value, xxh3_64(key))
 }
@@ -67,7 +73,7 @@ pub fn damaged(what: impl std::fmt::Display) -> io::Error {
 
 /// Which rows are part of the state. Which pruned ones are still in a file differs between replicas,
 /// and neither a digest nor a hash may.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Kept {
     pub first_tokens: u64,
     pub first_games: u64,

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 /// Changes with the layout of the directory, and with the encoding of the log or of its commands.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 const PREFIX: &str = "format-";
 
 /// Marks `data` as being in this release's format, unless it is marked as being in another.
@@ -22,6 +22,17 @@ pub fn claim_directory(data: &Path) -> io::Result<()> {
         }
     }
     File::create(data.join(ours))?;
+    flush_directory(data)
+}
+
+/// Takes any release's mark off `data`, which must hold nothing that the mark speaks of.
+pub fn release_directory(data: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(data)? {
+        let name = entry?.file_name();
+        if name.to_str().is_some_and(|name| name.starts_with(PREFIX)) {
+            fs::remove_file(data.join(name))?;
+        }
+    }
     flush_directory(data)
 }
 

@@ -15,17 +15,19 @@ use lsm_tree::Guard;
 use parking_lot::Mutex;
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 
-use super::digest::{Digest, Digests, FILLER, Kept, Keys, damaged, loses_rows};
+use super::digest::{Digest, Digests, FILLER, Kept, Keys, combine, damaged, loses_rows};
 use super::directory::flush_directory;
 use super::inspection::inspect;
 use super::tuning::{open_database, options};
+use super::undo::{Undo, UndoWriter};
 use super::warming::warm;
 use crate::Position;
-use crate::host::{Changes, Export, Row, TableNo};
-use crate::state::TABLES;
+use crate::host::{Anchor, Changes, Export, Row, Rows, TableNo};
+use crate::state::{TABLES, with_changes};
 
 pub const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
+const ANCHOR: &str = "anchor";
 /// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
 const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
 /// The one that is being written, and one whose tables are on their way into files.
@@ -84,6 +86,15 @@ impl Generation {
             let proofs = Table::ALL.map(|table| scope.spawn(move || prove(table)));
             proofs.into_iter().try_for_each(|proof| proof.join().expect("reading does not panic"))
         })?;
+        // This is how an operator has the last copy of the state taken as it is.
+        if generation.anchor()?.is_some_and(|it| it.position.index < seal.position.index)
+            && !generation.undo().exists()?
+        {
+            tracing::warn!(
+                "the way back to the anchor is gone; the last checkpoint takes its place"
+            );
+            generation.position.remove(ANCHOR).map_err(explain)?;
+        }
         Ok(generation)
     }
 
@@ -122,6 +133,64 @@ impl Generation {
         });
         drop(writing);
         Ok(Export { position, rows: Box::new(tables.into_iter().flatten()) })
+    }
+
+    /// Pruned rows that the anchor had are still in their files.
+    pub fn export_anchor(self: Arc<Self>) -> io::Result<Rows> {
+        let writing = self.writing.lock();
+        let anchor = self.anchor()?.ok_or_else(|| damaged("it has no anchor"))?;
+        let (kept, last) = (self.kept_at_anchor()?, self.position()?);
+        let tables = Table::ALL.map(|table| {
+            let generation = self.clone();
+            self.rows(table, kept.keys(table), self.now()).map(move |row| {
+                let _files_stay = &generation;
+                row.map(|(key, value)| Row { table: table as TableNo, key, value })
+            })
+        });
+        drop(writing);
+        let changes = self.undo().changes(anchor.position.index..last.index, kept)?;
+        Ok(with_changes(Box::new(tables.into_iter().flatten()), changes))
+    }
+
+    pub fn digest(&self) -> io::Result<u64> {
+        Ok(combine(&self.seal()?.unwrap_or_default().digests))
+    }
+
+    pub fn anchor(&self) -> io::Result<Option<Anchor>> {
+        let bytes = self.position.get(ANCHOR).map_err(explain)?;
+        bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()
+    }
+
+    pub fn set_anchor(&self, anchor: Anchor) -> io::Result<()> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
+        batch.insert(&self.position, ANCHOR, borsh::to_vec(&anchor)?);
+        batch.commit().map_err(explain)?;
+        self.undo().forget_before(anchor.position.index)
+    }
+
+    fn undo(&self) -> Undo {
+        Undo::of(&self.directory.path)
+    }
+
+    /// The rows that no file may be deleted with.
+    fn kept_at_anchor(&self) -> io::Result<Kept> {
+        let (now, last) = (self.kept().map_err(explain)?, self.position()?);
+        let Some(anchor) = self.anchor()?.filter(|it| it.position.index < last.index) else {
+            return Ok(now);
+        };
+        // Damage to that file must not cost a row that is in use.
+        let then = self.undo().kept_at(anchor.position.index);
+        Ok(Kept {
+            first_tokens: then.first_tokens.min(now.first_tokens),
+            first_games: then.first_games.min(now.first_games),
+        })
+    }
+
+    /// Deletes the files that hold only rows which were pruned by the time of the anchor.
+    pub fn forget_pruned(&self) -> io::Result<()> {
+        let kept = self.kept_at_anchor()?;
+        self.forget_games(kept.first_games).map_err(explain)?;
+        self.forget_tokens(kept.first_tokens).map_err(explain)
     }
 
     fn rows(
@@ -171,7 +240,11 @@ impl Generation {
     }
 
     pub fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        self.commit(changes, &Seal { position, digests: self.digests_after(changes)? })
+        let (last, kept) = (self.position()?, self.kept().map_err(explain)?);
+        let mut undo = self.anchor()?.map(|_| self.undo().begin(last.index, kept)).transpose()?;
+        let digests = self.digests_after(changes, undo.as_mut())?;
+        undo.map(|undo| self.undo().finish(undo)).transpose()?;
+        self.commit(changes, &Seal { position, digests })
     }
 
     pub fn commit(&self, changes: &Changes, seal: &Seal) -> io::Result<()> {
@@ -189,8 +262,12 @@ impl Generation {
         batch.commit().map_err(explain)
     }
 
-    /// Reads the rows that `changes` replace, delete or prune.
-    fn digests_after(&self, changes: &Changes) -> io::Result<Digests> {
+    /// Reads the rows that `changes` replace, delete or prune. Those that they write over go to `undo`.
+    fn digests_after(
+        &self,
+        changes: &Changes,
+        mut undo: Option<&mut UndoWriter>,
+    ) -> io::Result<Digests> {
         let mut digests = self.seal()?.unwrap_or_default().digests;
         let before = self.kept().map_err(explain)?;
         let mut after = before;
@@ -206,11 +283,13 @@ impl Generation {
                     row.map(|(key, value)| digest.remove(&key, &value))?;
                 }
             }
-            let rows = changes.get(table as usize).into_iter().flatten();
-            for (key, value) in rows.filter(|(key, _)| after.contains(table, key)) {
+            for (key, value) in changes.get(table as usize).into_iter().flatten() {
                 let old = self.tables[table as usize].get(&key[..]).map_err(explain)?;
-                old.inspect(|old| digest.remove(key, old));
-                value.as_ref().inspect(|value| digest.add(key, value));
+                undo.as_mut().map(|undo| undo.add(table, key, old.as_deref())).transpose()?;
+                if after.contains(table, key) {
+                    old.inspect(|old| digest.remove(key, old));
+                    value.as_ref().inspect(|value| digest.add(key, value));
+                }
             }
         }
         Ok(digests)
@@ -226,8 +305,7 @@ impl Generation {
 
     /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
     /// by it how much of its journal has been flushed.
-    pub fn forget_tokens(&self) -> fjall::Result<()> {
-        let first = self.kept()?.first_tokens;
+    fn forget_tokens(&self, first: u64) -> fjall::Result<()> {
         let tokens = &self.tables[Table::Tokens as usize];
         if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
             && let Some(last) = tokens.last_key_value()
@@ -241,8 +319,7 @@ impl Generation {
     /// Deletes the files that hold only pruned games. Answers are not settled in order, so the newest
     /// file may be among them. A file with the [`FILLER`] then takes its place. After a kill in
     /// between, the next checkpoint does all this again.
-    pub fn forget_games(&self) -> fjall::Result<()> {
-        let first = self.kept()?.first_games;
+    fn forget_games(&self, first: u64) -> fjall::Result<()> {
         if self.forgotten_games.swap(first, Ordering::Relaxed) < first {
             let flush = |table: &Keyspace| table.rotate_memtable().and_then(|_| self.make_room());
             for table in Table::GAMES.map(|table| &self.tables[table as usize]) {
@@ -284,9 +361,13 @@ impl Generation {
         }
     }
 
-    /// Has its files deleted once nobody reads them.
-    pub fn retire(&self) {
+    /// Has its files deleted once nobody reads them. Its mark goes now, since its successor may have
+    /// begun to arrive first, and so have the lower number.
+    pub fn retire(&self) -> io::Result<()> {
+        fs::remove_file(self.directory.path.join(CHOSEN))?;
+        flush_directory(&self.directory.path)?;
         self.directory.chosen.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     pub fn choose(&self) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::ready;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll};
@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_protocol::Identity;
-use tollgate_wire::{Cluster, Directory, REPLICAS, ReplicaSecrets};
+use tollgate_wire::{Cluster, Directory, OTHER_RELEASE, REPLICAS, ReplicaSecrets};
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 use tonic::server::NamedService;
@@ -41,7 +41,10 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// The header in which every caller says how it reads the log. A replica of another release could
 /// start on an empty disk, apply the same entries by other rules, and differ without knowing it.
 const FORMAT: &str = "tollgate-format";
-const OUR_FORMAT: u64 = (super::directory::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
+/// The formats of the data directory and of the rules. Replicas deal only with peers that share it.
+pub const OUR_FORMAT: u64 = (super::directory::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
+/// What a caller with another is told. Releases know each other by these very words.
+const OTHER_FORMAT: &str = "I run a release with another format; run the same one";
 
 /// Calls to the replicas in an [`AddressBook`].
 pub struct GrpcNetwork {
@@ -99,7 +102,10 @@ impl Network for GrpcNetwork {
             if [Code::PermissionDenied, Code::FailedPrecondition].contains(&status.code()) {
                 shut_out.call_once(|| tracing::warn!("replica {peer} says: {}", status.message()));
             }
-            io::Error::other(status.message())
+            let is_other_release =
+                status.message() == OTHER_FORMAT || status.message().contains(OTHER_RELEASE);
+            let kind = if is_other_release { ErrorKind::Unsupported } else { ErrorKind::Other };
+            io::Error::new(kind, status.message())
         };
         let responses = call(channels[link as usize].clone(), link, request).try_flatten_stream();
         responses.take_until(self.book.vacated(at.parties)).map_err(explain).boxed()
@@ -249,9 +255,7 @@ impl Peer for Service {
         requests: tonic::Request<Streaming<Request>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
         if requests.metadata().get(FORMAT) != Some(&OUR_FORMAT.into()) {
-            return Err(Status::failed_precondition(
-                "I run a release with another format; run the same one",
-            ));
+            return Err(Status::failed_precondition(OTHER_FORMAT));
         }
         let caller =
             requests.extensions().get::<Identified>().cloned().expect("it has come by `Porter`")?;

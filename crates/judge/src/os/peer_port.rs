@@ -3,6 +3,7 @@
 //! The port is served by the threads that run Raft, and a handshake is dear to them and free to
 //! ask for. So a replica opens with a ticket under its own key, which the genesis lists.
 //! The operator opens with one under the operator's key, so that a key file cannot crowd it out.
+//! Either must be signed, since this replica's own key file can make any ticket's MAC.
 //! Anyone else gets one of a few handshakes a second, enough to be told what is wrong.
 
 use std::future::ready;
@@ -14,7 +15,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tollgate_listener::{Connection, Listener, Owner};
 use tollgate_protocol::Identity;
-use tollgate_wire::{Cluster, Opening, ReplicaSecrets, TicketKey};
+use tollgate_wire::{Cluster, Opening, ReplicaSecrets, Ticket, TicketKey};
 
 use crate::ReplicaId;
 
@@ -62,7 +63,8 @@ impl Gate {
     async fn admit(self: Arc<Self>, mut connection: Connection) -> Option<Connection> {
         let Opening { ticket, rest } = Opening::read(&mut connection).await?;
         connection.put_back(rest);
-        match ticket.filter(|it| self.keys.iter().any(|key| key.accepts(it, self.replica))) {
+        let ticket = ticket.filter(|it| self.keys.iter().any(|key| key.accepts(it, self.replica)));
+        match ticket.filter(Ticket::is_signed) {
             // Not yet as a peer, or copies of a ticket could evict those who have finished a handshake.
             Some(ticket) => connection.tab().identify(Owner::Party(ticket.party)),
             None => {
@@ -145,9 +147,8 @@ mod tests {
         assert_eq!(operators.read_u8().await.unwrap(), 7);
     }
 
-    /// Known issue C2. A ticket rests on a secret that the replica shares.
+    /// A ticket's MAC rests on a secret that the replica shares.
     #[tokio::test]
-    #[should_panic(expected = "the thief passed for the operator")]
     async fn a_replicas_key_does_not_pass_for_the_operator_at_that_replica() {
         let Founding { cluster, replicas, operator } = founding();
         let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();

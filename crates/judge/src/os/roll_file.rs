@@ -1,4 +1,4 @@
-//! Keeps a replica's [attendance](crate::attendance) through a restart.
+//! Keeps a replica's [attendance](crate::attendance), and the [stranded](crate::sightings) parties, through a restart.
 //!
 //! It is only a hint, of which each replica has its own. So it is overwritten in place, and one that
 //! is missing or damaged says nothing.
@@ -9,39 +9,49 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use tollgate_protocol::encode;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Replica;
 use crate::attendance::Missed;
+use crate::sightings::Sightings;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Recalls what `path` holds, and gives the task that keeps it up to date.
 pub fn keep_roll(replica: &Replica, path: PathBuf) -> impl Future<Output = ()> + use<> {
-    let (pings, machine) = (replica.pings.clone(), replica.machine.clone());
-    let mut kept = read(&path).unwrap_or_default();
-    pings.soundings.attendance.recall(kept.clone());
+    let pings = replica.pings.clone();
+    let (missed, sightings) = read(&path).unwrap_or_default();
+    let mut kept = body_of(&missed, &sightings);
+    pings.soundings.recall(missed, sightings);
     let path = Arc::<Path>::from(path);
     async move {
         loop {
             tokio::time::sleep(PAUSE).await;
-            let missed = pings.soundings.attendance.after_a_crash(machine.now());
-            if missed != kept {
-                let (path, body) = (path.clone(), encode(&missed));
+            let (missed, sightings) = pings.soundings.after_a_crash();
+            let latest = body_of(&missed, &sightings);
+            if latest != kept {
+                let (path, body) = (path.clone(), latest.clone());
                 let written = tokio::task::spawn_blocking(move || write(&path, &body)).await;
                 if matches!(written, Ok(Ok(()))) {
-                    kept = missed;
+                    kept = latest;
                 }
             }
         }
     }
 }
 
-fn read(path: &Path) -> Option<Missed> {
+fn body_of(missed: &Missed, sightings: &Sightings) -> Vec<u8> {
+    [encode(missed), sightings.to_bytes()].concat()
+}
+
+fn read(path: &Path) -> Option<(Missed, Sightings)> {
     let bytes = fs::read(path).ok()?;
-    let (body, sum) = bytes.split_last_chunk()?;
-    (xxh3_64(body).to_le_bytes() == *sum).then(|| borsh::from_slice(body).ok())?
+    let (mut body, sum) = bytes.split_last_chunk()?;
+    (xxh3_64(body).to_le_bytes() == *sum).then_some(())?;
+    let missed = Missed::deserialize(&mut body).ok()?;
+    Some((missed, Sightings::from_bytes(body).unwrap_or_default()))
 }
 
 fn write(path: &Path, body: &[u8]) -> io::Result<()> {

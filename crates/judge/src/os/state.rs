@@ -1,8 +1,9 @@
 //! The rules' rows in `fjall`, a log-structured merge tree.
 //!
 //! Each snapshot is received into a database of its own, a *generation*, in a numbered directory.
-//! Creating the file `chosen` there is the one step that installs it. The highest chosen generation
-//! is the state, and every other is deleted when it is no longer read, or at the next start.
+//! To install it is to create the file `chosen` there, and then to remove its predecessor's. A crash
+//! in between leaves two, and either will do, since nothing yet rests on the new one. The highest chosen
+//! generation is the state, and every other is deleted when it is no longer read, or at the next start.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -15,11 +16,11 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tollgate_rules::Table;
 
-use super::digest::{Digests, Kept, damaged};
+use super::digest::{Digests, FILLER, Kept, combine, damaged, loses_rows};
 use super::directory::create_directory;
 use super::generation::{CHOSEN, Generation, Seal, explain};
 use crate::Position;
-use crate::host::{Changes, Export, Row, Rows, Staged, StateDisk, TableNo};
+use crate::host::{Anchor, Changes, Export, Row, Rows, Staged, StateDisk, TableNo};
 
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
@@ -101,6 +102,10 @@ impl StateDisk for FileState {
     }
 
     fn get(&self, table: TableNo, key: &[u8]) -> io::Result<Option<Bytes>> {
+        // Anyone can ask for the answer whose number has this key.
+        if key == FILLER && loses_rows(Table::ALL[usize::from(table)]) {
+            return Ok(None);
+        }
         let value = self.current.read().tables[usize::from(table)].get(key).map_err(explain)?;
         Ok(value.map(Bytes::from))
     }
@@ -114,8 +119,25 @@ impl StateDisk for FileState {
         generation.checkpoint(changes, position)?;
         generation.make_room().map_err(explain)?;
         generation.release_journals().map_err(explain)?;
-        generation.forget_games().map_err(explain)?;
-        generation.forget_tokens().map_err(explain)
+        generation.forget_pruned()
+    }
+
+    fn digest(&self) -> io::Result<u64> {
+        self.current().digest()
+    }
+
+    fn anchor(&self) -> io::Result<Option<Anchor>> {
+        self.current().anchor()
+    }
+
+    fn set_anchor(&self, anchor: Anchor) -> io::Result<()> {
+        let generation = self.current();
+        generation.set_anchor(anchor)?;
+        generation.forget_pruned()
+    }
+
+    fn export_anchor(&self) -> io::Result<Rows> {
+        self.current().export_anchor()
     }
 
     fn export(&self) -> io::Result<Export> {
@@ -205,13 +227,16 @@ impl Staged for Incoming {
         if self.bytes < RUN_BYTES { Ok(()) } else { self.write_run().map_err(explain) }
     }
 
+    fn digest(&self) -> u64 {
+        combine(&self.digests)
+    }
+
     fn install(mut self: Box<Self>, position: Position) -> io::Result<()> {
         self.write_run().map_err(explain)?;
         self.generation.commit(&Changes::new(), &Seal { position, digests: self.digests })?;
         self.generation.choose()?;
         let old = std::mem::replace(&mut *self.current.write(), Arc::new(self.generation));
-        old.retire();
-        Ok(())
+        old.retire()
     }
 }
 
@@ -265,4 +290,31 @@ fn journals_do_not_pile_up_once_a_compaction_has_left_a_table_with_no_file() {
     let mut rows = 0;
     state.scan(Table::Disputes as TableNo, &mut |_| rows += 1).unwrap();
     assert_eq!((rows, state.export().unwrap().rows.map(Result::unwrap).count()), (0, 1));
+}
+
+/// C22.
+#[test]
+fn the_filler_is_never_read_as_a_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = FileState::open(directory.path()).unwrap();
+    for table in Table::ALL.into_iter().filter(|&table| loses_rows(table)) {
+        state.current().tables[table as usize].insert(FILLER, []).unwrap();
+        assert_eq!(state.get(table as TableNo, &u64::MAX.to_be_bytes()).unwrap(), None);
+    }
+}
+
+#[test]
+fn the_snapshot_that_was_installed_last_is_the_state_whichever_began_to_arrive_first() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, aside] = ["state", "aside"].map(|name| root.path().join(name));
+    let state = FileState::open(&directory).unwrap();
+    let [slow, quick] = [(); 2].map(|()| state.stage().unwrap());
+    quick.install(Position { term: 1, index: 10 }).unwrap();
+    let reader = state.export().unwrap();
+    slow.install(Position { term: 1, index: 20 }).unwrap();
+    // A kill leaves the files that were still being read.
+    fs::rename(directory.join("2"), &aside).unwrap();
+    drop((reader, state));
+    fs::rename(&aside, directory.join("2")).unwrap();
+    assert_eq!(FileState::open(&directory).unwrap().position().unwrap().index, 20);
 }

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Head, Root};
 
 use crate::Position;
+use crate::host::Anchor;
 
 /// Which hashes are asked for.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -12,6 +13,8 @@ pub(crate) struct Wanted {
     pub head: u64,
     /// The index of an entry at which the rows were hashed.
     pub rows: Option<u64>,
+    /// The index of a checkpoint that every replica makes.
+    pub checkpoint: Option<u64>,
 }
 
 /// Those of them that a replica has.
@@ -19,6 +22,8 @@ pub(crate) struct Wanted {
 pub(crate) struct Made {
     pub head: Option<Head>,
     pub rows: Option<Root>,
+    /// That checkpoint and a few before it, since no two replicas need have come equally far.
+    pub checkpoints: Vec<Anchor>,
 }
 
 /// Where a replica stands, as a leader must know to choose the rows of a snapshot.
@@ -29,6 +34,8 @@ pub(crate) struct Footing {
     /// The end of its log.
     pub last: Position,
     pub admits_leader: bool,
+    /// Whether any witness held the entry of the snapshot that it has just refused.
+    pub has_witness: Option<bool>,
 }
 
 /// What a replica can say of the rows at one entry.

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
@@ -50,6 +51,28 @@ impl Peers {
     /// is undone.
     pub async fn salvage(&self, replica: ReplicaId, order: &Signed<Salvage>) -> io::Result<Report> {
         report(self.wait(replica, request::Kind::Salvage(encode(order).into())).await?)
+    }
+
+    /// The epoch for a judge that may have been in any earlier second's: the Unix time by the middle
+    /// one of the five hosts' clocks. Two that are wrong cannot move it past a right one.
+    pub async fn epoch_by_clocks(&self) -> io::Result<u64> {
+        self.middle_clock_s(0..REPLICAS as ReplicaId, None).await
+    }
+
+    /// The same, for a replica that reads its `own_s` clock and asks only its `peers`.
+    pub(crate) async fn middle_clock_s(
+        &self,
+        peers: impl Iterator<Item = ReplicaId>,
+        own_s: Option<u64>,
+    ) -> io::Result<u64> {
+        let ask = async |peer| match self.ask(peer, request::Kind::UnixTime(Nothing {})).await? {
+            response::Kind::UnixTimeS(time_s) => Ok(time_s),
+            _ => Err(unexpected()),
+        };
+        let mut clocks_s = futures::future::try_join_all(peers.map(ask)).await?;
+        clocks_s.extend(own_s);
+        clocks_s.sort_unstable();
+        Ok(clocks_s[REPLICAS / 2])
     }
 
     /// Has every replica hash its state at one index, and returns that index.
@@ -136,9 +159,13 @@ impl Peers {
     }
 
     /// Ends once `peer` has echoed, on the link that carries entries and batches.
-    pub(crate) async fn sound(&self, peer: ReplicaId, sounding: proto::Sounding) -> io::Result<()> {
+    pub(crate) async fn sound(
+        &self,
+        peer: ReplicaId,
+        sounding: proto::Sounding,
+    ) -> io::Result<Bytes> {
         match self.wait_on(peer, Link::Log, request::Kind::Sounding(sounding)).await? {
-            response::Kind::Echo(_) => Ok(()),
+            response::Kind::Echo(echo) => Ok(echo),
             _ => Err(unexpected()),
         }
     }

@@ -6,14 +6,29 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use tollgate_protocol::{Head, Root, RowHasher};
 
-use crate::Host;
 use crate::halt::Halt;
-use crate::host::{Cpu, Export, Pool, Row, Staged};
+use crate::host::{Cpu, Export, Key, Pool, Row, Staged};
 use crate::proto::SnapshotPart;
 use crate::proto::snapshot_part::{self, End};
 use crate::state::{TABLES, head_in};
+use crate::{Host, Position};
 
 const PART_BYTES: usize = 256 << 10;
+
+/// The rows that a leader sends.
+pub struct Chosen {
+    pub export: Export,
+    /// What the receiver asks its witnesses about. Only an anchor's rows are of an earlier entry.
+    pub entry: Position,
+    /// What a quorum's digest of them was, if they are an anchor's.
+    pub anchor_digest: Option<u64>,
+}
+
+impl From<Export> for Chosen {
+    fn from(export: Export) -> Self {
+        Self { entry: export.position, export, anchor_digest: None }
+    }
+}
 
 /// Each part is read when the network asks for it.
 pub fn parts(
@@ -30,7 +45,12 @@ pub fn parts(
             let (rows, export) = reading?.await.ok()?;
             let rows = halt.disk(rows).ok()?;
             let last = rows.is_empty();
-            let part = SnapshotPart { rows, end: last.then_some(end), position: end.position };
+            let part = SnapshotPart {
+                rows,
+                end: last.then_some(end),
+                position: end.position,
+                anchor_digest: None,
+            };
             Some((part, (!last).then_some(export)))
         }
     })
@@ -62,10 +82,19 @@ pub async fn receive(
 ) -> io::Result<Received> {
     let disk = host.state.clone();
     let mut staged = halt.disk(host.cpu.run(Pool::Disk, move || disk.stage()).await?)?;
-    let mut last_head = None;
+    let (mut last_head, mut last_place) = (None, None);
     let mut hasher = RowHasher::default();
     while let Some(SnapshotPart { rows, end, .. }) = parts.next().await {
         let Some(rows): Option<Vec<_>> = rows.into_iter().map(row).collect() else { break };
+        // A store may panic on any other row, and nobody has yet vouched for these.
+        let is_next = |row: &Row| {
+            let is_fit = (1..=Key::MAX_BYTES).contains(&row.key.len());
+            let place = is_fit.then(|| (row.table, Key::new(&row.key)));
+            std::mem::replace(&mut last_place, place) < place
+        };
+        if !rows.iter().all(is_next) {
+            break;
+        }
         last_head = rows.iter().filter_map(head_in).chain(last_head).max_by_key(|it| it.number);
         let write = move || {
             rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
@@ -77,7 +106,7 @@ pub async fn receive(
         }
     }
     discard(staged, host);
-    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short"))
+    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short, or is malformed"))
 }
 
 /// Deleting what has arrived can take a while.

@@ -2,6 +2,9 @@
 //!
 //! The receiver asks the other replicas for their hashes of the same rows. The leader's last
 //! checkpoint would not do, since nobody else has one at that entry.
+//!
+//! If nobody else holds the state, the leader sends the rows at its [anchor](crate::host::Anchor). The
+//! receiver then runs the log since for itself.
 
 use std::io;
 use std::pin::pin;
@@ -14,6 +17,7 @@ use tokio::time::timeout;
 
 use super::stall::Muffler;
 use crate::host::{Export, LogDisk};
+use crate::peer::snapshot::Chosen;
 use crate::peer::{Footing, Peers, QUORUM, others};
 use crate::state::Machine;
 use crate::{Position, ReplicaId};
@@ -35,7 +39,7 @@ pub struct Chooser {
 }
 
 impl Chooser {
-    pub async fn rows_for(&self, follower: ReplicaId) -> io::Result<Export> {
+    pub async fn rows_for(&self, follower: ReplicaId) -> io::Result<Chosen> {
         // Every replica will read its whole state, so one that is down must not ask that of them.
         let receiver = self.peers.footing(follower).await?;
         if !receiver.admits_leader {
@@ -46,7 +50,7 @@ impl Chooser {
         let can_store = |it: &&Footing| it.admits_leader && it.last >= purged;
         if 1 + footings.iter().filter(can_store).count() >= QUORUM {
             if let Some(export) = self.hashed_rows().await {
-                return Ok(export);
+                return Ok(export.into());
             }
             footings = self.footings(follower).await;
         }
@@ -54,13 +58,21 @@ impl Chooser {
         let theirs = footings.iter().chain([&receiver]).map(|it| it.earliest);
         let theirs = theirs.filter(|&it| self.machine.reaches(it));
         let position = theirs.fold(self.machine.earliest(), Ord::max);
-        tokio::spawn(self.clone().rows_at(position)).await?
+        let sees_witness = footings.iter().any(|it| it.last >= purged);
+        let has_witness = receiver.has_witness.unwrap_or(sees_witness);
+        tokio::spawn(self.clone().rows_at(position, has_witness)).await?
     }
 
     /// Gives up the lead for as long as the disk hangs, which is why this must outlast the lead.
-    async fn rows_at(self, position: Position) -> io::Result<Export> {
+    async fn rows_at(self, position: Position, has_witness: bool) -> io::Result<Chosen> {
         self.machine.note_hashing();
-        let mut rows = pin!(self.machine.rows_at(position));
+        let mut rows = pin!(async {
+            if has_witness {
+                return self.machine.rows_at(position).await.map(Chosen::from);
+            }
+            let (export, digest) = self.machine.anchored_rows().await?;
+            Ok(Chosen { entry: position.max(export.position), export, anchor_digest: Some(digest) })
+        });
         loop {
             let rows = timeout(STANDSTILL, &mut rows).await;
             self.muffler.set_hung(rows.is_err() && self.machine.is_hashing_hung());

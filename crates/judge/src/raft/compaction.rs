@@ -1,5 +1,7 @@
 //! When the log is cut short.
 //!
+//! Nothing is purged after the [anchor](crate::host::Anchor), so the leader has a new one made in time.
+//!
 //! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must be given
 //! up on, or its leader's disk would fill, and then the next leader's.
 
@@ -12,14 +14,16 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
+use tollgate_protocol::encode;
 use tollgate_wire::REPLICAS;
 
 use super::convert::log_id;
 use super::handle::Raft;
+use super::types::Commands;
+use crate::ReplicaId;
 use crate::halt::Halt;
 use crate::host::LogDisk;
-use crate::state::ENTRY_OVERHEAD_BYTES;
-use crate::{Position, ReplicaId};
+use crate::state::{Command, ENTRY_OVERHEAD_BYTES, Machine};
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
 const KEPT_AFTER: Duration = Duration::from_secs(2);
@@ -31,6 +35,10 @@ const COSTLY_STALL: Duration = Duration::from_secs(1);
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
 /// The pause after a snapshot that was sent in vain doubles from the first of these to the second.
 const RESTS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
+/// All replicas make a checkpoint together after this much log, which is eight of their own.
+const ANCHOR_BYTES: u64 = 64 << 20;
+/// However short the log is kept, they do so no more often than this.
+const ANCHOR_PAUSE: Duration = Duration::from_millis(500);
 
 /// The indexes of the snapshots that are being sent.
 ///
@@ -143,15 +151,38 @@ impl Transfers {
     }
 }
 
-/// After each checkpoint, purges what a peer would have to be `retention_bytes` behind to need.
+/// Has every replica make a checkpoint at one entry, often enough to keep the anchor within the
+/// retention. Such a one is saved all at once, so a storm puts it off for as long as that allows.
+pub async fn order_checkpoints(raft: Raft, machine: Arc<Machine>, retention_bytes: u64) {
+    // The last eighth is for what comes while they compare it.
+    let most_bytes = retention_bytes / 8 * 7;
+    let mut progress = machine.progress();
+    while progress.changed().await.is_ok() {
+        let bytes = machine.unanchored_bytes();
+        if bytes >= most_bytes || (bytes >= ANCHOR_BYTES && machine.is_calm()) {
+            // A follower's Raft refuses it.
+            let _ = raft.client_write(Commands(encode(&Command::Checkpoint).into())).await;
+            sleep(ANCHOR_PAUSE).await;
+        }
+    }
+}
+
+/// After each checkpoint or new anchor, purges what a peer would have to be `retention_bytes` behind to need.
 pub async fn compact(
     raft: Raft,
     disk: Arc<dyn LogDisk>,
-    mut checkpoints: watch::Receiver<Position>,
+    machine: Arc<Machine>,
     transfers: Transfers,
     retention_bytes: u64,
 ) {
-    while checkpoints.changed().await.is_ok() {
+    let (mut checkpoints, mut anchoring) = (machine.checkpoints(), machine.anchoring());
+    loop {
+        tokio::select! {
+            biased;
+            _ = checkpoints.changed() => {}
+            _ = anchoring.changed() => {}
+        }
+        let anchor = anchoring.borrow_and_update().index();
         let checkpoint = Some(log_id(*checkpoints.borrow_and_update()));
         // Raft purges only what it knows a snapshot to cover, and any checkpoint can serve as one.
         let mut known = raft.watch_snapshot_progress();
@@ -161,7 +192,8 @@ pub async fn compact(
             return;
         }
         if let Some(purge @ Purge { last, .. }) = due_purge(&*disk, retention_bytes) {
-            let _ = raft.trigger().purge_log(last.min(transfers.oldest().unwrap_or(last))).await;
+            let needed = transfers.oldest().unwrap_or(last).min(anchor);
+            let _ = raft.trigger().purge_log(last.min(needed)).await;
             transfers.wanted.send_replace(purge);
         }
     }

@@ -25,7 +25,7 @@ use openraft::SnapshotPolicy;
 
 use self::applier::Applier;
 pub(crate) use self::applier::SnapshotData;
-pub(crate) use self::compaction::{Transfers, compact};
+pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
 pub(crate) use self::convert::{Wire, log_id, members, position, vote};
 pub(crate) use self::handle::{Raft, committed, is_replicating};
 use self::leadership::LEASE;
@@ -72,6 +72,8 @@ pub(crate) async fn start(
         let unfit = format!("the log and the state do not fit together: {error}");
         halt.check().map_or_else(|first| Stopped::disk(&first), |()| Stopped::DiskFailed(unfit))
     })?;
+    // Raft has now dropped a log that does not reach the state.
+    machine.open_anchor().await.map_err(|error| Stopped::disk(&error))?;
     let _consensus = host.consensus.enter();
     halt.spawn(stall::watch_state(raft.clone(), machine.progress(), muffler));
     Ok(raft)

@@ -1,7 +1,7 @@
 //! Raft's view of its peers.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -14,7 +14,7 @@ use openraft::network::{
     RaftNetworkFactory,
 };
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
@@ -29,8 +29,9 @@ use super::patience::Patience;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::halt::Halt;
-use crate::host::{Cpu, Export, Link};
-use crate::peer::{Peers, refuse, snapshot, unexpected};
+use crate::host::{Cpu, Link};
+use crate::peer::snapshot::Chosen;
+use crate::peer::{Peers, others, refuse, snapshot, unexpected};
 use crate::proto::{self, request, response, snapshot_part};
 use crate::{Host, ReplicaId};
 
@@ -94,6 +95,12 @@ fn unreachable<E: From<Unreachable<Types>>>(error: io::Error) -> E {
     Unreachable::new(&error).into()
 }
 
+/// Whether a higher `vote` in an answer elects the replica `id` that asked, or one that does not exist.
+/// Raft would take it up, and lead in a term that may have another leader.
+fn is_made_up(id: ReplicaId, vote: &VoteOf<Types>) -> bool {
+    vote.committed && !others(id).any(|peer| peer == vote.leader_id.voted_for)
+}
+
 type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
 /// Fails once the follower holds too much of the log back. Raft then purges, and sends a snapshot.
@@ -129,8 +136,11 @@ impl NetStreamAppend<Types> for Connection {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let (peer, last_sent) = (self.peer, Arc::new(AtomicU64::new(0)));
-        let noted = last_sent.clone();
+        let (id, noted) = (self.via.chooser.id, last_sent.clone());
+        let may_conflict = Arc::new(AtomicBool::new(false));
+        let has_previous = may_conflict.clone();
         let appends = appends.inspect(move |append| {
+            has_previous.fetch_or(append.prev_log_id.is_some(), Relaxed);
             let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
             noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
         });
@@ -142,6 +152,11 @@ impl NetStreamAppend<Types> for Connection {
                 AppendResult::<Types>::Ok(Some(last)) if last.index > last_sent.load(Relaxed) => {
                     Err(refuse(peer, "it says that it has an entry which it was not sent"))
                 }
+                // Raft would panic, if this is a heartbeat.
+                Err(AppendError::Conflict { .. }) if !may_conflict.load(Relaxed) => {
+                    Err(refuse(peer, "it says that it lacks an entry, and none was named"))
+                }
+                Err(AppendError::HigherVote(vote)) if is_made_up(id, &vote) => Err(unexpected()),
                 result => Ok(result),
             },
             _ => Err(unexpected()),
@@ -188,12 +203,16 @@ impl NetSnapshot<Types> for Connection {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         // The rows may be of a later entry. Raft goes on from this one, and the follower skips the rest.
+        // An anchor's are of an earlier one. The follower then refuses an append, and Raft goes back.
         let index = snapshot.meta.last_log_id.map_or(0, |last| last.index);
         let Connector { chooser, transfers, .. } = &self.via;
         let sending = async {
-            let kept = transfers.keep(index);
-            let export = chooser.rows_for(self.peer).await?;
-            let installed = self.send_snapshot(vote, export, kept).await;
+            let mut kept = transfers.keep(index);
+            let chosen = chooser.rows_for(self.peer).await?;
+            if chosen.export.position.index < index {
+                kept = transfers.keep(chosen.export.position.index);
+            }
+            let installed = self.send_snapshot(vote, chosen, kept).await;
             let rest = transfers.rest_after(self.peer, installed.is_ok());
             if !rest.is_zero() {
                 sleep(rest).await;
@@ -212,7 +231,7 @@ impl Connection {
     async fn send_snapshot(
         &self,
         vote: VoteOf<Types>,
-        export: Export,
+        Chosen { export, entry, anchor_digest }: Chosen,
         kept: Arc<u64>,
     ) -> io::Result<SnapshotResponse<Types>> {
         let position = Some(log_id(export.position).encode());
@@ -226,7 +245,8 @@ impl Connection {
                 if part.end.is_some() {
                     sending.done_at.get_or_init(Instant::now);
                 }
-                request::Kind::Snapshot(part)
+                let position = Some(log_id(entry).encode());
+                request::Kind::Snapshot(proto::SnapshotPart { position, anchor_digest, ..part })
             }
         });
         let mut responses = peers.exchange(self.peer, Link::Bulk, parts);
@@ -239,11 +259,16 @@ impl Connection {
             None if done_at.get().is_some() => responses.next().await,
             None => return Err(io::Error::other("it takes no more of its snapshot")),
         };
-        let response::Kind::Installed(vote) = response.ok_or_else(unexpected)?? else {
+        let response::Kind::Installed(theirs) = response.ok_or_else(unexpected)?? else {
             return Err(unexpected());
         };
         done_at.get().inspect(|done_at| transfers.handle_install(peer, done_at.elapsed()));
-        Wire::decode(vote).map(SnapshotResponse::new)
+        match Wire::decode(theirs)? {
+            theirs if theirs > vote && is_made_up(self.via.chooser.id, &theirs) => {
+                Err(unexpected())
+            }
+            theirs => Ok(SnapshotResponse::new(theirs)),
+        }
     }
 }
 

@@ -8,9 +8,28 @@ pub const SUPERSEDED: &str = "another process has taken this one's place, so it 
     it. If it is the one that should run, stop the other, use `tollgate operator replace`, and \
     restart this one with the new cluster file";
 
-pub fn describe(id: ReplicaId, gate: &Gate, own: &Report, peers: &[Option<Report>]) -> String {
-    let silent = others(id).zip(peers).filter(|(_, report)| report.is_none());
-    let silent = Vec::from_iter(silent.map(|(peer, _)| format!("replica {peer}"))).join(", ");
+pub fn describe(
+    id: ReplicaId,
+    gate: &Gate,
+    own: &Report,
+    peers: &[Option<Report>],
+    is_other_release: impl Fn(ReplicaId) -> bool,
+) -> String {
+    let silent =
+        others(id).zip(peers).filter_map(|(peer, report)| report.is_none().then_some(peer));
+    let list =
+        |peers: &[_]| Vec::from_iter(peers.iter().map(|it| format!("replica {it}"))).join(", ");
+    let silent = Vec::from_iter(silent);
+    let foreign = Vec::from_iter(silent.iter().copied().filter(|&peer| is_other_release(peer)));
+    // They are not gone, so this is no time to speak of vouching.
+    if gate.floor().is_none() && !foreign.is_empty() {
+        return format!(
+            "another release seems to run at {}, and this one cannot talk to it; keep every disk as \
+             it is, and run all five replicas on the release that wrote the judge's",
+            list(&foreign)
+        );
+    }
+    let silent = list(&silent);
     let is_founding = everyone(own, peers).any(|report| report.disk == Disk::Founding)
         || everyone(own, peers).all(|it| it.disk == Disk::Blank && it.last == Position::default());
     if silent.is_empty() && !is_founding && needs_salvage(own, peers) {

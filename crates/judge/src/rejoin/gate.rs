@@ -219,10 +219,14 @@ pub fn next_mark(own: &Report, peers: &[Option<Report>], is_settled: bool) -> Di
     let is_new = !is_founded
         && peers.iter().all(Option::is_some)
         && everyone(own, peers).all(|report| report.last == Position::default());
+    let others =
+        peers.iter().flatten().filter(|it| it.disk >= Disk::Whole && !is_newly_restored(it));
     match own.disk {
         Disk::Blank if is_new && is_settled => Disk::Founding,
         Disk::Founding if is_founded => Disk::Whole,
         Disk::Founding if is_new && disks().all(|disk| disk == Disk::Founding) => Disk::Whole,
+        // It takes its epoch once all five have met, unless a judge that needs no restore is there without it.
+        Disk::Source if is_newly_restored(own) && others.count() <= peers.len() / 2 => Disk::Source,
         Disk::Source if has_whole_majority(own, peers) => Disk::Whole,
         disk => disk,
     }

@@ -5,6 +5,7 @@ mod gate;
 #[cfg(test)]
 mod model;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,7 +23,7 @@ use self::gate::{
     Gate, barrier_leader, everyone, has_witnesses, last_restore, latest_leader, next_mark,
 };
 use crate::halt::{Halt, Stopped};
-use crate::host::Vote;
+use crate::host::{LogDisk, Vote};
 use crate::peer::{Disk, Peers, Report, Salvage, Vouch, others};
 use crate::raft::{self, Raft};
 use crate::roster::Roster;
@@ -37,12 +38,19 @@ const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAINT: Duration = Duration::from_secs(5);
 /// A leader that has no quorum falls silent well within this time.
 const LOYALTY: Duration = Duration::from_secs(10);
+/// How long a peer is taken to run another release after it has shown so. It often just hangs up.
+const OTHER_RELEASE_FOR: Duration = Duration::from_secs(10);
 /// The candidate in a vote that only raises the term.
 pub(crate) const NOBODY: ReplicaId = ReplicaId::MAX;
 
 pub(crate) struct Rejoin {
     id: ReplicaId,
     boot: Boot,
+    /// When this process started, by both of the host's clocks.
+    started_us: u64,
+    started_at: Instant,
+    wall_clock_s: Option<fn() -> u64>,
+    log: Arc<dyn LogDisk>,
     raft: Raft,
     peers: Peers,
     roster: Arc<Roster>,
@@ -54,6 +62,8 @@ pub(crate) struct Rejoin {
     /// The rule needs roll calls to come strictly one after another.
     calling: Mutex<()>,
     is_dated: AtomicBool,
+    /// When each peer last showed that it runs another release. Only the advice depends on it.
+    other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
 }
 
 impl Rejoin {
@@ -69,6 +79,10 @@ impl Rejoin {
         Self {
             id,
             boot: host.boot,
+            started_us: host.started_us,
+            started_at: Instant::now(),
+            wall_clock_s: host.wall_clock_s,
+            log: host.log.clone(),
             raft,
             peers: Peers::new(host.network.clone()),
             roster,
@@ -78,11 +92,18 @@ impl Rejoin {
             obstacle,
             calling: Mutex::new(()),
             is_dated: false.into(),
+            other_releases: <_>::default(),
         }
     }
 
     pub fn gate(&self) -> Gate {
         self.gate.borrow().clone()
+    }
+
+    pub fn unix_time_s(&self) -> u64 {
+        let even =
+            || (Duration::from_micros(self.started_us) + self.started_at.elapsed()).as_secs();
+        self.wall_clock_s.map_or_else(even, |read| read())
     }
 
     pub fn obstacle(&self) -> Option<String> {
@@ -236,7 +257,7 @@ impl Rejoin {
         let epoch_start = Position { term: term - term % TERMS_PER_EPOCH, index: 0 };
         if self.gate().floor().is_none() && self.roster.date(epoch_start)? {
             self.gate.send_replace(Gate::default());
-            return Ok(describe(self.id, &self.gate(), &own, &peers));
+            return Ok(self.advice(&own, &peers));
         }
         let mut gate = self.gate();
         gate.handle_roll_call(&own, &peers);
@@ -252,7 +273,14 @@ impl Rejoin {
             }
         }
         self.move_gate(gate, &own, &peers).await?;
-        Ok(describe(self.id, &self.gate(), &own, &peers))
+        Ok(self.advice(&own, &peers))
+    }
+
+    fn advice(&self, own: &Report, peers: &[Option<Report>]) -> String {
+        let shown = self.other_releases.lock().clone();
+        let is_other_release =
+            |peer| shown.get(&peer).is_some_and(|at| at.elapsed() < OTHER_RELEASE_FOR);
+        describe(self.id, &self.gate(), own, peers, is_other_release)
     }
 
     /// Outdoes the earlier starts that only silent peers have heard of. Only a process with no floor
@@ -275,14 +303,22 @@ impl Rejoin {
     }
 
     /// This replica's report and its peers'. The disk gets the mark that they earn it.
+    ///
+    /// A restored disk takes its epoch here, when it first meets all four. None has a floor before.
     async fn call_roll(&self) -> io::Result<(Report, Vec<Option<Report>>)> {
-        let ask = async |peer| timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?.ok();
+        let ask = async |peer| {
+            let report = timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?;
+            if report.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
+                self.other_releases.lock().insert(peer, Instant::now());
+            }
+            report.ok()
+        };
         let mut peers = join_all(others(self.id).map(ask)).await;
         // One answer may have shown that another came from a process which has been superseded.
         for (peer, report) in others(self.id).zip(&mut peers) {
             report.take_if(|report| !self.roster.lists(peer, report.boot));
         }
-        let own = self.report().await?;
+        let mut own = self.report().await?;
         let is_undone = last_restore(&peers) > Some(own.restored.max(own.last.term));
         if is_undone && own.last != Position::default() && own.disk != Disk::Source {
             self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
@@ -290,7 +326,15 @@ impl Rejoin {
         self.halt.check()?;
         if (own.disk, own.excused) == (Disk::Source, None)
             && let Some(disks) = all_disks(&own, &peers)
+            && let Ok(epoch) =
+                self.peers.middle_clock_s(others(self.id), Some(self.unix_time_s())).await
         {
+            // With a floor it has found a judge that needs no restore, and may be following its leader.
+            if self.gate().floor().is_none() {
+                own.restored = own.restored.max(epoch.saturating_mul(TERMS_PER_EPOCH));
+                self.raise_term(own.restored).await?;
+                self.roster.mark(Disk::Source, own.restored)?;
+            }
             self.roster.make_source(disks)?;
         }
         let is_settled = self.gate().is_settled(&peers);
@@ -306,7 +350,10 @@ impl Rejoin {
         own: &Report,
         peers: &[Option<Report>],
     ) -> io::Result<()> {
-        gate.handle_log(own.last);
+        // Raft counts a snapshot from the moment that it takes it, which is before it is installed.
+        // What the log has been given is flushed along with the mark.
+        let on_disk = self.log.state().last.max(*self.machine.checkpoints().borrow());
+        gate.handle_log(own.last.min(on_disk));
         if let Some(floor) = gate.floor() {
             self.raise_term(floor.term).await?;
             let (disk, _) = self.roster.disk();

@@ -8,10 +8,12 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Signed, encode};
+use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Root, Signed, encode};
 use tollgate_rules::{FORMAT, Rules, Store, Table};
+use tollgate_wire::Cursor;
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
+use crate::feed::KEPT_MILESTONES;
 use crate::host::{LogEntry, Row, TableNo};
 
 /// A head closes each such period of log time.
@@ -29,12 +31,17 @@ pub(super) struct Chain {
     end: Head,
     /// How much log has come since that head.
     stretch_bytes: u64,
+    /// The index of the last entry's term's first entry.
+    term_start: u64,
+    /// The index and the log's hash at the 1st, 2nd, 4th, 8th... entry of each term. A log that goes back
+    /// begins a term, so these show it however long ago that was. A term that is used again may begin alike.
+    milestones: VecDeque<(u64, u32)>,
 }
 
 impl Chain {
     pub fn open(store: &impl Store, genesis: &Genesis) -> Self {
-        read(store, CHAIN_ROW)
-            .unwrap_or(Self { end: Head::first(genesis, FORMAT), stretch_bytes: 0 })
+        let (end, milestones) = (Head::first(genesis, FORMAT), VecDeque::new());
+        read(store, CHAIN_ROW).unwrap_or(Self { end, stretch_bytes: 0, term_start: 0, milestones })
     }
 
     pub fn save(&self, store: &mut impl Store) {
@@ -52,10 +59,19 @@ impl Chain {
     ) -> Option<Head> {
         let end = &mut self.end;
         let has_ticked_over = rules.now().0 / HEAD_PERIOD_MS > end.now.0 / HEAD_PERIOD_MS;
+        if end.term != entry.position.term {
+            self.term_start = entry.position.index;
+        }
         end.term = entry.position.term;
         end.index = entry.position.index;
         end.now = rules.now();
         end.log = Head::link(FORMAT, end.log, end.term, end.index, &entry.commands);
+        if (end.index.saturating_sub(self.term_start) + 1).is_power_of_two() {
+            if self.milestones.len() == KEPT_MILESTONES {
+                self.milestones.pop_front();
+            }
+            self.milestones.push_back((end.index, abridge(end.log)));
+        }
         end.absorb(&results);
         self.stretch_bytes += (entry.commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
         if !(is_wanted || has_ticked_over || self.stretch_bytes >= STRETCH_BYTES) {
@@ -69,12 +85,30 @@ impl Chain {
         Some(*end)
     }
 
+    /// The feed's place after the last entry, which is at `index`.
+    pub fn cursor(&self, index: u64) -> Cursor {
+        sealed(index, self.milestones.back().map_or(0, |it| it.1), abridge(self.end.log))
+    }
+
+    /// The places after the milestones, oldest first.
+    pub fn milestones(&self) -> VecDeque<Cursor> {
+        self.milestones.iter().map(|&(index, hash)| sealed(index, hash, hash)).collect()
+    }
+
     pub fn heads(&self, store: &impl Store) -> Heads {
         let numbers = self.end.number.saturating_sub(KEPT_HEADS) + 1..=self.end.number;
         let mut heads = Heads::default();
         numbers.filter_map(|number| read(store, &head_row(number))).for_each(|it| heads.push(it));
         heads
     }
+}
+
+fn abridge(hash: Root) -> u32 {
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer"))
+}
+
+fn sealed(index: u64, milestone: u32, hash: u32) -> Cursor {
+    Cursor { index, seal: u64::from(milestone) << 32 | u64::from(hash) }
 }
 
 /// The head that a row of a snapshot holds, if it holds one.

@@ -20,6 +20,8 @@ pub struct Checkpoint {
     position: Position,
     /// The head at that position, if the rows are to be hashed.
     hash: Option<Head>,
+    /// Whether every replica makes one there.
+    is_common: bool,
 }
 
 impl Machine {
@@ -29,6 +31,7 @@ impl Machine {
         entry: &LogEntry,
         time: Duration,
         hash: Option<Head>,
+        is_common: bool,
     ) -> Option<Checkpoint> {
         let mut schedule = self.schedule.lock();
         let frozen_bytes = rules.store().frozen_bytes();
@@ -44,14 +47,17 @@ impl Machine {
         let applied = Applied { bytes: entry.commands.len(), time, now: rules.now() };
         let left_bytes = schedule.handle_entry(applied, memory);
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
-        if hash.is_none() && left_bytes != Some(0) {
+        if !is_common && left_bytes != Some(0) {
             return None;
         }
         schedule.handle_checkpoint();
+        if is_common {
+            self.note_common_checkpoint(entry.position.index);
+        }
         if hash.is_some() {
             self.record_snapshot(entry.position.index, None);
         }
-        Some(Checkpoint { changes: self.freeze(rules), position: entry.position, hash })
+        Some(Checkpoint { changes: self.freeze(rules), position: entry.position, hash, is_common })
     }
 
     /// The writes that leave the rows equal to the state as it is.
@@ -83,7 +89,8 @@ impl Machine {
                 }
                 Ok((rules.store().frozen_bytes() == 0).then(|| {
                     machine.schedule.lock().handle_checkpoint();
-                    Checkpoint { changes: machine.freeze(&mut rules), position, hash: None }
+                    let changes = machine.freeze(&mut rules);
+                    Checkpoint { changes, position, hash: None, is_common: false }
                 }))
             };
             if let Some(checkpoint) = self.host.cpu.run(Pool::Rules, freeze).await?? {
@@ -104,10 +111,13 @@ impl Machine {
     async fn write_in_turn(self: &Arc<Self>, checkpoint: Checkpoint) -> io::Result<()> {
         let machine = self.clone();
         let write = move || {
-            let Checkpoint { changes, position, hash } = checkpoint;
+            let Checkpoint { changes, position, hash, is_common } = checkpoint;
             machine.halt.check()?;
             machine.host.state.checkpoint(&changes, position)?;
             machine.rules().store_mut().release();
+            if is_common {
+                machine.add_candidate()?;
+            }
             machine.durable.send_replace(position);
             machine.meters.checkpoints.add(1);
             hash.map(|head| machine.export_hashed_rows(head).map(|export| (head, export)))
@@ -138,6 +148,9 @@ impl Machine {
             // Held throughout: the old rules must not read the new rows.
             let mut rules = machine.rules();
             halt.disk(staged.install(position))?;
+            if machine.anchoring.borrow().anchor.is_some() {
+                halt.disk(machine.anchor_here())?;
+            }
             *rules = open_rules(&machine.genesis, host, halt).map_err(|why| {
                 halt.stop(why.clone());
                 io::Error::other(why)
@@ -146,12 +159,13 @@ impl Machine {
             let heads = chain.heads(rules.store());
             halt.check()?;
             machine.heads.send_replace(heads);
+            machine.feed.recall(chain.milestones());
             *machine.chain.lock() = chain;
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
             machine.hints.reset_accounts(rules.account_holders());
             *machine.history.lock() = tollgate_wire::History::at(position);
-            machine.feed.restart(position.index, rules.now());
+            machine.feed.restart(machine.chain.lock().cursor(position.index), rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));
             machine.durable.send_replace(position);
             machine.meters.snapshots_installed.add(1);

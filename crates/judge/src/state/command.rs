@@ -15,6 +15,8 @@ pub(crate) enum Command {
     WallClock {
         unix_ms: u64,
     },
+    /// Every replica makes a checkpoint after this entry, which may become its anchor.
+    Checkpoint,
 }
 
 impl Command {

@@ -4,6 +4,7 @@
 //! the disk at once, on another thread. The log holds everything since, so a restart opens the last
 //! checkpoint and applies the rest again.
 
+mod anchoring;
 mod buffer;
 mod chain;
 mod checkpoint;
@@ -22,11 +23,12 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    Act, AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply,
+    Act, AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, Total,
     encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
+use self::anchoring::Anchoring;
 pub use self::buffer::Buffer;
 pub use self::chain::STRETCH_BYTES;
 use tollgate_wire::History;
@@ -37,6 +39,7 @@ pub(crate) use self::checkpoint::Checkpoint;
 pub(crate) use self::command::Command;
 use self::hashing::Hashes;
 use self::hints::Hints;
+pub(crate) use self::replay::{Change, with_changes};
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
 use crate::feed::Feed;
@@ -77,6 +80,7 @@ pub(crate) struct Machine {
     chain: Mutex<Chain>,
     heads: watch::Sender<Heads>,
     hashes: watch::Sender<Hashes>,
+    anchoring: watch::Sender<Anchoring>,
     /// When the making of any hash last began, or came a step further.
     hashed_at: Mutex<Instant>,
     /// Those who wait for the rows that are hashed next.
@@ -120,6 +124,8 @@ impl Machine {
         let heads = chain.heads(rules.store());
         halt.check().map_err(|error| Stopped::disk(&error))?;
         let progress = Progress::of(&rules, position);
+        let feed = Feed::new(chain.cursor(position.index), progress.now, genesis.settings);
+        feed.recall(chain.milestones());
         let hints = Hints::default();
         hints.reset_bonds(rules.bonded_parties());
         hints.reset_accounts(rules.account_holders());
@@ -134,9 +140,10 @@ impl Machine {
             chain: Mutex::new(chain),
             heads: watch::Sender::new(heads),
             hashes: watch::Sender::default(),
+            anchoring: watch::Sender::default(),
             hashed_at: Instant::now().into(),
             readers: Mutex::default(),
-            feed: Feed::new(position.index, progress.now, genesis.settings),
+            feed,
             genesis: genesis.clone(),
             meters: Arc::default(),
             host,
@@ -257,12 +264,14 @@ impl Machine {
         witness: impl FnOnce(&[Effects], &[Event], &mut Rules<Buffer>) -> io::Result<()>,
     ) -> io::Result<Vec<Effects>> {
         let (mut effects, mut hash) = (vec![], false);
+        let mut is_common = false;
         let mut time = Duration::ZERO;
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
             match command?.borrow() {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
-                Command::HashState => hash = true,
+                Command::HashState => (hash, is_common) = (true, true),
+                Command::Checkpoint => is_common = true,
                 Command::WallClock { .. } => {}
             }
         }
@@ -272,7 +281,8 @@ impl Machine {
         let (events, insiders) = rules.news();
         self.halt.check().and_then(|()| witness(&effects, &events, &mut rules))?;
         let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
-        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, head.filter(|_| hash)));
+        let hashed = head.filter(|_| hash);
+        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hashed, is_common));
         let progress = Progress::of(&rules, entry.position);
         let history = self.history().then(entry.position);
         if head.is_some() {
@@ -285,7 +295,8 @@ impl Machine {
         }
         events.iter().for_each(|event| self.hints.note_event(event));
         *self.history.lock() = history;
-        self.feed.publish(entry.position.index, progress.now, events, &insiders);
+        let cursor = self.chain.lock().cursor(entry.position.index);
+        self.feed.publish(cursor, progress.now, events, &insiders);
         self.progress.send_replace(progress);
         Ok(effects)
     }
@@ -336,7 +347,8 @@ impl Machine {
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 for act in runs().flatten() {
-                    if let Act::Issue { to, .. } = *act
+                    if let Act::Issue { to, .. } | Act::Raise { total: Total::Issued(to), .. } =
+                        *act
                         && rules.has_account(to)
                     {
                         self.hints.note_account(to);
@@ -358,7 +370,10 @@ fn open_rules(genesis: &Genesis, host: &Host, halt: &Halt) -> Result<Rules<Buffe
     let rules = Rules::open(Buffer::new(host.state.clone(), halt.clone()), genesis);
     halt.check().map_err(|error| Stopped::disk(&error))?;
     rules.map_err(|foreign| {
-        Stopped::Misconfigured(format!("{foreign}; give this replica its own data directory"))
+        Stopped::Misconfigured(format!(
+            "cannot use the data directory: {foreign}. Keep the directory, since it may hold the \
+             last copy of a judge"
+        ))
     })
 }
 

@@ -82,17 +82,31 @@ fn overlay(base: Rows, layers: &[Arc<Changes>]) -> Rows {
     for (table, rows) in layers.iter().flat_map(|layer| (0..).zip(layer.iter())) {
         changes.extend(rows.iter().map(|(&key, value)| ((table, key), value.clone())));
     }
-    let mut base = base.peekable();
-    let mut changes = changes.into_iter().peekable();
+    with_changes(base, changes.into_iter().map(Ok))
+}
+
+/// A row's table and key, and its value unless it is deleted.
+pub type Change = ((TableNo, Key), Option<Bytes>);
+
+/// `base` as it would be after `changes`, which come in order.
+pub fn with_changes(
+    base: Rows,
+    changes: impl Iterator<Item = io::Result<Change>> + Send + 'static,
+) -> Rows {
+    let (mut base, mut changes) = (base.peekable(), changes.peekable());
     Box::new(std::iter::from_fn(move || {
         loop {
-            let Some(((table, key), _)) = changes.peek() else { return base.next() };
+            let (table, key) = match changes.peek() {
+                Some(Ok((place, _))) => place,
+                Some(Err(_)) => return changes.next()?.err().map(Err),
+                None => return base.next(),
+            };
             let order = |row: &Row| (row.table, &row.key[..]).cmp(&(*table, &key[..]));
             if let Some(row) = base.next_if(|row| !row.as_ref().is_ok_and(|it| order(it).is_ge())) {
                 return Some(row);
             }
             base.next_if(|row| row.as_ref().is_ok_and(|it| order(it).is_eq()));
-            if let Some(((table, key), Some(value))) = changes.next() {
+            if let Some(Ok(((table, key), Some(value)))) = changes.next() {
                 return Some(Ok(Row { table, key: Bytes::copy_from_slice(&key), value }));
             }
         }

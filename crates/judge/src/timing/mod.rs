@@ -72,13 +72,14 @@ pub fn read_disk<T>(read: impl FnOnce() -> T) -> T {
 pub fn subject(act: &Act) -> &'static str {
     match act {
         Act::Claim(_) => "a piece of a claim",
-        Act::Challenge { .. } | Act::ChallengeMany { .. } => "a challenge",
+        Act::Challenge { .. } | Act::ChallengeMany { .. } | Act::Resume { .. } => "a challenge",
         Act::Dissect { .. } => "a dissection",
         Act::Pick { .. } => "a pick",
         Act::Prove { .. } => "a step proof",
         Act::Contradict(_) => "a contradiction",
         Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Raise { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Confine { .. }

@@ -165,6 +165,7 @@ fn check_commands(machine: &Machine, append: &Append) -> Result<Vec<(u64, u64)>,
                 }
                 Command::Rules(Entry::Draw { .. })
                 | Command::HashState
+                | Command::Checkpoint
                 | Command::WallClock { .. } => {}
             }
         }

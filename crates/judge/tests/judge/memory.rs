@@ -1,6 +1,7 @@
 //! A machine made of memory, whose every part can be made to stall or to fail.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
-    Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool,
-    Row, Staged, StateDisk, TableNo, Vote,
+    Anchor, Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network,
+    Pool, Row, Staged, StateDisk, TableNo, Vote,
 };
 use tollgate_judge::{Position, Replica, Request, Response};
 use tollgate_wire::ReplicaId;
@@ -128,9 +129,36 @@ impl LogDisk for Log {
 
 type Rows = BTreeMap<(TableNo, Bytes), Bytes>;
 
+/// As on a real disk, the anchor shares the rows that have not changed since.
+#[derive(Clone, Default)]
+struct Contents {
+    position: Position,
+    rows: Rows,
+    anchor: Option<Anchor>,
+    /// Each row that has been written over since, after the index of the checkpoint that had it.
+    undo: Vec<(u64, (TableNo, Bytes), Option<Bytes>)>,
+}
+
+fn put(rows: &mut Rows, place: (TableNo, Bytes), value: Option<Bytes>) -> Option<Bytes> {
+    match value {
+        Some(value) => rows.insert(place, value),
+        None => rows.remove(&place),
+    }
+}
+
+fn digest(rows: &Rows) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(rows)
+}
+
+fn in_order(rows: Rows) -> tollgate_judge::host::Rows {
+    Box::new(rows.into_iter().map(|((table, key), value)| Ok(Row { table, key, value })))
+}
+
 #[derive(Default)]
 pub struct State {
-    contents: Arc<Mutex<(Position, Rows)>>,
+    contents: Arc<Mutex<Contents>>,
+    /// Each row of this table is written with a bit flipped, as if it had gone wrong in memory.
+    pub spoiled: Mutex<Option<TableNo>>,
     pub failure: Mutex<Option<ErrorKind>>,
 }
 
@@ -142,46 +170,70 @@ impl State {
 
     /// Changes rows behind the replica's back.
     pub fn alter(&self, change: impl FnOnce(&mut Rows)) {
-        change(&mut self.contents.lock().1);
+        change(&mut self.contents.lock().rows);
     }
 }
 
 impl StateDisk for State {
     fn position(&self) -> io::Result<Position> {
-        Ok(self.contents.lock().0)
+        Ok(self.contents.lock().position)
     }
 
     fn get(&self, table: TableNo, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.failure.lock().map_or(Ok(()), Err)?;
-        Ok(self.contents.lock().1.get(&(table, Bytes::copy_from_slice(key))).cloned())
+        Ok(self.contents.lock().rows.get(&(table, Bytes::copy_from_slice(key))).cloned())
     }
 
     fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         self.failure.lock().map_or(Ok(()), Err)?;
-        let rows = self.contents.lock().1.clone();
+        let rows = self.contents.lock().rows.clone();
         rows.range((table, Bytes::new())..(table + 1, Bytes::new()))
             .for_each(|(_, row)| visit(row));
         Ok(())
     }
 
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        let mut contents = self.contents.lock();
+        let contents = &mut *self.contents.lock();
         for (table, rows) in (0..).zip(changes) {
+            let is_spoiled = *self.spoiled.lock() == Some(table);
             for (key, value) in rows.clone() {
-                match value {
-                    Some(value) => contents.1.insert((table, key.to_vec().into()), value),
-                    None => contents.1.remove(&(table, key.to_vec().into())),
-                };
+                let spoil = |row: Bytes| [&[row[0] ^ 1], &row[1..]].concat().into();
+                let value = if is_spoiled { value.map(spoil) } else { value };
+                let place = (table, Bytes::copy_from_slice(&key));
+                let old = put(&mut contents.rows, place.clone(), value);
+                if contents.anchor.is_some() {
+                    contents.undo.push((contents.position.index, place, old));
+                }
             }
         }
-        contents.0 = position;
+        contents.position = position;
         Ok(())
     }
 
     fn export(&self) -> io::Result<Export> {
-        let (position, rows) = self.contents.lock().clone();
-        let rows = rows.into_iter().map(|((table, key), value)| Ok(Row { table, key, value }));
-        Ok(Export { position, rows: Box::new(rows) })
+        let contents = self.contents.lock();
+        Ok(Export { position: contents.position, rows: in_order(contents.rows.clone()) })
+    }
+
+    fn digest(&self) -> io::Result<u64> {
+        Ok(digest(&self.contents.lock().rows))
+    }
+
+    fn anchor(&self) -> io::Result<Option<Anchor>> {
+        Ok(self.contents.lock().anchor)
+    }
+
+    fn set_anchor(&self, anchor: Anchor) -> io::Result<()> {
+        let mut contents = self.contents.lock();
+        contents.anchor = Some(anchor);
+        contents.undo.retain(|(index, ..)| *index >= anchor.position.index);
+        Ok(())
+    }
+
+    fn export_anchor(&self) -> io::Result<tollgate_judge::host::Rows> {
+        let Contents { mut rows, undo, .. } = self.contents.lock().clone();
+        undo.into_iter().rev().for_each(|(_, place, old)| _ = put(&mut rows, place, old));
+        Ok(in_order(rows))
     }
 
     fn stage(&self) -> io::Result<Box<dyn Staged>> {
@@ -189,7 +241,7 @@ impl StateDisk for State {
     }
 }
 
-struct Incoming(Arc<Mutex<(Position, Rows)>>, Rows);
+struct Incoming(Arc<Mutex<Contents>>, Rows);
 
 impl Staged for Incoming {
     fn extend(&mut self, rows: Vec<Row>) -> io::Result<()> {
@@ -197,8 +249,12 @@ impl Staged for Incoming {
         Ok(())
     }
 
+    fn digest(&self) -> u64 {
+        digest(&self.1)
+    }
+
     fn install(self: Box<Self>, position: Position) -> io::Result<()> {
-        *self.0.lock() = (position, self.1);
+        *self.0.lock() = Contents { position, rows: self.1, ..Contents::default() };
         Ok(())
     }
 }

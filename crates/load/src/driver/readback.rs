@@ -282,6 +282,9 @@ impl<'a> Examiner<'a> {
 
     fn check_verdict(&self, status: Status, game: &GameView) -> Option<Flaw> {
         let is_honest = self.watchers.contains(&game.challenger);
+        if game.resumptions > 0 && is_honest && self.protected.contains(&game.challenger) {
+            return Some((Broken::HonestForfeit, "had a watcher time out"));
+        }
         match game.verdict.map(|verdict| (verdict.winner, verdict.by)) {
             None if status == Status::Pending => Some((Broken::Unfinished, "has an open game")),
             None => Some((Broken::Status, "is settled, and has an open game")),

@@ -69,6 +69,9 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         Act::Challenge { answer, refunds } => {
             json!({ "act": "challenge", "answer": answer, "refunds": refunds })
         }
+        Act::Resume { answer, at, .. } => {
+            json!({ "act": "resume", "answer": answer, "at_ms": at.0 })
+        }
         Act::Dissect { answer, interval: at, .. } => {
             json!({ "act": "dissect", "answer": answer, "interval": interval(*at) })
         }
@@ -83,6 +86,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         Act::ChallengeMany { .. }
         | Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Raise { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Confine { .. }
@@ -135,6 +139,8 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::BadPass => "bad_pass",
         Refusal::NoSeat => "no_seat",
         Refusal::SellerAndAuditor => "seller_and_auditor",
+        Refusal::Overtaken => "overtaken",
+        Refusal::Forgotten => "forgotten",
         Refusal::NoContradiction => "no_contradiction",
         Refusal::Underpriced { .. } => "underpriced",
         Refusal::OverCap { .. } => "over_cap",
@@ -215,7 +221,7 @@ fn audit(audit: &AuditView) -> Value {
 fn game(game: &GameView) -> Value {
     json!({
         "challenger": game.challenger,
-        "rounds": game.rounds, "fees": game.fees,
+        "rounds": game.rounds, "fees": game.fees, "resumptions": game.resumptions,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),
     })
@@ -237,8 +243,8 @@ pub fn bulletin(topics: &[&str], after: Option<Cursor>, bulletin: &Bulletin) -> 
     let mut line = json!({
         "kind": "bulletin",
         "topics": topics,
-        "after": after.map(|cursor| cursor.0),
-        "cursor": bulletin.cursor.0,
+        "after": after.map(|cursor| cursor.index),
+        "cursor": bulletin.cursor.index,
         "gap": bulletin.gap,
         "log_time_ms": bulletin.now,
     });

@@ -166,7 +166,11 @@ impl Gateway {
     async fn read(&self, completion: &[u8]) -> Result<Bought> {
         let Completion { id, receipt: Proof { server, tokens, signed } } =
             serde_json::from_slice(completion)?;
-        let decode = |text| anyhow::Ok(borsh::from_slice::<Signed<Receipt>>(&hex::decode(text)?)?);
+        let decode = |text| {
+            let first: Signed<Receipt> =
+                borsh::BorshDeserialize::deserialize(&mut &hex::decode(text)?[..])?;
+            anyhow::Ok(first)
+        };
         let signed = signed.map(decode).transpose()?;
         let receipt = match &signed {
             Some(signed) => signed.body.clone(),
@@ -176,7 +180,15 @@ impl Gateway {
             }
         };
         anyhow::ensure!(receipt.id == id, "it has the receipt of another answer");
-        Ok(Bought { server, output: tokens, logprobs: vec![], receipt, signed, audit: None })
+        Ok(Bought {
+            server,
+            output: tokens,
+            logprobs: vec![],
+            receipt,
+            signed,
+            countersigned: None,
+            audit: None,
+        })
     }
 }
 

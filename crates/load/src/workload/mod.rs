@@ -30,8 +30,15 @@ pub struct Workload {
     pub(crate) challenge_window_s: Seconds,
     pub(crate) response_window_s: Seconds,
     pub(crate) max_cutoff_s: Seconds,
+    // A horizon bounds how long a cheater can stall: a silent one on 8,000 7B answers took 6.37 h
+    // in simulated time, against a computed 58 days before. No reason is recorded for a workload's
+    // having none by default. Set one where cheaters go silent or stall, as in `storm-silent.json`.
+    // See journal/declared-speed.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) horizon_s: Option<Seconds>,
+    // At a share of 5%, all 28 drawn lies of 600 fell in a flood of 32 times a watcher's pace. No
+    // reason is recorded for a workload's drawing none by default. Set a share to test audits, as
+    // the `audited-` workloads do. See journal/auditors.md.
     #[serde(default)]
     pub(crate) audit_share: f64,
     pub(crate) limit_s: Seconds,
@@ -41,6 +48,9 @@ pub struct Workload {
     pub(crate) storms: Vec<Storm>,
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    // A surge can outrun the judge, which purchases from one machine cannot: `surge.json` offers
+    // 75,000 claims a second. It is off by default, and bypasses buyers. Add one to test overload.
+    // See journal/second-check.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) surge: Option<Surge>,
 }
@@ -71,6 +81,9 @@ pub struct Storm {
     pub false_challengers: u32,
     #[serde(default = "prompt")]
     pub false_play: Vec<Play>,
+    // With standbys, all 330 right answers of lost servers became final in `lost-server.json`. They
+    // are off by default, as for a real server. Turn them on if a fault keeps the storm's servers
+    // away for longer than `max_cutoff_s`. See journal/standbys.md.
     #[serde(default)]
     pub standby: bool,
     #[serde(default)]

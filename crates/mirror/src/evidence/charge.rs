@@ -35,6 +35,8 @@ pub enum Charge {
     Results { base: Vec<Signed<Snapshot>>, heads: Vec<Signed<Head>> },
     /// The entries lead from `base` to none of these snapshots.
     Rows { base: Vec<Signed<Snapshot>>, snapshots: Vec<Signed<Snapshot>> },
+    /// These heads cannot be of the same log as the snapshot's.
+    ForkFromSnapshot { snapshot: Vec<Signed<Snapshot>>, heads: Vec<Signed<Head>> },
 }
 
 /// A way to break the rules.
@@ -70,7 +72,7 @@ pub struct Finding {
 impl Charge {
     pub fn base(&self) -> Option<&[Signed<Snapshot>]> {
         match self {
-            Self::Fork { .. } | Self::Forgery { .. } => None,
+            Self::Fork { .. } | Self::ForkFromSnapshot { .. } | Self::Forgery { .. } => None,
             Self::Results { base, .. } | Self::Rows { base, .. } => Some(base),
         }
     }
@@ -78,7 +80,7 @@ impl Charge {
     /// The head at which its entries end, if it needs any.
     pub fn end(&self) -> Option<Head> {
         match self {
-            Self::Fork { .. } => None,
+            Self::Fork { .. } | Self::ForkFromSnapshot { .. } => None,
             Self::Forgery { heads, .. } | Self::Results { heads, .. } => Some(heads.first()?.body),
             Self::Rows { snapshots, .. } => Some(snapshots.first()?.body.head),
         }
@@ -91,7 +93,13 @@ impl Charge {
     /// Checks the signatures, and says what follows if the rows and the entries bear the charge out.
     pub fn finding(&self, genesis: &Genesis) -> Result<Finding, Rejection> {
         let (kind, at_fault) = match self {
-            Self::Fork { sides } => return fork(genesis, sides),
+            Self::Fork { sides: [one, other] } => {
+                return fork(side(genesis, one)?, side(genesis, other)?);
+            }
+            Self::ForkFromSnapshot { snapshot, heads } => {
+                let signers = signers(genesis, snapshot, Snapshot::eq)?;
+                return fork((signers, snapshot[0].body.head), side(genesis, heads)?);
+            }
             Self::Forgery { heads, .. } => {
                 (Kind::ForgedEntry, signers(genesis, heads, is_same_log)?)
             }
@@ -119,12 +127,16 @@ impl Charge {
     }
 }
 
+/// One side of a fork: some replicas, and the head that they have signed.
+type Side = (BTreeSet<usize>, Head);
+
+fn side(genesis: &Genesis, heads: &[Signed<Head>]) -> Result<Side, Rejection> {
+    Ok((signers(genesis, heads, is_same_log)?, heads[0].body))
+}
+
 /// Two quorums share a replica, which has then signed both logs. Fewer signers may share none, and it
 /// is then their word against a quorum's.
-fn fork(genesis: &Genesis, sides: &[Vec<Signed<Head>>; 2]) -> Result<Finding, Rejection> {
-    let one = signers(genesis, &sides[0], is_same_log)?;
-    let other = signers(genesis, &sides[1], is_same_log)?;
-    let [a, b] = sides.each_ref().map(|side| side[0].body);
+fn fork((one, a): Side, (other, b): Side) -> Result<Finding, Rejection> {
     if !is_fork(&a, &b) {
         return Err(Rejection::Innocent);
     }

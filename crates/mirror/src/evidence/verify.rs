@@ -29,7 +29,7 @@ pub async fn verify<R: Read>(
     let mut file = open()?;
     read_header(&mut file)?;
     let holds = match &charge {
-        Charge::Fork { .. } => true,
+        Charge::Fork { .. } | Charge::ForkFromSnapshot { .. } => true,
         Charge::Forgery { .. } => has_forgery(genesis, &mut file)?,
         Charge::Results { heads, .. } => {
             let learner = replay(genesis, &charge, &mut file, scratch).await?;

@@ -108,6 +108,55 @@ async fn a_mirror_follows_a_new_epoch_that_goes_on_from_its_own_log() {
     assert!(!Running::start_in(data, &judge, None).await.until_level_with(&judge).await.stopped);
 }
 
+#[tokio::test]
+async fn a_mirror_that_is_new_since_a_restore_takes_nothing_from_an_upstream_that_is_not() {
+    let born = async |has_entries: bool| {
+        let (mut lost, judge) = (Scripted::after(3).await, restored().await);
+        let at = lost.snapshot().await.head.index;
+        let last = judge.last_index();
+        judge.edit(|script| script.compacted = last);
+        lost.edit(|script| script.compacted = if has_entries { 0 } else { at });
+        let stale = Running::start(&lost).await;
+        stale.until_base_is_at(at).await;
+        let upstream = Some(stale.mirror.relay());
+        let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, upstream).await;
+        let status = mirror.until(|it| it.stopped || it.verified == last).await;
+        assert!(!status.stopped && status.skipped == last, "{status:?}");
+    };
+    tokio::join!(born(false), born(true));
+}
+
+/// X13. The judge has been restored, and has not yet made a head.
+#[tokio::test]
+async fn nor_does_it_before_the_new_epoch_has_a_head() {
+    let (lost, mut judge) = (Scripted::after(3).await, Scripted::after(1).await);
+    let stale = Running::start(&lost).await;
+    stale.until_level_with(&lost).await;
+    judge.edit(|script| script.pulsed_term = Some(TERMS_PER_EPOCH));
+    let (data, relay) = (tempfile::tempdir().unwrap(), stale.mirror.relay());
+    let mirror = Running::start_in(data, &judge, Some(relay)).await;
+    let taken =
+        tokio::time::timeout(Duration::from_secs(3), mirror.until(|it| it.verified > 0)).await;
+    assert!(taken.is_err(), "it has taken the undone log");
+
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    assert!(!mirror.until_level_with(&judge).await.stopped);
+}
+
+#[tokio::test]
+async fn a_new_mirror_takes_the_whole_log_from_an_upstream_that_has_gone_on_into_the_new_epoch() {
+    let mut judge = Scripted::after(3).await;
+    let whole = Running::start(&judge).await;
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    whole.until_level_with(&judge).await;
+    judge.edit(|script| script.compacted = u64::MAX);
+    let (data, relay) = (tempfile::tempdir().unwrap(), whole.mirror.relay());
+    let mirror = Running::start_in(data, &judge, Some(relay)).await;
+    assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
+}
+
 fn files_under(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()

@@ -149,3 +149,20 @@ async fn a_replica_that_signs_a_log_of_its_own_has_its_word_set_against_a_quorum
     judge.second(issue(200)).await;
     assert!(!mirror.until_level_with(&judge).await.stopped);
 }
+
+#[tokio::test]
+async fn a_rollback_is_caught_by_a_mirror_that_has_nothing_but_a_snapshot() {
+    for (term, kind) in [(2, Kind::Fork), (TERMS_PER_EPOCH, Kind::Restore)] {
+        let (mut judge, mut rolled_back) = (Scripted::after(3).await, Scripted::after(1).await);
+        let at = judge.snapshot().await.head.index;
+        judge.edit(|script| script.compacted = at);
+        let mirror = Running::start(&judge).await;
+        assert_eq!(mirror.until_level_with(&judge).await.deviation, None);
+
+        rolled_back.term = term;
+        rolled_back.second(issue(200)).await;
+        switch(&judge, 0..5, &rolled_back);
+        assert_eq!(mirror.evidence().await.0.kind, kind);
+        mirror.until(|status| status.stopped).await;
+    }
+}

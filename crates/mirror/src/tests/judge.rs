@@ -68,6 +68,8 @@ pub struct Script {
     pub down: Range<usize>,
     /// Streams end when this changes.
     pub boots: u64,
+    /// The term that a replica's one pulse names, if it sends any.
+    pub pulsed_term: Option<u64>,
 }
 
 struct Machine {
@@ -227,6 +229,11 @@ impl Judge for Replica {
         let (no, script) = (self.no, self.script.borrow().clone());
         let is_garbling = script.garbling.contains(&no);
         match request {
+            LogRequest::Heads { from: u64::MAX } => {
+                let latest =
+                    script.signed[no].iter().rposition(|it| matches!(it, LogPart::Heads(_)));
+                self.each(latest.unwrap_or(0), move |it, n| it.signed[no].get(n).cloned())
+            }
             LogRequest::Heads { .. } => self.each(0, move |it, n| it.signed[no].get(n).cloned()),
             LogRequest::Entries { after } => self.each(after as usize, move |script, n| {
                 let record = script.records.get(n)?.clone();
@@ -250,7 +257,9 @@ impl Judge for Replica {
     }
 
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        stream::pending().boxed()
+        let pulse =
+            |term| Pulse { term, leader: None, now: <_>::default(), lag_ms: 0, history: None };
+        stream::iter(self.script.borrow().pulsed_term.map(pulse)).chain(stream::pending()).boxed()
     }
 
     fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

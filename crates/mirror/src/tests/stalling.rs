@@ -162,3 +162,47 @@ async fn an_upstream_whose_snapshot_goes_on_and_on_is_left_for_the_replicas() {
         assert!(mib_sent.load(Ordering::Relaxed) <= most_mib);
     }
 }
+
+/// Replicas keep their heads for only so long.
+fn forget_all_heads_but_the_last(judge: &Scripted) {
+    judge.edit(|script| script.signed.iter_mut().for_each(|it| drop(it.drain(..it.len() - 1))));
+}
+
+/// C18. Cutting a log frees nothing, so each lie would be added to those before it.
+#[tokio::test]
+async fn false_entries_never_reach_the_log_nor_fill_the_disk() {
+    const FREE_MIB: u64 = 32;
+    for seconds in [1, 20] {
+        let judge = Scripted::after(seconds).await;
+        forget_all_heads_but_the_last(&judge);
+        let (replica, sent) = (judge.network().dial(0).await.unwrap(), Arc::<AtomicU64>::default());
+        let upstream = Staller { replica, trick: Trick::Bloat, entries_sent: sent.clone() };
+        let data = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Disk(Directory(data.path().to_owned()), FREE_MIB));
+        let mirror = Running::start_on(disk, data, &judge, Some(Arc::new(upstream))).await;
+        assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
+
+        let log_bytes = mirror.mirror.parts.host.log.size_bytes();
+        assert!(log_bytes < 1 << 20, "the log has {log_bytes} bytes");
+        assert!((1..FREE_MIB).contains(&(2 * sent.load(Ordering::Relaxed))));
+        assert!(!has_a_stretch_aside(&mirror));
+    }
+}
+
+#[tokio::test]
+async fn a_true_stretch_that_is_too_long_for_memory_is_taken() {
+    let mut judge = Scripted::new().await;
+    for _ in 0..5 {
+        judge.second(filler(2 << 20)).await;
+    }
+    forget_all_heads_but_the_last(&judge);
+    let mirror = Running::start(&judge).await;
+    let status = mirror.until_level_with(&judge).await;
+    assert_eq!((status.skipped, status.deviation), (0, None));
+    assert!(!has_a_stretch_aside(&mirror));
+}
+
+fn has_a_stretch_aside(mirror: &Running) -> bool {
+    let mut files = std::fs::read_dir(mirror.data.path()).unwrap();
+    files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("stretch"))
+}

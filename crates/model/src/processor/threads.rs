@@ -179,3 +179,24 @@ pub fn wait_until(mut is_over: impl FnMut() -> bool) {
         std::thread::yield_now();
     }
 }
+
+/// A server's panic hook spares the threads whose names end in `lane`.
+#[test]
+fn a_helpers_panic_is_handed_to_the_caller_and_leaves_the_helpers_fit_for_work() {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    let lane = std::thread::Builder::new().name("lane".to_owned()).spawn(|| {
+        let (threads, names) = (Threads::new(3), Mutex::new(vec![]));
+        for panics in [true, false] {
+            let work = |thread| {
+                names.lock().unwrap().extend(std::thread::current().name().map(str::to_owned));
+                assert!(!panics || thread == 0);
+            };
+            let pass = || threads.begin_pass(usize::MAX).on_each_thread(3, work);
+            assert_eq!(catch_unwind(AssertUnwindSafe(pass)).is_err(), panics);
+        }
+        names.into_inner().unwrap()
+    });
+    let names = lane.unwrap().join().unwrap();
+    assert!(names.len() == 6 && names.iter().all(|name| name.ends_with("lane")), "{names:?}");
+}

@@ -43,7 +43,8 @@ pub enum Request {
     Withdraw(AnswerNo, Interval),
     /// Ask the judge for a party's duties, for [`Docket::handle_duties`].
     Reread(PartyNo, Scope),
-    /// Drop all work on an answer. Its status comes along if the judge has given it.
+    /// Drop all work on an answer. Its status comes along if the judge has given it. If not, ask for it, for
+    /// [`Docket::handle_status`].
     Close(AnswerNo, Option<Status>),
     /// Drop all work on an answer whose audit is over, and that has no game.
     Forget(AnswerNo),
@@ -81,6 +82,9 @@ pub trait Docket: Send {
 
     /// All the pages of the judge's reply to a [`Request::Reread`].
     fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>);
+
+    /// The status at log time `now` of an answer that a [`Request::Close`] gave none for.
+    fn handle_status(&mut self, _answer: AnswerNo, _status: Status, _now: LogTime) {}
 
     /// The move for a [`Request::Respond`] at `interval`. That of an audit comes with the whole run's.
     fn handle_move(&mut self, line: Line, interval: Interval, act: Act);

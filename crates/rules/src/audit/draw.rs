@@ -8,16 +8,21 @@
 //!
 //! A busy seat is given more time, and its answers stay pending for longer. That must have a limit, so a
 //! seat with half a week of work in hand is left, and is in no draw until it is taken again.
+//!
+//! No seat chooses among the audits that wait: it gets the oldest that it can take. That is what lets an
+//! audit wait for a busy seat, and not wait for ever.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
 
-use super::{Commission, Stage};
+use super::{Commission, List, Stage};
+use crate::answer::Answer;
 use crate::clock::Debt;
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::effort::Effort;
+use crate::ledger::AccountNo;
 use crate::tick::Budget;
 use crate::{Observer, Rules, Store};
 
@@ -88,11 +93,32 @@ impl<S: Store> Rules<S> {
 }
 
 impl Court {
-    /// The oldest audit that waits and could be given a seat.
+    /// The first deferred audit that some seat has yet to try, or else the oldest audit that waits and
+    /// could be given a seat.
     fn next_waiting(&self) -> Option<AnswerNo> {
+        let untried = self.open_audits.deferred.iter().find_map(|(&model, deferred)| {
+            let (&last, _) = deferred.last_key_value()?;
+            let seat = self.rosters.first(List::Taken, model, last)?;
+            self.open_audits.deferred_after(model, self.tried(seat, model))
+        });
+        if let Some((_, answer)) = untried {
+            return Some(answer);
+        }
         let by_model = self.open_audits.waiting.iter();
         let staffed = by_model.filter(|(model, _)| !self.rosters.of(**model).is_empty());
         staffed.filter_map(|(_, waiting)| waiting.first().copied()).min()
+    }
+
+    fn draw_seat(&self, answer: &Answer, entropy: Entropy) -> Option<AccountNo> {
+        let roster = self.rosters.of(answer.model);
+        let draw = |lot| (!roster.is_empty()).then(|| roster[entropy.seat(lot, roster.len())]);
+        let Some(Stage::Deferred(turn)) = answer.audit.as_ref().map(|audit| audit.stage) else {
+            return draw(answer.no);
+        };
+        // Another lot, since this entropy may be the one that drew the beaten seat.
+        draw(AnswerNo(!answer.no.0))
+            .filter(|&seat| self.tried(seat, answer.model) < turn)
+            .or_else(|| self.rosters.first(List::Taken, answer.model, turn))
     }
 
     fn assign(
@@ -102,25 +128,30 @@ impl Court {
         entropy: Entropy,
     ) -> Result<(), Refusal> {
         charge(Unit::Step, 2);
-        let roster = self.rosters.of(dispute.answer.model);
-        let drawn =
-            (!roster.is_empty()).then(|| roster[entropy.seat(dispute.answer.no, roster.len())]);
+        let drawn = self.draw_seat(&dispute.answer, entropy);
         let game = drawn.map(|auditor| dispute.find_game(auditor)).transpose()?.flatten();
 
         let (answer, settings, now) = (&mut dispute.answer, self.genesis.settings, self.head.now);
         if let Some(commission) = commission {
             self.open_audit(answer, commission);
         }
+        // It gets no second game, so it could do nothing about a lie.
+        let is_beaten = game.is_some_and(|game| game.is_beaten());
+        if let Some(seat) = drawn
+            && let Stage::Deferred(turn) = answer.audit.as_ref().expect("it is open").stage
+        {
+            self.set_tried(seat, answer.model, turn);
+            if is_beaten {
+                return Ok(());
+            }
+        }
         let stage = match drawn {
             None => Stage::Waiting,
-            // It gets no second game, so it could do nothing about a lie.
-            Some(_) if game.is_some_and(|game| game.lost().is_some()) => {
-                Stage::deferred(now, &settings)
-            }
+            Some(_) if is_beaten => Stage::Deferred(self.next_sequence()),
             Some(auditor) => {
                 answer.audit.as_mut().expect("it is open").auditor = Some(auditor);
                 let tenure = self.burden_seat(auditor, answer.model);
-                if game.is_some() {
+                if game.is_some_and(|game| game.lost().is_none()) {
                     if answer.refunded_by == Some(auditor) {
                         self.refund_audit(answer, auditor);
                     }
@@ -135,7 +166,7 @@ impl Court {
                         account.clock.owe(&settings, now, effort, stretch, account.clock.allowance);
                     let deadline = debt.deadline.after(self.unclocked_work.ms());
                     let debt = Debt { deadline, effort };
-                    self.leave_if_swamped(auditor, answer.model);
+                    self.leave_if_swamped(auditor);
                     Stage::Owed { tenure, debt, sequence: self.next_sequence() }
                 }
             }

@@ -23,16 +23,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::parent;
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Settings,
-    Side,
+    AnswerNo, AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Side,
 };
 
 pub(crate) use self::draw::Undrawn;
+use self::seat::List;
 pub(crate) use self::seat::{Auditor, Rosters, TenureNo};
 use crate::answer::Answer;
 use crate::clock::Debt;
 use crate::court::{Court, ModelNo};
-use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
 
 /// An audit that is past its wait looks again after this fraction of it.
@@ -65,12 +64,9 @@ pub(crate) struct Audit {
 enum Stage {
     /// The next draw gives it to a seat, if its model has one.
     Waiting,
-    /// The seat that was drawn could not take it. After this pause it is drawn again, if any seat can.
-    /// Those before `next_seat` are known not to.
-    Deferred {
-        until: LogTime,
-        next_seat: AccountNo,
-    },
+    /// The seat that was drawn has lost a game on the answer. Every seat is offered it once, in this order
+    /// among such audits and ahead of all others.
+    Deferred(SequenceNo),
     Owed {
         tenure: TenureNo,
         debt: Debt,
@@ -89,8 +85,6 @@ enum Stage {
 pub(crate) enum AuditChore {
     /// Have it drawn again.
     Requeue,
-    /// See whether the first seat from this account on could take it.
-    Search(AccountNo),
     /// Take the seat of an auditor that has missed its deadline.
     Miss,
     /// Stop waiting for a seat.
@@ -101,6 +95,7 @@ pub(crate) enum AuditChore {
 #[derive(Default)]
 pub(crate) struct OpenAudits {
     waiting: BTreeMap<ModelNo, BTreeSet<AnswerNo>>,
+    deferred: BTreeMap<ModelNo, BTreeMap<SequenceNo, AnswerNo>>,
     held: BTreeSet<(TenureNo, AnswerNo)>,
 }
 
@@ -110,6 +105,9 @@ impl OpenAudits {
         if let Stage::Waiting = audit.stage {
             self.waiting.entry(answer.model).or_default().insert(answer.no);
         }
+        if let Stage::Deferred(turn) = audit.stage {
+            self.deferred.entry(answer.model).or_default().insert(turn, answer.no);
+        }
         self.held.extend(audit.tenure().map(|tenure| (tenure, answer.no)));
     }
 
@@ -117,24 +115,33 @@ impl OpenAudits {
         if let Some(waiting) = self.waiting.get_mut(&answer.model) {
             waiting.remove(&answer.no);
         }
-        if let Some(tenure) = answer.audit.as_ref().and_then(|audit| audit.tenure()) {
+        let Some(audit) = &answer.audit else { return };
+        if let Stage::Deferred(turn) = audit.stage {
+            self.deferred.entry(answer.model).or_default().remove(&turn);
+        }
+        if let Some(tenure) = audit.tenure() {
             self.held.remove(&(tenure, answer.no));
         }
+    }
+
+    /// The next deferred audit for a seat that has `tried` those up to there.
+    fn deferred_after(&self, model: ModelNo, tried: SequenceNo) -> Option<(SequenceNo, AnswerNo)> {
+        let mut untried = self.deferred.get(&model)?.range(SequenceNo(tried.0 + 1)..);
+        untried.next().map(|(&turn, &answer)| (turn, answer))
     }
 
     pub fn count_waiting(&self, model: ModelNo) -> u64 {
         self.waiting.get(&model).map_or(0, |waiting| waiting.len() as u64)
     }
 
+    /// Whether a draw has an audit for a seat that has `tried` the deferred ones up to there.
+    fn has_any_for(&self, model: ModelNo, tried: SequenceNo) -> bool {
+        self.count_waiting(model) > 0 || self.deferred_after(model, tried).is_some()
+    }
+
     pub fn first_held(&self, tenure: TenureNo) -> Option<AnswerNo> {
         let all = (tenure, AnswerNo(0))..=(tenure, AnswerNo(u64::MAX));
         self.held.range(all).next().map(|&(_, answer)| answer)
-    }
-}
-
-impl Stage {
-    fn deferred(now: LogTime, settings: &Settings) -> Self {
-        Self::Deferred { until: now.after(settings.response_window_ms), next_seat: AccountNo(0) }
     }
 }
 
@@ -146,7 +153,7 @@ impl Audit {
 
     fn status(&self) -> AuditStatus {
         match self.stage {
-            Stage::Waiting | Stage::Deferred { .. } => AuditStatus::Waiting,
+            Stage::Waiting | Stage::Deferred(_) => AuditStatus::Waiting,
             Stage::Owed { .. } => AuditStatus::Owed,
             Stage::Challenged { .. } => AuditStatus::Challenged,
             Stage::Passed => AuditStatus::Passed,
@@ -155,11 +162,16 @@ impl Audit {
         }
     }
 
+    /// A seat that has tried the deferred audits this far is known to be of no use to this one.
+    fn turn(&self) -> SequenceNo {
+        if let Stage::Deferred(turn) = self.stage { turn } else { SequenceNo(u64::MAX) }
+    }
+
     fn tenure(&self) -> Option<TenureNo> {
         match self.stage {
             Stage::Owed { tenure, .. } | Stage::Challenged { tenure } => Some(tenure),
             Stage::Waiting
-            | Stage::Deferred { .. }
+            | Stage::Deferred(_)
             | Stage::Passed
             | Stage::Failed
             | Stage::Unaudited => None,
@@ -238,6 +250,18 @@ impl Court {
         }
     }
 
+    /// `answer` is being overturned. If its ordered audit was passed, the collateral pays for that after all.
+    pub fn repay_pass(&mut self, answer: &mut Answer) {
+        let Some(Audit { commission, stage: Stage::Passed, .. }) = answer.audit.as_deref() else {
+            return;
+        };
+        if commission.is_ordered {
+            let payer = commission.refunded_by.unwrap_or(answer.user);
+            self.ledger.award(answer.server, payer, commission.price);
+            answer.collateral -= commission.price;
+        }
+    }
+
     /// What the server of `answer` has paid out of its stake for a drawn audit.
     pub fn audit_price_advanced(answer: &Answer) -> Credits {
         let is_paid =
@@ -271,11 +295,9 @@ impl Court {
         let audit = answer.audit.as_ref()?;
         let now = self.head.now;
         match audit.stage {
-            Stage::Waiting => (now >= audit.lapses_at && self.rosters.of(answer.model).is_empty())
-                .then_some(AuditChore::Lapse),
-            Stage::Deferred { until, next_seat } => {
-                (now >= until).then_some(AuditChore::Search(next_seat))
-            }
+            Stage::Waiting | Stage::Deferred(_) => (now >= audit.lapses_at
+                && self.rosters.first(List::Taken, answer.model, audit.turn()).is_none())
+            .then_some(AuditChore::Lapse),
             Stage::Owed { .. } | Stage::Challenged { .. } if self.auditor_of(answer).is_none() => {
                 Some(AuditChore::Requeue)
             }
@@ -291,21 +313,14 @@ impl Court {
         match audit.stage {
             _ if self.audit_chore(answer).is_some() => Some(now),
             // One that is past its time has a seat to go to, and a draw is about to take it there.
-            Stage::Waiting => Some(audit.lapses_at.max(now.after(1))),
-            Stage::Deferred { until, .. } => Some(until),
+            Stage::Waiting | Stage::Deferred(_) => Some(audit.lapses_at.max(now.after(1))),
             Stage::Owed { debt, .. } => Some(debt.deadline.after(1)),
             Stage::Challenged { .. } | Stage::Passed | Stage::Failed | Stage::Unaudited => None,
         }
     }
 
-    pub fn do_audit_chore(
-        &mut self,
-        dispute: &mut Dispute,
-        chore: AuditChore,
-    ) -> Result<(), Refusal> {
-        let answer = &mut dispute.answer;
+    pub fn do_audit_chore(&mut self, answer: &mut Answer, chore: AuditChore) {
         match chore {
-            AuditChore::Search(from) => self.search_seats(dispute, from)?,
             AuditChore::Requeue => self.advance_audit(answer, Stage::Waiting),
             AuditChore::Miss => {
                 let auditor = self.auditor_of(answer).expect("only an auditor misses an audit");
@@ -315,33 +330,13 @@ impl Court {
             }
             AuditChore::Lapse => self.give_audit_up(answer),
         }
-        Ok(())
-    }
-
-    /// A deferred audit is given up only if every seat has lost its game on the answer. Otherwise one
-    /// beaten accomplice could have a lie become final beside an honest seat.
-    fn search_seats(&mut self, dispute: &mut Dispute, from: AccountNo) -> Result<(), Refusal> {
-        let roster = self.rosters.of(dispute.answer.model);
-        let seat = roster.get(roster.partition_point(|&seat| seat < from)).copied();
-        let game = seat.map(|seat| dispute.find_game(seat)).transpose()?.flatten();
-
-        let (answer, now) = (&mut dispute.answer, self.head.now);
-        let audit = answer.audit.as_mut().expect("only an audit is deferred");
-        match seat {
-            Some(seat) if game.is_some_and(|game| game.lost().is_some()) => {
-                audit.stage = Stage::Deferred { until: now, next_seat: AccountNo(seat.0 + 1) };
-            }
-            Some(_) => self.advance_audit(answer, Stage::Waiting),
-            None if now >= audit.lapses_at => self.give_audit_up(answer),
-            None => audit.stage = Stage::deferred(now, &self.genesis.settings),
-        }
-        Ok(())
     }
 
     /// Not while a seat is out of the draw for having too much work, or a flood of audits or of lies
     /// could then bury any lie.
     fn give_audit_up(&mut self, answer: &mut Answer) {
-        if self.awaits_a_seat(answer.model) {
+        let turn = answer.audit.as_ref().expect("it is open").turn();
+        if self.awaits_a_seat(answer.model, turn) {
             let pause_ms = self.head.terms.audit_wait_ms / LOOKS_A_WAIT;
             let pause_ms = pause_ms.max(self.genesis.settings.response_window_ms);
             answer.audit.as_mut().expect("it is open").lapses_at = self.head.now.after(pause_ms);

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     Credits, Fund, LogTime, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root,
-    SeatView, Staffing,
+    SeatView, SequenceNo, Staffing,
 };
 
 use crate::answer::Answer;
@@ -46,6 +46,8 @@ struct Seat {
     /// The bonds of barred tenures. They stay locked while it has such games.
     withheld: Credits,
     awaited: Awaited,
+    /// It has been offered the deferred audits up to this one, so it is beaten on any that still waits.
+    tried: SequenceNo,
 }
 
 /// Whether audits wait for a seat that has ended, because its party may only be too busy to have one.
@@ -57,6 +59,9 @@ enum Awaited {
     Swamped,
     /// It has, and has so long to take its seat again.
     Until(LogTime),
+    /// Its party has taken an audit of another model while it stayed out of this one's draw. Such audits
+    /// cost it nothing, and could keep it swamped for ever.
+    Elsewhere,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -71,6 +76,12 @@ struct Tenure {
 impl Seat {
     fn is_taken(&self) -> bool {
         self.tenure.is_some_and(|tenure| !tenure.is_leaving)
+    }
+
+    fn lists(&self) -> impl Iterator<Item = List> {
+        let held = self.tenure.map(|it| if it.is_leaving { List::Finishing } else { List::Taken });
+        let is_awaited = matches!(self.awaited, Awaited::Swamped | Awaited::Until(_));
+        held.into_iter().chain(is_awaited.then_some(List::Awaited))
     }
 }
 
@@ -92,14 +103,22 @@ impl Auditor {
     }
 }
 
+/// The seats that an audit may wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum List {
+    Taken,
+    /// They have been left, and still have audits in hand.
+    Finishing,
+    Awaited,
+}
+
 /// The parties that each model's audits are drawn among, in order of account. It mirrors their seats,
 /// and is not saved.
 #[derive(Default)]
 pub(crate) struct Rosters {
     taken: BTreeMap<ModelNo, Vec<AccountNo>>,
-    /// The seats that have been left, and still have audits in hand.
-    finishing: BTreeSet<(ModelNo, AccountNo)>,
-    awaited: BTreeSet<(ModelNo, AccountNo)>,
+    /// By how far each has tried the deferred audits.
+    lists: BTreeSet<(List, ModelNo, SequenceNo, AccountNo)>,
 }
 
 impl Rosters {
@@ -108,7 +127,7 @@ impl Rosters {
         for party in ledger.numbers() {
             let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
             for (&model, seat) in seats {
-                rosters.set(model, party, seat);
+                rosters.set(model, party, &Seat::default(), seat);
             }
         }
         rosters
@@ -118,17 +137,17 @@ impl Rosters {
         self.taken.get(&model).map_or(&[], Vec::as_slice)
     }
 
-    fn set(&mut self, model: ModelNo, party: AccountNo, seat: &Seat) {
-        let is_finishing = seat.tenure.is_some_and(|tenure| tenure.is_leaving);
-        let is_awaited = seat.awaited != Awaited::No;
-        for (seats, is_in) in [(&mut self.finishing, is_finishing), (&mut self.awaited, is_awaited)]
-        {
-            if is_in {
-                seats.insert((model, party));
-            } else {
-                seats.remove(&(model, party));
-            }
+    /// The first seat on `list` that has yet to try the audit whose `turn` this is.
+    pub(super) fn first(&self, list: List, model: ModelNo, turn: SequenceNo) -> Option<AccountNo> {
+        let untried = (list, model, SequenceNo(0), AccountNo(0))..(list, model, turn, AccountNo(0));
+        self.lists.range(untried).next().map(|&(.., party)| party)
+    }
+
+    fn set(&mut self, model: ModelNo, party: AccountNo, old: &Seat, seat: &Seat) {
+        for list in old.lists() {
+            self.lists.remove(&(list, model, old.tried, party));
         }
+        self.lists.extend(seat.lists().map(|list| (list, model, seat.tried, party)));
         let roster = self.taken.entry(model).or_default();
         charge(Unit::CopiedByte, size_of_val(&roster[..]));
         match (roster.binary_search(&party), seat.is_taken()) {
@@ -165,21 +184,24 @@ impl Court {
             seat.tenure = Some(Tenure { no, bond, audits: 0, is_leaving: false });
         }
         let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: !is_taken, ..tenure });
-        let awaited = if is_taken { Awaited::No } else { seat.awaited };
+        let awaited = match seat.awaited {
+            // To sit and to leave between two draws is not to have come back.
+            Awaited::Elsewhere if self.open_audits.has_any_for(model, seat.tried) => seat.awaited,
+            Awaited::Elsewhere if seat.is_taken() => Awaited::No,
+            _ if is_taken => Awaited::No,
+            Awaited::No | Awaited::Swamped | Awaited::Until(_) | Awaited::Elsewhere => seat.awaited,
+        };
         self.set_seat(party, model, Seat { version, tenure, awaited, ..seat });
         Ok(())
     }
 
-    /// Whether a seat that is in no draw is still at work, and so may be taken again. It looks at one
-    /// seat that has ended, and forgets it if its time is up.
-    pub(super) fn awaits_a_seat(&mut self, model: ModelNo) -> bool {
-        let all = (model, AccountNo(0))..=(model, AccountNo(u32::MAX));
-        if self.rosters.finishing.range(all.clone()).next().is_some() {
+    /// Whether a seat that is in no draw, and could take the audit whose `turn` this is, is still at work
+    /// and so may be taken again. It looks at one seat that has ended, and forgets it if its time is up.
+    pub(super) fn awaits_a_seat(&mut self, model: ModelNo, turn: SequenceNo) -> bool {
+        if self.rosters.first(List::Finishing, model, turn).is_some() {
             return true;
         }
-        let Some(&(_, party)) = self.rosters.awaited.range(all.clone()).next() else {
-            return false;
-        };
+        let Some(party) = self.rosters.first(List::Awaited, model, turn) else { return false };
         let (seat, now, settings) =
             (self.seat(party, model), self.head.now, &self.genesis.settings);
         let awaited = match seat.awaited {
@@ -194,10 +216,10 @@ impl Court {
                 Awaited::Until(now.after(settings.response_window_ms).after(settings.allowance_ms))
             }
             Awaited::Until(until) if now > until => Awaited::No,
-            Awaited::No | Awaited::Swamped | Awaited::Until(_) => return true,
+            Awaited::No | Awaited::Swamped | Awaited::Until(_) | Awaited::Elsewhere => return true,
         };
         self.set_seat(party, model, Seat { awaited, ..seat });
-        self.rosters.awaited.range(all).next().is_some()
+        self.rosters.first(List::Awaited, model, turn).is_some()
     }
 
     fn check_may_sit(&self, party: AccountNo, model: ModelNo) -> Result<(), Refusal> {
@@ -227,10 +249,15 @@ impl Court {
     /// Audits cost a seat nothing to owe, so one that declared a low speed and sat on them could hold
     /// answers for years. The limit is on the work that it is given: a limit on its deadlines would make
     /// an honest seat late, behind the games that it plays with bonds of their own.
-    pub(super) fn leave_if_swamped(&mut self, party: AccountNo, model: ModelNo) {
-        if self.is_swamped(party) {
-            self.tenure_mut(party, model).is_leaving = true;
-            self.set_seat(party, model, self.seat(party, model));
+    ///
+    /// It leaves all its seats, so that an honest party is in all its draws or in none.
+    pub(super) fn leave_if_swamped(&mut self, party: AccountNo) {
+        if !self.is_swamped(party) {
+            return;
+        }
+        for (model, seat) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_taken()) {
+            let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: true, ..tenure });
+            self.set_seat(party, model, Seat { tenure, ..seat });
         }
     }
 
@@ -332,8 +359,23 @@ impl Court {
         self.seat(party, model).tenure.map(|tenure| tenure.no)
     }
 
-    /// Counts a new audit on a seat.
+    pub(super) fn tried(&self, party: AccountNo, model: ModelNo) -> SequenceNo {
+        self.seat(party, model).tried
+    }
+
+    pub(super) fn set_tried(&mut self, party: AccountNo, model: ModelNo, tried: SequenceNo) {
+        self.set_seat(party, model, Seat { tried, ..self.seat(party, model) });
+    }
+
+    /// Counts a new audit on a seat. The audits of the party's other models wait for it only if they had
+    /// their chance of being drawn instead.
     pub(super) fn burden_seat(&mut self, party: AccountNo, model: ModelNo) -> TenureNo {
+        for (model, seat) in self.seats(party) {
+            let awaited = if seat.is_taken() { Awaited::No } else { Awaited::Elsewhere };
+            if seat.awaited != awaited {
+                self.set_seat(party, model, Seat { awaited, ..seat });
+            }
+        }
         let tenure = self.tenure_mut(party, model);
         tenure.audits += 1;
         tenure.no
@@ -357,6 +399,13 @@ impl Court {
         tenure.bond
     }
 
+    fn seats(&self, party: AccountNo) -> Vec<(ModelNo, Seat)> {
+        let seats = self.ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
+        let seats = Vec::from_iter(seats.map(|(&model, &seat)| (model, seat)));
+        charge(Unit::CopiedByte, size_of_val(&seats[..]));
+        seats
+    }
+
     fn seat(&self, party: AccountNo, model: ModelNo) -> Seat {
         let auditor = self.ledger[party].auditor.as_ref();
         auditor.and_then(|auditor| auditor.seats.get(&model).copied()).unwrap_or_default()
@@ -364,13 +413,14 @@ impl Court {
 
     /// Also gives its bond back to a seat that has been left and has no audits.
     fn set_seat(&mut self, party: AccountNo, model: ModelNo, mut seat: Seat) {
-        if seat.tenure.is_some_and(|tenure| tenure.is_leaving) && self.is_swamped(party) {
+        let is_leaving = seat.tenure.is_some_and(|tenure| tenure.is_leaving);
+        if is_leaving && seat.awaited != Awaited::Elsewhere && self.is_swamped(party) {
             seat.awaited = Awaited::Swamped;
         }
         if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
         }
-        self.rosters.set(model, party, &seat);
+        self.rosters.set(model, party, &self.seat(party, model), &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
     }
 

@@ -25,7 +25,7 @@ pub(crate) use self::dissections::Dissections;
 pub use self::prefetch::PREFETCHED_CHECKS;
 pub(crate) use self::resident::Resident;
 pub(crate) use self::roll::{Item, Roll};
-pub use self::saving::FORMAT;
+pub use self::saving::{FORMAT, GENESIS, check_genesis};
 pub(crate) use self::shelf::Shelf;
 pub use self::store::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 use crate::Rules;

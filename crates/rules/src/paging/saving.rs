@@ -13,21 +13,32 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 32;
+pub const FORMAT: u32 = 34;
+
+/// The key in [`Table::Singles`] of the row that names the format and the genesis. Every release
+/// must keep it, with the format first, so that any other can tell whose the rows are.
+pub const GENESIS: &[u8] = b"genesis";
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
 /// The most of one dispute that is saved at once in order to make room.
 const SHED_PORTION_BYTES: usize = 4 << 20;
 
+/// Fails unless this release, under `genesis`, can run the state that has `row` at [`GENESIS`].
+pub fn check_genesis(row: &[u8], genesis: &Genesis) -> Result<(), ForeignStore> {
+    match row.first_chunk().copied().map(u32::from_le_bytes) {
+        Some(format) if format != FORMAT => Err(ForeignStore::Format(format)),
+        _ if row != encode(&(FORMAT, genesis)) => Err(ForeignStore::Genesis),
+        _ => Ok(()),
+    }
+}
+
 impl<S: Store> Rules<S> {
     /// The state as of the store's last [`save`](Self::save), or the first state if it is empty.
     pub fn open(mut store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
-        let identity = encode(&(FORMAT, genesis));
-        match store.get(Table::Singles, b"genesis") {
-            Some(found) if found != identity => return Err(ForeignStore),
-            Some(_) => {}
-            None => store.put(Table::Singles, b"genesis", identity.into()),
+        match store.get(Table::Singles, GENESIS) {
+            Some(row) => check_genesis(&row, genesis)?,
+            None => store.put(Table::Singles, GENESIS, encode(&(FORMAT, genesis)).into()),
         }
         let (issued, burned) = store.read(Table::Singles, b"supply").unwrap_or_default();
         let mut ledger = Ledger::new(issued, burned);

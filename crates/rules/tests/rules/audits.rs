@@ -272,11 +272,10 @@ fn a_seat_that_has_challenged_before_its_draw_has_made_its_move() {
 #[test]
 fn a_seat_that_has_lost_its_game_on_an_answer_is_not_given_its_audit() {
     let mut room = audited(&[]);
-    let lie = Run::lying(7, 2);
-    let answer = room.sell_and_draw(&lie);
+    let truth = Run::honest();
+    let answer = room.sell_and_draw(&truth);
     room.challenge(WATCHER, answer);
-    room.make_move(SERVER, answer, &lie);
-    room.wait_until(room.deadline(WATCHER, answer).after(1));
+    room.play_out(answer, &[(SERVER, &truth), (WATCHER, &Run::lying(7, 2))]);
     room.sit(WATCHER);
     room.draw();
     assert_eq!(room.audit_status(answer), AuditStatus::Waiting);

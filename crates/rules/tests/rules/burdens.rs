@@ -104,6 +104,27 @@ fn audits_that_a_seat_sits_on_do_not_buy_it_months_for_a_false_challenge() {
     );
 }
 
+#[test]
+fn nor_do_they_if_it_keeps_changing_its_speed_and_asking_for_its_seat() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.must(RIVAL, Act::Declare { version: 1, speed: Speed::new(2) });
+    room.sit(RIVAL);
+    let mut audits = vec![];
+    for (version, floors) in (2..3000).zip([1, 2].into_iter().cycle()) {
+        audits.push(room.sell_and_draw(&truth));
+        _ = room.act(
+            RIVAL,
+            &Act::Declare { version, speed: Speed::new(floors * version.ilog2() as u64) },
+        );
+        _ = room.act(RIVAL, &room.seat_act(RIVAL, version % 3 > 0));
+    }
+    let owed = audits.iter().filter(|&&answer| room.is_auditor(RIVAL, answer));
+    let latest = owed.map(|&answer| room.deadline(RIVAL, answer)).max().unwrap();
+    let given_ms = latest.since(room.rules.now());
+    let most_ms = LONGEST_AUDIT_WAIT_MS + room.genesis.settings.allowance_ms;
+    assert!((DAY_MS..=most_ms).contains(&given_ms), "an audit is given {given_ms} ms");
+}
+
 /// A drawn audit is paid out of the server's stake.
 #[test]
 fn a_server_that_loses_no_game_stays_bonded_when_its_audit_is_passed() {
@@ -472,11 +493,12 @@ fn a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game() {
     assert!(room.account(WATCHER).record.challenges_lost == 0, "an absence has cost a game");
 }
 
-/// Known issue W25. The lost game need not have settled the answer.
 #[test]
-#[should_panic(expected = "it may not challenge again")]
 fn a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie() {
     let (mut room, answer) = absence(Settings { challenge_window_ms: DAY_MS, ..SETTINGS });
     assert_eq!(room.status(answer), Status::Pending);
-    room.act(WATCHER, &Act::challenge(answer)).expect("it may not challenge again");
+    let again = Act::Resume { answer, refunds: true, at: room.rules.now() };
+    room.act(WATCHER, &again).expect("it may not challenge again");
+    room.play_out(answer, &[(SERVER, &Run::lying(7, 2)), (WATCHER, &Run::honest())]);
+    assert_eq!(room.status(answer), Status::Overturned(tollgate_protocol::By::Step));
 }

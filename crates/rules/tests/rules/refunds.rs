@@ -4,7 +4,7 @@ use tollgate_protocol::{
     Act, AnswerNo, AuditStatus, Credits, Event, LONGEST_AUDIT_WAIT_MS, Status,
 };
 
-use crate::auditing::{LONG_TICKS, audited, audited_with, pass, permit};
+use crate::auditing::{LONG_TICKS, THIRD, audited, audited_with, pass, permit};
 use crate::courtroom::*;
 use crate::least_stake::{contradict, with_least_stake};
 use crate::toy::Run;
@@ -246,4 +246,51 @@ fn an_auditor_does_not_buy_an_audit_that_nobody_ordered() {
     let answer = room.sell_and_draw(&Run::lying(4, 4));
     offer(&mut room, WATCHER, PURSE, answer);
     assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, PURSE - PRICE]);
+}
+
+/// A gateway buys another answer once this one has fallen, with an audit of its own.
+#[test]
+fn a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it() {
+    let (mut room, lie) = (audited(&[RIVAL]), Run::lying(7, 2));
+    let answer = room.sell_with_audit_ordered(&lie);
+    room.draw();
+    room.must(RIVAL, pass(answer, &lie));
+    room.challenge(WATCHER, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+    assert!(room.answer(answer).is_refunded());
+    assert!(room.account(USER).funds.balance == STAKE, "the user has paid for the audit of a lie");
+}
+
+/// The burn and the finder's reward are what they would have been with no pass, so an accomplice's gains nothing.
+#[test]
+fn the_cheater_pays_for_the_pass_of_a_lie_whoever_had_paid_and_however_it_falls() {
+    let lie = Run::lying(4, 4);
+    for (audit_share_ppm, is_contradicted) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut room = audited(&[RIVAL]);
+        room.amend(|terms| terms.audit_share_ppm = audit_share_ppm);
+        let answer = room.sell_with_audit_ordered(&lie);
+        room.draw();
+        offer(&mut room, RIVAL, PURSE, answer);
+        room.sit(THIRD);
+        room.must(OPERATOR, permit(RIVAL, 1, false));
+        room.wait(0);
+        room.draw();
+        room.must(THIRD, pass(answer, &lie));
+        let passed = room.audit(answer);
+        if is_contradicted {
+            contradict(&mut room, answer);
+        } else {
+            room.play_out(answer, &[(SERVER, &lie), (RIVAL, &Run::honest())]);
+        }
+        room.wait(1);
+        assert_eq!([USER, RIVAL].map(|party| balance(&room, party)), [STAKE, PURSE]);
+        assert_eq!(room.gain(THIRD), room.audit_price());
+        assert_eq!(room.audit(answer), passed, "an audit that has ended never changes");
+        room.amend(|terms| terms.audit_share_ppm = 0);
+        let plain = room.quote().collateral(PRICE);
+        assert_eq!(room.answer(answer).collateral, plain);
+        assert_eq!(room.gain(SERVER), -(plain.0 as i64) - room.audit_price());
+        room.leave(THIRD);
+        room.assert_at_rest();
+    }
 }

@@ -12,7 +12,7 @@ use tollgate_vm::{Stage, StepBound, tokens_root};
 use crate::courtroom::*;
 use crate::toy::{TOY, task};
 
-struct Dearest(Meter, u64);
+pub struct Dearest(pub Meter, pub u64);
 
 impl Observer for Dearest {
     fn loaded(&mut self) {}

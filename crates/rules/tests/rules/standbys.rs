@@ -614,6 +614,30 @@ fn a_new_standby_replaces_what_the_old_one_lodged_and_the_old_one_has_no_more_sa
     assert_eq!(roots_in_force(&room, answer), roots_of(&truth));
 }
 
+/// Only the end of the grace is a forfeit, so only then may the old standby's word count.
+#[test]
+fn what_an_old_standby_has_lodged_does_not_take_the_grace_from_a_new_one() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    for is_replaced in [true, false] {
+        let (mut room, answer) = nearly_spent(&honest, &liar);
+        let (lie, truth) = (lie(&room, answer), truth(&room, answer));
+        room.must(STANDBY, if is_replaced { lie } else { truth.clone() });
+        room.must(SERVER, name(2, Some(SUCCESSOR)));
+        let end = room.deadline(SERVER, answer).after(grace_ms(&room));
+        room.wait_until(end);
+        room.restart();
+        assert_eq!(roots_in_force(&room, answer), None, "the old standby's word has counted");
+        if is_replaced {
+            assert_eq!(room.must(SUCCESSOR, truth.clone()), Done::Accepted);
+        }
+        room.wait(1);
+        assert_eq!(roots_in_force(&room, answer), roots_of(&truth));
+        room.play_out(answer, &[(SERVER, &honest), (RIVAL, &liar)]);
+        assert_all_is_cleared_away(&mut room);
+        assert_eq!(room.status(answer), Status::Final);
+    }
+}
+
 #[test]
 fn a_standby_is_another_key_and_is_named_by_one_with_an_account() {
     let mut room = Courtroom::new();

@@ -102,6 +102,7 @@ impl Actor {
             boot,
             draw_secret: blake3::hash(&boot.0.to_le_bytes()).into(),
             started_us: world.now_ms() * 1000,
+            wall_clock_s: None,
             relocation: None,
         };
         let id = node.index() as u64;
@@ -126,8 +127,8 @@ impl Actor {
         let Some((_, file)) = due else { return };
         // An earlier try may have been cut short.
         *self.world.disks[self.node.index()].lock() = Disk::default();
-        let cluster = self.world.scenario.genesis.cluster;
-        restore_onto(cluster, &file[..], drive, drive, 0).await.expect("the backup is whole");
+        let genesis = &self.world.scenario.genesis;
+        restore_onto(genesis, &file[..], drive, drive).await.expect("the backup is whole");
         self.milestones.lock().restoring = None;
     }
 

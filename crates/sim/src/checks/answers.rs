@@ -69,6 +69,9 @@ impl History {
     fn check_game(&mut self, scenario: &Scenario, view: &AnswerView, game: &GameView) {
         let (no, bound) = (view.receipt.answer, scenario.course().round_bound(view.lengths));
         require!(self.story, RoundBound, game.rounds <= bound, "{no}: {game:?} is past {bound}");
+        if game.resumptions > 0 {
+            self.check_loss(scenario, view, game.challenger, By::Timeout);
+        }
         match game.verdict {
             Some(Verdict { winner: Side::Server, by }) => {
                 self.check_loss(scenario, view, game.challenger, by);

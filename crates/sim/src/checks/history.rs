@@ -13,7 +13,7 @@ use tollgate_protocol::{
     Act, AnswerId, AnswerNo, AnswerRef, AuditView, Done, Event, Interval, LogTime, Outcome,
     PartyKey, Query, Receipt, Refusal, Reply, Root, SequenceNo, Status,
 };
-use tollgate_wire::{Bulletin, Cursor};
+use tollgate_wire::Bulletin;
 
 use super::watchers::Watch;
 use super::{Story, require};
@@ -38,7 +38,8 @@ pub struct History {
     /// The root of each ordered run, done right.
     truths: BTreeMap<AnswerId, Root>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
-    times: BTreeMap<Cursor, LogTime>,
+    /// By index alone, so that two logs which differ there are compared.
+    times: BTreeMap<u64, LogTime>,
     present: Horizon,
 }
 
@@ -72,7 +73,7 @@ pub(super) struct Answer {
 pub struct Knowledge {
     answers: BTreeMap<AnswerNo, Answer>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
-    times: BTreeMap<Cursor, LogTime>,
+    times: BTreeMap<u64, LogTime>,
     horizon: Horizon,
 }
 
@@ -215,10 +216,12 @@ impl History {
             Act::Pass { .. } => !std::mem::replace(&mut answer.is_passed, true),
             Act::Claim(_)
             | Act::ChallengeMany { .. }
+            | Act::Resume { .. }
             | Act::Prove { .. }
             | Act::Contradict(_)
             | Act::Stake { .. }
             | Act::Unstake { .. }
+            | Act::Raise { .. }
             | Act::Declare { .. }
             | Act::Offer { .. }
             | Act::Confine { .. }
@@ -307,7 +310,7 @@ impl History {
     pub(super) fn handle_bulletin(&mut self, next_claim: &mut Option<AnswerNo>, news: &Bulletin) {
         let Bulletin { cursor, now, gap, ref events } = *news;
         self.learn_time(now);
-        let known = *self.times.entry(cursor).or_insert(now);
+        let known = *self.times.entry(cursor.index).or_insert(now);
         require!(self.story, Feed, known == now, "{cursor:?} was at {known}, and is now at {now}");
         next_claim.take_if(|_| gap);
         for event in events {

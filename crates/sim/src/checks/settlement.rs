@@ -97,13 +97,13 @@ fn unrepaid_fees(
 }
 
 /// A challenger that has refunded a user gets the price back, unless the answer becomes final,
-/// and an audit's unless that is passed. Its rewards are far larger, but go to its stake, so they hide
+/// and an audit's unless that is passed too. Its rewards are far larger, but go to its stake, so they hide
 /// no loss from its balance.
 fn check_refunder(story: &mut Story, challenger: &AccountView, answers: &[AnswerView]) {
     let is_lost =
         |it: &&AnswerView| (it.refunded_by, it.status) == (Some(challenger.key), Status::Final);
     let lost: Credits = answers.iter().filter(is_lost).map(|answer| answer.receipt.price).sum();
-    let audits = answers.iter().filter_map(|it| it.audit);
+    let audits = answers.iter().filter(|it| it.status == Status::Final).filter_map(|it| it.audit);
     let audits = audits
         .filter(|it| (it.refunded_by, it.status) == (Some(challenger.key), AuditStatus::Passed));
     let lost = lost + audits.map(|it| it.price).sum();
@@ -117,13 +117,13 @@ fn check_refunder(story: &mut Story, challenger: &AccountView, answers: &[Answer
     );
 }
 
-/// A user pays for the final answers that no challenger bought, and for the audits that it ordered
-/// and that were passed, unless an auditor bought them. Only a contradiction earns it anything.
+/// A user pays for the final answers that no challenger bought, and for the audits of final answers
+/// that it ordered and that were passed, unless an auditor bought them. Only a contradiction earns it anything.
 fn check_user(story: &mut Story, user: &AccountView, answers: &[AnswerView]) {
     let bought =
         |status| answers.iter().filter(move |it| (it.user, it.status) == (user.key, status));
     let kept = bought(Status::Final).filter(|answer| answer.refunded_by.is_none());
-    let audits = answers.iter().filter(|it| it.user == user.key).filter_map(|it| it.audit);
+    let audits = bought(Status::Final).filter_map(|it| it.audit);
     let audits = audits.filter(|audit| audit.is_ordered && audit.status == AuditStatus::Passed);
     let audits = audits.filter(|audit| audit.refunded_by.is_none());
     let due: Credits =

@@ -65,7 +65,13 @@ impl Judge for Tap {
         let bulletins = self.judge.feed(after, topics);
         let check = move |bulletin: &Bulletin| {
             let (mut history, cursor) = (world.history.lock(), Some(bulletin.cursor));
-            require!(history.story, Feed, cursor >= after, "{cursor:?} comes after {after:?}");
+            // Seals have no order. Another one at the same index is how a restored judge tells of its gap.
+            let is_later = after.is_none_or(|after| {
+                let is_same_index = bulletin.cursor.index == after.index;
+                bulletin.cursor.index > after.index
+                    || (is_same_index && (bulletin.cursor == after || bulletin.gap))
+            });
+            require!(history.story, Feed, is_later, "{cursor:?} comes after {after:?}");
             history.handle_bulletin(&mut next_claim, bulletin);
             after = cursor;
         };

@@ -1,12 +1,13 @@
 //! The rules' rows, as of the last checkpoint.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_judge::Position;
-use tollgate_judge::host::{Changes, Export, Row, Staged, StateDisk, TableNo};
+use tollgate_judge::host::{self, Anchor, Changes, Export, Row, Staged, StateDisk, TableNo};
 
 use super::Drive;
 
@@ -17,6 +18,28 @@ pub struct State {
     position: Position,
     /// Shared with backups, and with scans that are under way.
     rows: Arc<Rows>,
+    /// The sum of their hashes.
+    digest: u64,
+    anchor: Option<Anchor>,
+    /// Each row that has been written over since, after the index of the checkpoint that had it.
+    undo: Vec<(u64, (TableNo, Bytes), Option<Bytes>)>,
+}
+
+fn hash(place: &(TableNo, Bytes), value: Option<&Bytes>) -> u64 {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    value.map_or(0, |value| hasher.hash_one((place, value)))
+}
+
+fn put(rows: &mut Rows, place: (TableNo, Bytes), value: Option<Bytes>) -> Option<Bytes> {
+    match value {
+        Some(value) => rows.insert(place, value),
+        None => rows.remove(&place),
+    }
+}
+
+fn in_order(rows: Rows, drive: Drive) -> host::Rows {
+    let read = move |((table, key), value)| drive.to_read().map(|_| Row { table, key, value });
+    Box::new(rows.into_iter().map(read))
 }
 
 fn place(table: TableNo, key: &[u8]) -> (TableNo, Bytes) {
@@ -43,10 +66,13 @@ impl StateDisk for Drive {
         let rows = Arc::make_mut(&mut state.rows);
         for (table, changed) in (0..).zip(changes) {
             for (key, value) in changed {
-                match value {
-                    Some(value) => rows.insert(place(table, key), value.clone()),
-                    None => rows.remove(&place(table, key)),
-                };
+                let place = place(table, key);
+                let old = put(rows, place.clone(), value.clone());
+                let gain = hash(&place, value.as_ref()).wrapping_sub(hash(&place, old.as_ref()));
+                state.digest = state.digest.wrapping_add(gain);
+                if state.anchor.is_some() {
+                    state.undo.push((state.position.index, place, old));
+                }
             }
         }
         state.position = position;
@@ -54,9 +80,30 @@ impl StateDisk for Drive {
     }
 
     fn export(&self) -> io::Result<Export> {
-        let (State { position, rows }, drive) = (self.to_read()?.state.clone(), self.clone());
-        let read = move |((table, key), value)| drive.to_read().map(|_| Row { table, key, value });
-        Ok(Export { position, rows: Box::new(Arc::unwrap_or_clone(rows).into_iter().map(read)) })
+        let State { position, rows, .. } = self.to_read()?.state.clone();
+        Ok(Export { position, rows: in_order(Arc::unwrap_or_clone(rows), self.clone()) })
+    }
+
+    fn digest(&self) -> io::Result<u64> {
+        Ok(self.to_read()?.state.digest)
+    }
+
+    fn anchor(&self) -> io::Result<Option<Anchor>> {
+        Ok(self.to_read()?.state.anchor)
+    }
+
+    fn set_anchor(&self, anchor: Anchor) -> io::Result<()> {
+        let state = &mut self.to_write()?.state;
+        state.anchor = Some(anchor);
+        state.undo.retain(|(index, ..)| *index >= anchor.position.index);
+        Ok(())
+    }
+
+    fn export_anchor(&self) -> io::Result<host::Rows> {
+        let State { rows, undo, .. } = self.to_read()?.state.clone();
+        let mut rows = Arc::unwrap_or_clone(rows);
+        undo.into_iter().rev().for_each(|(_, place, old)| _ = put(&mut rows, place, old));
+        Ok(in_order(rows, self.clone()))
     }
 
     fn stage(&self) -> io::Result<Box<dyn Staged>> {
@@ -75,8 +122,13 @@ impl Staged for Incoming {
         self.drive.to_write().map(drop)
     }
 
+    fn digest(&self) -> u64 {
+        self.rows.iter().map(|(place, value)| hash(place, Some(value))).fold(0, u64::wrapping_add)
+    }
+
     fn install(self: Box<Self>, position: Position) -> io::Result<()> {
-        self.drive.to_write()?.state = State { position, rows: Arc::new(self.rows) };
+        let (digest, rows) = (self.digest(), Arc::new(self.rows));
+        self.drive.to_write()?.state = State { position, rows, digest, ..State::default() };
         Ok(())
     }
 }

@@ -9,16 +9,17 @@ use anyhow::Context;
 use tollgate_advocate::{Advocate, Setup, check_fitness};
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_player::Honest;
+use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Refusal, Scope, Status, Transcript,
-    Turn,
+    Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Outcome, Refusal, Scope, Status,
+    Total, Transcript, Turn,
 };
 use tollgate_rules::Quote;
 
 use super::stake::withdrawable;
 use crate::output::rough_span;
 use crate::patience::patiently;
+use crate::raise::raise;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -34,7 +35,8 @@ pub async fn challenge(
     transcript: &Transcript,
 ) -> anyhow::Result<Status> {
     let (client, answer) = (party.client(), transcript.answer);
-    let (before, terms) = (funds(party).await?, patiently(client.overview()).await?.terms);
+    let terms = patiently(client.overview()).await?.terms;
+    let mut before = Outset { funds: funds(party).await?, own: Credits::ZERO };
     if duty(party, answer).await?.is_none() {
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
@@ -44,11 +46,17 @@ pub async fn challenge(
         let quote = Quote::new(settings, terms, &manifest, transcript.lengths(), speed);
         let at_risk = quote.bond + quote.reserve;
         // Fees come out of the stake, and must not leave it under the least that is bonded.
-        let short = (terms.min_stake + at_risk).max(before.stake) - before.stake;
-        let staked = patiently(party.stake(before.total_staked + short)).await;
-        staked.context(STILL_STAKED)?.context("cannot stake the bond")?;
+        let short = |funds: Funds| Ok((terms.min_stake + at_risk).max(funds.stake) - funds.stake);
+        let staked = raise(party, Total::Staked, short, |_| STILL_STAKED.into()).await;
+        let (funds, staked) = staked.context("cannot stake the bond")?;
+        let funds = Funds {
+            stake: funds.stake + staked,
+            total_staked: funds.total_staked + staked,
+            ..funds
+        };
+        before = Outset { funds, own: staked };
         eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
-        match patiently(party.act(Act::challenge(answer))).await.context(MAY_BE_OPEN)? {
+        match begin(party, answer).await.context(MAY_BE_OPEN)? {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => {}
             Err(refusal) => {
                 take_back(party, before, terms.min_stake).await?;
@@ -57,12 +65,35 @@ pub async fn challenge(
         }
     }
     // It asks the judge which games are open, and plays them until it is dropped.
-    let setup = Setup::new(manifest, Arc::new(Honest(engine)));
+    let setup = Setup::new(manifest, Arc::new(OneBond(Honest(engine))));
     let _advocate = Advocate::prosecute(client, vec![party.clone()], setup);
     follow(party, answer).await.context(MAY_BE_OPEN)?;
     take_back(party, before, terms.min_stake).await?;
     let view = patiently(client.answer(AnswerRef::No(answer))).await?;
     Ok(view.context("the judge has lost the answer")?.status)
+}
+
+/// Starts a game, or resumes one that an earlier command has let time out.
+async fn begin(party: &Party, answer: AnswerNo) -> anyhow::Result<Outcome> {
+    let outcome = patiently(party.act(Act::challenge(answer))).await?;
+    if outcome != Err(Refusal::GameOver) {
+        return Ok(outcome);
+    }
+    let at = patiently(party.client().overview()).await?.now;
+    patiently(party.act(Act::Resume { answer, refunds: false, at })).await
+}
+
+/// The command ends with its game, so nobody would play one that was resumed behind its back.
+struct OneBond(Honest);
+
+impl Strategy for OneBond {
+    fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
+        self.0.trace(transcript)
+    }
+
+    fn resumes(&self) -> bool {
+        false
+    }
 }
 
 /// Tells how the game goes, until it ends.
@@ -93,11 +124,35 @@ async fn follow(party: &Party, answer: AnswerNo) -> anyhow::Result<()> {
 }
 
 /// Winnings land in the stake. They come out with what was put in, and leave it as it was `before`.
-async fn take_back(party: &Party, before: Funds, min_stake: Credits) -> anyhow::Result<()> {
-    let now = funds(party).await.context(STILL_STAKED)?;
-    let surplus = (now.stake.max(before.stake) - before.stake).min(withdrawable(now, min_stake));
-    let unstaked = patiently(party.unstake(now.total_unstaked + surplus)).await;
-    unstaked.context(STILL_STAKED)?.context(STILL_STAKED)
+async fn take_back(party: &Party, before: Outset, min_stake: Credits) -> anyhow::Result<()> {
+    let amount = |now| Ok(before.surplus(now).min(withdrawable(now, min_stake)));
+    let unknown = |_| "the unstaking may have taken effect".into();
+    raise(party, Total::Unstaked, amount, unknown).await.map(drop).context(STILL_STAKED)
+}
+
+/// The party's funds as its game begins.
+#[derive(Clone, Copy)]
+struct Outset {
+    funds: Funds,
+    /// How much of the stake this command has put in.
+    own: Credits,
+}
+
+impl Outset {
+    /// What to take back. All that other commands have moved meanwhile must stand.
+    ///
+    /// Their unstaking may be another game's taking back, and may have included this game's winnings. So
+    /// after any, no more is taken than was put in, unless the stake is still above where it began.
+    fn surplus(self, now: Funds) -> Credits {
+        let excess = |more: Credits, less: Credits| more.max(less) - less;
+        let staked = excess(now.total_staked, self.funds.total_staked);
+        let unstaked = excess(now.total_unstaked, self.funds.total_unstaked);
+        let kept = self.funds.stake + self.funds.locked - self.own + staked;
+        let held = now.stake + now.locked;
+        // Fees that an open game has paid come back at its end, and would look like winnings. They are less than it locks.
+        let gained = excess(held, kept + self.funds.locked);
+        gained.max(self.own).min(excess(held + unstaked, kept))
+    }
 }
 
 /// None unless the party has a game open on `answer`.
@@ -109,4 +164,56 @@ async fn duty(party: &Party, answer: AnswerNo) -> anyhow::Result<Option<Duty>> {
 async fn funds(party: &Party) -> anyhow::Result<Funds> {
     let account = patiently(party.client().account(party.key())).await?;
     Ok(account.map(|account| account.funds).unwrap_or_default())
+}
+
+#[test]
+fn what_other_commands_move_during_a_game_stands_after_it() {
+    let funds = |stake, staked, unstaked| Funds {
+        stake: Credits(stake),
+        total_staked: Credits(staked),
+        total_unstaked: Credits(unstaked),
+        ..Funds::default()
+    };
+    // The command has added 30 to a stake of 100, and wins 5.
+    let before = Outset { funds: funds(130, 130, 0), own: Credits(30) };
+    for now in [funds(135, 130, 0), funds(1135, 1130, 0)] {
+        assert_eq!(before.surplus(now), Credits(35));
+    }
+    // After an unstaking of 20, the winnings stay staked.
+    assert_eq!(before.surplus(funds(115, 130, 20)), Credits(30));
+}
+
+/// Each command puts in 30 or finds that there, and wins 5.
+#[test]
+fn two_games_on_one_key_never_take_back_more_than_they_put_in_and_won() {
+    let funds = |stake, locked, staked| Funds {
+        stake: Credits(stake),
+        locked: Credits(locked),
+        total_staked: Credits(staked),
+        ..Funds::default()
+    };
+    let first = Outset { funds: funds(130, 0, 130), own: Credits(30) };
+    let together = Outset { own: Credits::ZERO, ..first };
+    let staggered = Outset { funds: funds(130, 30, 160), ..first };
+    for (second, end) in [(together, funds(140, 0, 130)), (staggered, funds(170, 0, 160))] {
+        for order in [[first, second], [second, first]] {
+            let mut now = end;
+            for taken in order {
+                let amount = taken.surplus(now);
+                now.stake -= amount;
+                now.total_unstaked += amount;
+            }
+            assert!((100..=110).contains(&now.stake.0), "{} are left", now.stake);
+        }
+    }
+
+    // A command finds the game open, with 2 paid in fees. The first has since taken everything back.
+    let joined = Outset { funds: funds(100, 28, 130), own: Credits::ZERO };
+    assert_eq!(
+        joined.surplus(Funds { total_unstaked: Credits(35), ..funds(100, 0, 130) }),
+        Credits::ZERO
+    );
+    // Or it is the same command run again, and the first had put in nothing.
+    let again = Outset { funds: funds(70, 28, 100), own: Credits::ZERO };
+    assert_eq!(again.surplus(funds(105, 0, 100)), Credits::ZERO);
 }

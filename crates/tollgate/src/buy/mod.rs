@@ -66,8 +66,13 @@ impl Place {
 
 /// An answer with all its games, and the manifest of its model.
 async fn look_up(client: &Client, answer: AnswerRef) -> anyhow::Result<(AnswerView, Manifest)> {
-    let view = patiently(client.answer_in_full(answer)).await?;
-    let view = view.context("no such claim was acknowledged, so nobody has paid for it")?;
+    let view = patiently(client.agreed_answer(answer)).await?;
+    let mut view = view.context("no such claim was acknowledged, so nobody has paid for it")?;
+    if view.games.next.is_some()
+        && let Some(full) = patiently(client.answer_in_full(answer)).await?
+    {
+        view.games = full.games;
+    }
     let manifest = patiently(client.models()).await?.into_iter().find(|it| it.root() == view.model);
     Ok((view, manifest.context("the judge has lost this answer's model")?))
 }

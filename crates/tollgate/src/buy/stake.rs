@@ -4,14 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tollgate_client::Party;
-use tollgate_protocol::{Credits, Funds};
+use tollgate_protocol::{Credits, Funds, Total};
 use tollgate_wire::read_key;
 
 use super::{Place, balance};
 use crate::output::Output;
 use crate::patience::patiently;
+use crate::raise::raise;
 
 const UNKNOWN: &str = "it may have taken effect; see `tollgate balance` before you try again";
+const MOVED: &str = "the credits have been moved, so do not repeat this; only the report failed";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("amount").required(true).args(["credits", "all"]))]
@@ -29,21 +31,23 @@ pub struct Args {
 }
 
 pub fn stake(args: &Args, output: Output) -> anyhow::Result<()> {
-    args.transfer(output, async |party, funds| {
-        let amount = args.amount(funds.balance).context("the balance is too small")?;
-        Ok(patiently(party.stake(funds.total_staked + amount)).await.context(UNKNOWN)??)
+    args.transfer(output, async |party| {
+        let amount = |funds: Funds| args.amount(funds.balance).context("the balance is too small");
+        raise(party, Total::Staked, amount, |_| UNKNOWN.into()).await.map(drop)
     })
 }
 
 pub fn unstake(args: &Args, output: Output) -> anyhow::Result<()> {
-    args.transfer(output, async |party, funds| {
+    args.transfer(output, async |party| {
         let min_stake = patiently(party.client().overview()).await?.terms.min_stake;
-        let amount = args.amount(withdrawable(funds, min_stake)).with_context(|| {
-            format!(
-                "a party with stake at risk must keep it, and at least {min_stake} credits in all"
-            )
-        })?;
-        Ok(patiently(party.unstake(funds.total_unstaked + amount)).await.context(UNKNOWN)??)
+        let amount = |funds| {
+            args.amount(withdrawable(funds, min_stake)).with_context(|| {
+                format!(
+                    "a party with stake at risk must keep it, and at least {min_stake} credits in all"
+                )
+            })
+        };
+        raise(party, Total::Unstaked, amount, |_| UNKNOWN.into()).await.map(drop)
     })
 }
 
@@ -57,16 +61,16 @@ impl Args {
     fn transfer(
         &self,
         output: Output,
-        act: impl AsyncFnOnce(&Party, Funds) -> anyhow::Result<()>,
+        act: impl AsyncFnOnce(&Party) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let identity = read_key(&self.key)?;
         self.place.visit_as(Some(identity.clone()), async |client| {
             let party = client.party(identity);
-            let account = patiently(client.account(party.key())).await?.with_context(|| {
+            patiently(client.account(party.key())).await?.with_context(|| {
                 format!("{} has no account; ask the operator to issue credits to it", party.key())
             })?;
-            act(&party, account.funds).await?;
-            balance::show(client, party.key(), output).await
+            act(&party).await?;
+            balance::show(client, party.key(), output).await.context(MOVED)
         })
     }
 

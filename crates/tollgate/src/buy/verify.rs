@@ -29,6 +29,9 @@ pub struct Args {
     /// Where this machine has the model [default: found by the name that the judge gives it]
     #[arg(long)]
     model: Option<ModelName>,
+    // Overturns a wrong answer with no question asked; there is no gain to measure. It is off by
+    // default, since a challenge puts up a bond. Turn it on in a script, or to take up a game that
+    // was left. No journal entry covers the default; journal/bugs.md has the game that was left.
     /// If it is wrong, challenge it without asking, and play the game to its end. It also takes up
     /// a game that was left
     #[arg(long)]
@@ -86,7 +89,7 @@ async fn verify(
     output: Output,
 ) -> anyhow::Result<Report> {
     let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
-    let transcript = patiently(client.transcripts_of(vec![view.receipt.answer])).await?.pop();
+    let transcript = patiently(client.agreed_transcript(view.receipt.answer)).await?;
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
     let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));

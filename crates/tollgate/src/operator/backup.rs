@@ -1,7 +1,6 @@
 //! Copies the state to a file while the judge goes on.
 
 use std::fmt;
-use std::fs::File;
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +13,7 @@ use crate::output::Output;
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to save it. A file that is there is replaced only once the new one is whole
+    /// Where to save it. A file that is there is replaced only once the new one is whole, and never by an earlier one
     file: PathBuf,
 }
 
@@ -38,9 +37,9 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     let (cluster, writer) = (office.cluster.genesis.cluster, BufWriter::new(draft.as_file()));
     let position = peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
 
-    draft.as_file().sync_all()?;
-    let bytes = draft.persist(&file)?.metadata()?.len();
-    File::open(dir)?.sync_all()?;
+    tollgate_judge::keep_backup(draft.path(), &file)
+        .with_context(|| format!("cannot save {}", file.display()))?;
+    let bytes = draft.keep()?.0.metadata()?.len();
     output.print(&Report { file, replica, index: position.index, bytes })
 }
 

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use tollgate_protocol::{ClusterId, Settings, Terms};
 use tollgate_wire::{Addresses, Founding};
 
-use super::{USUAL_SHARE, parse_host, parse_share, replicas};
+use super::{USUAL_SHARE, hosts, parse_host, parse_share, replicas};
 use crate::output::{Output, span};
 
 /// Make the keys and the cluster file for five hosts
@@ -69,7 +69,12 @@ struct Replica {
 
 pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
     let cluster_file = Founding::cluster_path(dir);
-    ensure!(!cluster_file.exists(), "{} holds a cluster already; use another --dir", dir.display());
+    // `up` would take the keys for its own.
+    let is_taken = cluster_file.exists() || crate::up::Plan::read(dir)?.is_some();
+    ensure!(!is_taken, "{} holds a cluster already; use another --dir", dir.display());
+    for (count, at) in args.hosts.iter().enumerate() {
+        hosts::refuse_shared(at, replicas().zip(&args.hosts).take(count))?;
+    }
     // A cheater with many accounts could take nearly all open seats, and pass its own lies.
     let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
     let window_ms = args.challenge_window.map(|it| it.as_millis().try_into()).transpose()?;

@@ -2,11 +2,15 @@
 
 use std::fmt;
 
-use tollgate_protocol::{Credits, PartyKey};
+use anyhow::Context;
+use tollgate_protocol::{Credits, PartyKey, Total};
 
 use super::Office;
 use crate::output::Output;
 use crate::patience::patiently;
+use crate::raise::raise;
+
+const ISSUED: &str = "the credits have been issued, so do not repeat this; only the report failed";
 
 /// Give a party credits, opening its account if need be
 #[derive(clap::Args)]
@@ -38,18 +42,22 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.party()?;
-    let funds = async || {
-        let account = patiently(operator.client().account(to)).await?;
-        anyhow::Ok(account.map(|account| account.funds).unwrap_or_default())
-    };
-    let total = match total {
-        Some(total) => Credits(total),
-        None => funds().await?.total_issued + Credits(add.unwrap_or_default()),
-    };
-    let unknown =
-        format!("the credits may have been issued; to be sure, repeat with --total {total}");
-    patiently(operator.issue(to, total)).await.map_err(|error| error.context(unknown))??;
-    let funds = funds().await?;
+    if let Some(total) = total {
+        let unknown =
+            format!("the credits may have been issued; to be sure, repeat with --total {total}");
+        patiently(operator.issue(to, Credits(total))).await.context(unknown)??;
+    } else {
+        let unknown = |total| {
+            format!(
+                "the credits may have been issued, so do not repeat --add; if nothing else has \
+                 been issued to this key meanwhile, repeat with --total {total}"
+            )
+        };
+        let amount = Credits(add.unwrap_or_default());
+        raise(&operator, Total::Issued(to), |_| Ok(amount), unknown).await?;
+    }
+    let account = patiently(operator.client().account(to)).await.context(ISSUED)?;
+    let funds = account.map(|account| account.funds).unwrap_or_default();
     output.print(&Report { to, total_issued: funds.total_issued, balance: funds.balance })
 }
 

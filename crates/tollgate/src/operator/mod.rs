@@ -4,6 +4,7 @@ mod audits;
 mod backup;
 mod hand_over;
 mod hashes;
+mod hosts;
 mod init;
 mod issue;
 mod permit;
@@ -19,7 +20,7 @@ mod wait;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tollgate_client::{Client, Party};
 use tollgate_judge::Peers;
 use tollgate_protocol::Identity;
@@ -68,7 +69,15 @@ enum Command {
 pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let open = || Office::open(dir.clone());
-    runtime.block_on(async {
+    let calls_the_judge = !matches!(
+        command,
+        Command::Init(_)
+            | Command::Status
+            | Command::Wait(_)
+            | Command::Restore(_)
+            | Command::Replace(_)
+    );
+    let outcome = runtime.block_on(async {
         match command {
             Command::Init(args) => init::execute(args, &dir, output),
             Command::Status => status::execute(&open()?, output),
@@ -76,7 +85,7 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Wait(args) => wait::execute(&args, &open()?, output),
             Command::HandOver(args) => hand_over::execute(args, &open()?, output).await,
             Command::Backup(args) => backup::execute(args, &open()?, output).await,
-            Command::Restore(args) => restore::execute(args, &open()?, output),
+            Command::Restore(args) => restore::execute(args, open, output),
             Command::Replace(args) => replace::execute(args, &open()?, output),
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Salvage(args) => salvage::execute(args, &open()?, output).await,
@@ -85,6 +94,14 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Audits(args) => audits::execute(args, &open()?, output).await,
             Command::Permit(args) => permit::execute(args, &open()?, output).await,
             Command::Register(args) => register::execute(args, &open()?, output).await,
+        }
+    });
+    // Every release answers over HTTP, so that can tell why the other ports would not.
+    outcome.map_err(|error| {
+        let office = calls_the_judge.then(open).and_then(Result::ok);
+        match office.and_then(|office| status::survey(&office.cluster).other_releases()) {
+            Some(note) => anyhow!("{error:#}. {note}"),
+            None => error,
         }
     })
 }

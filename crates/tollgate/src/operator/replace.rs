@@ -5,13 +5,15 @@
 //! signed with a new serial even if it is the same, so that the newcomer outranks every earlier process.
 
 use std::fmt;
+use std::fs::File;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::ensure;
-use tollgate_wire::{Addresses, Founding, ReplicaId};
+use anyhow::{Context, bail, ensure};
+use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
-use super::{Office, parse_host, replica_parser, status};
+use super::status::{self, Occupant};
+use super::{Office, hosts, parse_host, replica_parser, replicas};
 use crate::output::Output;
 
 /// Prepare an empty replica to take the place of a lost one; it needs the operator's key
@@ -39,11 +41,18 @@ struct Report {
 }
 
 pub fn execute(Args { replica, at }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
-    let (dir, mut cluster) = (&office.dir, office.cluster.clone());
-    let is_lost = status::survey(&cluster).replicas[replica as usize].status.is_none();
-    ensure!(is_lost, "replica {replica} is still running; stop it first");
-
+    let dir = &office.dir;
     let cluster_file = Founding::cluster_path(dir);
+    // The whole file is written back, so no other move may come between the read and the write.
+    let lock = File::open(dir).and_then(|lock| lock.lock().map(|()| lock));
+    let _lock = lock.with_context(|| format!("cannot lock {}", dir.display()))?;
+    let mut cluster = Cluster::read(&cluster_file)?;
+    let is_lost = status::survey(&cluster).running().all(|it| it != replica);
+    ensure!(is_lost, "replica {replica} is still running; stop it first");
+    if let Some(at) = &at {
+        refuse_taken(&cluster, replica, at)?;
+    }
+
     let moved = at.is_some();
     let at = at.unwrap_or_else(|| cluster.replicas[replica as usize].clone());
     cluster.relocate(&office.operator()?, replica, at, SystemTime::now())?;
@@ -51,6 +60,20 @@ pub fn execute(Args { replica, at }: Args, office: &Office, output: Output) -> a
     let address = cluster.replicas[replica as usize].parties.clone();
     let key = Founding::replica_path(dir, replica);
     output.print(&Report { replica, address, moved, cluster_file, key })
+}
+
+/// Fails if `at` is another replica's than `replica`'s. A relocation is gossiped for good, so a slip
+/// must be caught before it is signed.
+fn refuse_taken(cluster: &Cluster, replica: ReplicaId, at: &Addresses) -> anyhow::Result<()> {
+    // The file may list a tunnel to the address that was signed.
+    let signed = cluster.relocations.iter().map(|it| (it.replica, &it.to));
+    let known = replicas().zip(&cluster.replicas).chain(signed);
+    hosts::refuse_shared(at, known.filter(|&(other, _)| other != replica))?;
+    // A host can have addresses that no name shows, and the file can have missed a move.
+    match status::occupant(cluster, at).filter(|&it| it != Occupant::Replica(replica)) {
+        Some(occupant) => bail!("{occupant} answers at {}; give another HOST:PORT", at.parties),
+        None => Ok(()),
+    }
 }
 
 impl fmt::Display for Report {

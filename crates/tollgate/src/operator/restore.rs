@@ -2,10 +2,8 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
-use tollgate_protocol::TERMS_PER_EPOCH;
 
 use super::{Office, status};
 use crate::output::Output;
@@ -30,15 +28,21 @@ struct Report {
     index: u64,
 }
 
-pub fn execute(Args { file, data }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+pub fn execute(
+    Args { file, data }: Args,
+    open: impl FnOnce() -> anyhow::Result<Office>,
+    output: Output,
+) -> anyhow::Result<()> {
+    // Before anything can fail, since five empty disks would found an empty judge. The restore reports any error.
+    _ = tollgate_judge::begin_restore(&data);
+    let office = open()?;
     ensure!(
-        status::survey(&office.cluster).replicas.iter().all(|replica| replica.status.is_none()),
-        "a replica is running. One lost disk needs no backup: start its replica on an empty one. \
+        status::survey(&office.cluster).running().next().is_none(),
+        "a replica is running. One lost disk needs no backup: its replica copies the state from the others, \
+         once this directory has no file `restore-unfinished`. \
          To roll the whole judge back, first stop all five"
     );
-    // Nobody knows the lost judge's last term. Its epoch was an earlier second's, or the first.
-    let term = UNIX_EPOCH.elapsed()?.as_secs() * TERMS_PER_EPOCH;
-    let position = tollgate_judge::restore(office.cluster.genesis.cluster, &file, &data, term);
+    let position = tollgate_judge::restore(&office.cluster.genesis, &file, &data);
     let position = position.with_context(|| format!("cannot restore {}", file.display()))?;
     output.print(&Report { data, index: position.index })
 }

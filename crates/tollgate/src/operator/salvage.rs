@@ -1,7 +1,6 @@
 //! Goes on from what is left, once three disks or more are lost.
 
 use std::fmt;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
@@ -59,7 +58,8 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     );
     // The lost disks may have been in a later epoch than these, but not in a later second's.
     let term = reports.iter().map(|(_, report)| report.term).max().unwrap_or_default();
-    let epoch = UNIX_EPOCH.elapsed()?.as_secs().max(term / TERMS_PER_EPOCH + 1);
+    let epoch = peers.epoch_by_clocks().await.context("cannot read all five hosts' clocks")?;
+    let epoch = epoch.max(term / TERMS_PER_EPOCH + 1);
     let order = Salvage { boot: best.boot, term: epoch.saturating_mul(TERMS_PER_EPOCH) };
     let order = operator.sign(office.cluster.genesis.cluster, order);
     patiently(peers.salvage(*replica, &order)).await??;

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tollgate_judge::OUR_FORMAT;
+use tollgate_protocol::ClusterId;
 use tollgate_wire::{Addresses, Cluster, REPLICAS, ReplicaId};
 
 use super::{Office, replicas};
@@ -26,11 +28,29 @@ pub struct Replica {
     address: String,
     /// None if it does not answer.
     pub status: Option<Status>,
+    /// Who answers at its address in its place. That is so after a slip in a host's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub occupant: Option<Occupant>,
+}
+
+/// The replica that listens at an address.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Occupant {
+    Replica(ReplicaId),
+    OtherCluster,
 }
 
 /// The part of a replica's `/v1/status` that is shown.
 #[derive(Serialize, Deserialize)]
 pub struct Status {
+    #[serde(skip_serializing)]
+    replica: ReplicaId,
+    /// Earlier releases do not say.
+    #[serde(skip_serializing)]
+    cluster: Option<ClusterId>,
+    /// Nor do they say this.
+    format: Option<u64>,
     role: String,
     term: u64,
     leader: Option<ReplicaId>,
@@ -39,9 +59,39 @@ pub struct Status {
     waiting_because: Option<String>,
 }
 
+impl Status {
+    fn occupant(&self, cluster: &Cluster) -> Occupant {
+        match self.cluster {
+            Some(id) if id != cluster.genesis.cluster => Occupant::OtherCluster,
+            _ => Occupant::Replica(self.replica),
+        }
+    }
+}
+
 impl Report {
+    /// This cluster's replicas that answer, at their own addresses or at another's.
+    pub fn running(&self) -> impl Iterator<Item = ReplicaId> {
+        self.replicas.iter().filter_map(|it| match it.occupant {
+            Some(Occupant::Replica(other)) => Some(other),
+            _ => it.status.as_ref().map(|_| it.replica),
+        })
+    }
+
     pub fn leader(&self) -> anyhow::Result<ReplicaId> {
         self.leader.context("the judge has no leader; see `tollgate operator status`")
+    }
+
+    /// A sentence on the replicas that run another release than this program, if any do.
+    pub fn other_releases(&self) -> Option<String> {
+        let is_other = |status: &Status| status.format != Some(OUR_FORMAT);
+        let others = self.replicas.iter().filter(|it| it.status.as_ref().is_some_and(is_other));
+        let others = Vec::from_iter(others.map(|it| it.replica.to_string())).join(", ");
+        (!others.is_empty()).then(|| {
+            format!(
+                "These replicas run another release than this program: {others}. Parties, \
+                 replicas and commands should all run the judge's"
+            )
+        })
     }
 
     /// The replicas that have rejoined and follow the leader, which is one of them.
@@ -62,10 +112,12 @@ pub fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn survey(cluster: &Cluster) -> Report {
-    let ask = |replica, at: &Addresses| Replica {
-        replica,
-        address: at.parties.clone(),
-        status: status(&at.http),
+    let ask = |replica, at: &Addresses| {
+        let status = status(&at.http);
+        let occupant = status.as_ref().map(|it| it.occupant(cluster));
+        let occupant = occupant.filter(|&it| it != Occupant::Replica(replica));
+        let status = status.filter(|_| occupant.is_none());
+        Replica { replica, address: at.parties.clone(), status, occupant }
     };
     let all: Vec<_> = std::thread::scope(|scope| {
         let asking =
@@ -82,17 +134,31 @@ pub fn survey(cluster: &Cluster) -> Report {
     Report { leader: replicas().filter(leads).find(has_majority), replicas: all }
 }
 
+/// Who answers at `at`, if any replica does.
+pub fn occupant(cluster: &Cluster, at: &Addresses) -> Option<Occupant> {
+    status(&at.http).map(|status| status.occupant(cluster))
+}
+
 fn status(http: &str) -> Option<Status> {
     let request = ureq::get(format!("http://{http}/v1/status"));
     let response = request.config().proxy(None).timeout_global(Some(PATIENCE)).build().call();
     serde_json::from_reader(response.ok()?.into_body().into_reader()).ok()
 }
 
+impl fmt::Display for Occupant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(replica) => write!(f, "replica {replica}"),
+            Self::OtherCluster => write!(f, "a replica of another cluster"),
+        }
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.replicas.iter().map(|replica| replica.address.len()).max().unwrap_or(0);
         write!(f, "replica  {:width$}  role         term     applied  log time", "address")?;
-        for Replica { replica, address, status } in &self.replicas {
+        for Replica { replica, address, status, .. } in &self.replicas {
             write!(f, "\n{replica:<7}  {address:width$}  ")?;
             let Some(Status { role, term, applied, log_time_ms, .. }) = status else {
                 write!(f, "unreachable")?;
@@ -101,11 +167,18 @@ impl fmt::Display for Report {
             let log_time = humantime::format_duration(Duration::from_secs(log_time_ms / 1000));
             write!(f, "{role:11}  {term:4}  {applied:10}  {log_time}")?;
         }
-        for Replica { replica, status, .. } in &self.replicas {
+        for Replica { replica, status, occupant, .. } in &self.replicas {
+            if let Some(occupant) = occupant {
+                write!(
+                    f,
+                    "\nReplica {replica} is not at its address, where {occupant} answers: mend the \
+                     host's name, or see `tollgate operator replace --at`."
+                )?;
+            }
             if let Some(Status { waiting_because: Some(why), .. }) = status {
                 write!(f, "\nReplica {replica} is rejoining: {why}.")?;
             }
         }
-        Ok(())
+        self.other_releases().map_or(Ok(()), |note| write!(f, "\n{note}."))
     }
 }

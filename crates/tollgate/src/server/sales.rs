@@ -160,12 +160,13 @@ impl Sales {
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
         tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
-        let soundness = self.soundness.clone();
+        let (soundness, stopping) = (self.soundness.clone(), server.clone());
         let stop = async move {
             tokio::select! {
                 () = stop => {}
                 () = soundness.condemned() => {}
             }
+            stopping.stop_renewing();
         };
         tokio::select! {
             _ = tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop) => {}
@@ -206,7 +207,11 @@ impl Meters {
             if let Some(why) = server.borrow().as_ref().map_err(String::clone)?.why_full() {
                 return Err(format!("defending, but not selling: {why}"));
             }
-            account.readiness()
+            account.readiness()?;
+            match account.listed_model().is_some_and(|listed| listed != engine.model().root()) {
+                true => Err("defending, but not selling: this key has changed model".to_owned()),
+                false => Ok(()),
+            }
         });
         meters
     }

@@ -1,8 +1,7 @@
 //! Starting a whole market on this machine.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,9 +9,9 @@ use anyhow::{Context, ensure};
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
 use tollgate_protocol::{Act, Credits, MILLION, Manifest, Permit, Refusal, Terms};
-use tollgate_wire::Founding;
+use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
-use super::plan::{Plan, Wishes};
+use super::plan::{Plan, Wishes, write_whole};
 use crate::gateway::{ApiKeys, read_api_keys};
 
 /// The name of the key whose credits the API key spends.
@@ -129,11 +128,24 @@ fn lay_out(
     // A model that cannot be had must not leave half a cluster behind.
     let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
     let program = std::env::current_exe()?;
-    let layout = Layout::open(dir, program, ports, wishes.settings(&manifest), Terms::default())?;
+    let (settings, prepare) = (wishes.settings(&manifest), || prepare_to_found(dir, plan));
+    let layout = Layout::open_with(dir, program, ports, settings, Terms::default(), prepare)?;
     let _ = fs::remove_file(Layout::roster_path(dir));
     wishes.check_settings(dir, layout.cluster().genesis.settings)?;
     plan.write(dir)?;
     Ok((layout, manifest))
+}
+
+/// The plan is written first and the cluster file last. So keys beside a plan, with no cluster file
+/// and no node's data, are those of a start that was cut short, and nothing rests on them.
+fn prepare_to_found(dir: &Path, plan: &Plan) -> anyhow::Result<()> {
+    let was_cut_short = Plan::read(dir)?.is_some() && !dir.join("data").try_exists()?;
+    let replicas = (0..REPLICAS as ReplicaId).map(|replica| Founding::replica_path(dir, replica));
+    for key in replicas.chain([Founding::operator_path(dir)]).filter(|key| key.exists()) {
+        ensure!(was_cut_short, "{} is another cluster's key; use a new --dir", key.display());
+        fs::remove_file(key)?;
+    }
+    plan.write(dir)
 }
 
 fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Vec<Node>> {
@@ -221,8 +233,7 @@ fn api_key(layout: &Layout) -> anyhow::Result<(String, PathBuf)> {
     let (path, user) = (layout.dir().join("api-keys.json"), Layout::key_path(Path::new(""), USER));
     if !path.exists() {
         let key = format!("sk-tollgate-{}", hex::encode(tollgate_wire::random::<16>()));
-        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-        serde_json::to_writer_pretty(file, &ApiKeys::from([(key, user.clone())]))?;
+        write_whole(&path, &ApiKeys::from([(key, user.clone())]))?;
     }
     let found = read_api_keys(&path)?.into_iter().find(|(_, file)| *file == user);
     let (key, _) =

@@ -2,6 +2,7 @@
 //! no flags.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ pub struct Wishes {
     /// Honest servers [default: 1]
     #[arg(long, value_name = "N")]
     pub servers: Option<u8>,
+    // Cheaters give the watchers lies to overturn; there is no gain to measure. They are off by
+    // default, since they sell wrong answers. Add some to watch games. No journal entry covers this
+    // flag; see docs/protocol.md.
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
@@ -43,6 +47,10 @@ pub struct Wishes {
     /// [default: twice the challenge window, or what four answers of the whole context need]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub horizon: Option<Duration>,
+    // A flood cannot bury a lie that is drawn for an audit: at a share of 5%, all 28 drawn lies of
+    // 600 fell in a flood of 32 times a watcher's pace. They are off here, unlike in
+    // `operator init`, and no reason is recorded. Turn them on to try audits, or if the watchers
+    // cannot check every answer. See journal/auditors.md.
     /// The share of answers that the judge draws for an audit, from 0 to 1 [default: 0]
     #[arg(long, value_name = "X", value_parser = crate::watcher::share)]
     pub audit_share: Option<f64>,
@@ -145,8 +153,18 @@ impl Plan {
     }
 
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
-        Ok(fs::write(dir.join(Self::FILE), serde_json::to_vec_pretty(self)?)?)
+        write_whole(&dir.join(Self::FILE), self)
     }
+}
+
+/// Saves JSON that only its owner can read. A kill leaves the file whole, or as it was.
+pub(super) fn write_whole(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let dir = path.parent().expect("it is in the cluster's directory");
+    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+    draft.write_all(&serde_json::to_vec_pretty(value)?)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    Ok(fs::File::open(dir)?.sync_all()?)
 }
 
 #[cfg(test)]

@@ -1,9 +1,13 @@
 //! Where a restarted watcher takes up its checks. Losing it costs only the time to check again.
 //!
 //! A bookmark that is wrong would let lies pass unchecked. So it is sealed with a hash, which also
-//! covers all that its numbers depend on, and one whose seal does not fit counts as lost.
+//! covers all that its numbers depend on, and one whose seal does not fit counts as lost. So does one
+//! that names a claim which the judge no longer has under the same number, or a place that its log has lost.
+//!
+//! It also hands on the *finds*: claims that a replay showed wrong, and that were being challenged. The next
+//! life challenges those with no replay. So a life that has a reason to doubt its replays leaves none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,8 +16,10 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::sync::watch;
 use tollgate_advocate::thread_time;
-use tollgate_protocol::{AnswerNo, ClusterId, PartyKey, Root};
+use tollgate_client::{Client, Landmark};
+use tollgate_protocol::{AnswerId, AnswerNo, ClusterId, LogTime, PartyKey, Root, Transcript};
 use tollgate_watcher::{Checked, Progress, Words};
+use tollgate_wire::Cursor;
 
 /// A watcher that is restarted every second still gets on.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
@@ -37,12 +43,33 @@ pub struct Watch {
     pub share: f64,
 }
 
+/// The very claim that was found wrong. The id stands for the order, and the root for the answer to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Find {
+    id: AnswerId,
+    root: Root,
+}
+
+impl Find {
+    pub fn of(transcript: &Transcript) -> Self {
+        Self { id: transcript.id, root: transcript.root }
+    }
+}
+
+type Finds = BTreeMap<AnswerNo, Find>;
+
 /// Every answer before `frontier` has been dealt with, but for the `exceptions`. So has every one in `checked`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Mark {
     frontier: AnswerNo,
     exceptions: BTreeSet<AnswerNo>,
     checked: Words,
+    /// The wrong answers to challenge at once, on either side of the frontier.
+    finds: Finds,
+    /// The numbers hold for a judge that still has all of these.
+    landmarks: BTreeSet<Landmark>,
+    /// And the verdicts hold for one that still has this.
+    place: Option<Cursor>,
 }
 
 pub struct Bookmark {
@@ -54,6 +81,12 @@ pub struct Bookmark {
     checked: Checked,
     /// Wrong answers that still stand. The judge may not have heard of their challenges yet.
     accused: Mutex<BTreeSet<AnswerNo>>,
+    /// What the next life may challenge with no replay.
+    finds: Mutex<Finds>,
+    /// Held while the file is replaced.
+    writing: Mutex<()>,
+    /// Who is told of the answers.
+    client: Option<Client>,
 }
 
 impl Bookmark {
@@ -78,7 +111,41 @@ impl Bookmark {
         }
         let found = found.unwrap_or_default();
         let checked = Checked::from_words(found.checked.clone());
-        Ok(Self { file, watch, found, checked, accused: Mutex::default() })
+        let finds = Mutex::new(found.finds.clone());
+        let (accused, writing) = Default::default();
+        Ok(Self { file, watch, found, checked, finds, accused, writing, client: None })
+    }
+
+    /// Whether any weights in `cache` have been made since its file was written. Those may have replaced rotten ones.
+    pub fn predates_weights_in(&self, cache: &Path) -> bool {
+        let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+        let paths = |folder: &Path| {
+            Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()))
+                .into_iter()
+        };
+        let all = paths(cache).flat_map(|path| paths(&path).chain([path]));
+        let weights = all.filter(|path| path.extension().is_some_and(|it| it == "weights"));
+        weights.filter_map(|path| modified(&path)).max() > self.file.as_deref().and_then(modified)
+    }
+
+    /// Forgets what it has found if the judge has lost any of those answers, which a watcher that was
+    /// down cannot have noticed. From now on it saves the landmarks of `client`.
+    pub async fn held_to(mut self, client: &Client) -> Self {
+        let mut holds = true;
+        for &landmark in &self.found.landmarks {
+            holds = holds && client.still_has(landmark).await;
+        }
+        if let Some(place) = self.found.place {
+            holds = holds && client.still_has_place(place).await;
+        }
+        if !holds {
+            tracing::warn!(
+                "the judge has lost answers that its bookmark had passed, or their verdicts; \
+                 checking every open answer again"
+            );
+            (self.found, self.checked, self.finds) = Default::default();
+        }
+        Self { client: Some(client.clone()), ..self }
     }
 
     /// Has the next life find no bookmark, whatever this one still saves. A judge that has lost
@@ -96,19 +163,66 @@ impl Bookmark {
         &self.checked
     }
 
+    /// The answers that earlier lives have left to be challenged, oldest first.
+    pub fn earlier_finds(&self) -> Vec<AnswerNo> {
+        self.found.finds.keys().copied().collect()
+    }
+
+    /// Whether this is the claim that was found wrong under that number, by a replay that is still trusted.
+    pub fn has_find(&self, answer: AnswerNo, find: Find) -> bool {
+        self.finds().get(&answer) == Some(&find)
+    }
+
     /// The first answer that may not have been dealt with.
     pub fn start(&self) -> AnswerNo {
         self.found.exceptions.first().copied().unwrap_or(self.found.frontier)
     }
 
     /// Whether an earlier life has dealt with `answer`.
-    pub fn has_passed(&self, answer: AnswerNo) -> bool {
+    fn has_passed(&self, answer: AnswerNo) -> bool {
         answer < self.found.frontier && !self.found.exceptions.contains(&answer)
+    }
+
+    /// Whether this life is to check `answer`. A lie that an audit has found need not be in the share.
+    pub fn selects(&self, answer: AnswerNo, is_in_share: impl FnOnce() -> bool) -> bool {
+        self.found.exceptions.contains(&answer)
+            || self.found.finds.contains_key(&answer)
+            || (!self.has_passed(answer) && is_in_share())
     }
 
     /// Keeps the bookmark from passing `answer`.
     pub fn hold(&self, answer: AnswerNo) {
         self.accused().insert(answer);
+    }
+
+    /// Has the next life challenge `answer` at once, if the replay `is_trusted`. That is asked under the
+    /// lock, so that no find slips in behind [`forget_finds`](Self::forget_finds).
+    pub fn hand_on(&self, answer: AnswerNo, find: Find, is_trusted: impl FnOnce() -> bool) {
+        let mut finds = self.finds();
+        if is_trusted() {
+            finds.insert(answer, find);
+        }
+    }
+
+    /// Has the next life replay `answer` in its turn, before any challenge.
+    pub fn put_back(&self, answer: AnswerNo) {
+        self.finds().remove(&answer);
+    }
+
+    /// Puts back every find, and says whether there was any. The file has them until it is written again.
+    pub fn forget_finds(&self) -> bool {
+        !std::mem::take(&mut *self.finds()).is_empty()
+    }
+
+    /// Takes the finds that have been put back out of the file. It blocks.
+    pub fn erase_forgotten_finds(&self) {
+        let Some(file) = &self.file else { return };
+        let _writing = self.writing.lock().expect("no holder panics");
+        let mark = fs::read(file).ok().and_then(|bytes| self.watch.unseal(&bytes));
+        // A full disk has no room for another bookmark.
+        if mark.is_none_or(|mark| self.write(file, mark).is_err()) {
+            let _ = fs::remove_file(file);
+        }
     }
 
     pub fn holds(&self, answer: AnswerNo) -> bool {
@@ -117,6 +231,7 @@ impl Bookmark {
 
     /// Lets it pass. Says whether it was held.
     pub fn release(&self, answer: AnswerNo) -> bool {
+        self.finds().remove(&answer);
         let was_held = self.accused().remove(&answer);
         if was_held {
             self.checked.insert(answer);
@@ -136,7 +251,9 @@ impl Bookmark {
             // In this order, since the watcher drops from the set what its frontier has passed.
             let checked = self.checked.words();
             let frontier = progress.borrow().frontier;
-            let mark = Mark { checked, ..self.mark(frontier) };
+            let mut mark = Mark { checked, ..self.mark(frontier) };
+            mark.landmarks.extend(self.client.iter().flat_map(Client::landmarks));
+            mark.place = self.client.as_ref().and_then(Client::place).max(self.found.place);
             if mark == saved {
                 continue;
             }
@@ -165,21 +282,33 @@ impl Bookmark {
             self.accused().range(..furthest).take(MOST_EXCEPTIONS + 1).copied(),
         );
         exceptions.extend(self.found.exceptions.range(frontier..));
+        let finds = self.finds().iter().take(MOST_EXCEPTIONS).map(|(&no, &it)| (no, it)).collect();
         let frontier = exceptions.iter().nth(MOST_EXCEPTIONS).copied().unwrap_or(furthest);
         exceptions.retain(|&answer| answer < frontier);
-        Mark { frontier, exceptions, checked: Words::new() }
+        Mark { frontier, exceptions, finds, ..Mark::default() }
     }
 
     /// A write that is torn or lost leaves an older bookmark or none, so it need not be synced.
     fn save(&self, mark: &Mark) -> std::io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
+        let _writing = self.writing.lock().expect("no holder panics");
+        self.write(file, mark.clone())
+    }
+
+    /// Finds may have been put back since `mark` was made.
+    fn write(&self, file: &Path, mut mark: Mark) -> std::io::Result<()> {
+        mark.finds.retain(|&answer, &mut find| self.has_find(answer, find));
         let draft = file.with_extension("new");
-        fs::write(&draft, self.watch.seal(mark))?;
+        fs::write(&draft, self.watch.seal(&mark))?;
         fs::rename(draft, file)
     }
 
     fn accused(&self) -> MutexGuard<'_, BTreeSet<AnswerNo>> {
         self.accused.lock().expect("no holder panics")
+    }
+
+    fn finds(&self) -> MutexGuard<'_, Finds> {
+        self.finds.lock().expect("no holder panics")
     }
 }
 
@@ -188,10 +317,22 @@ fn file_in(data: &Path, cluster: ClusterId) -> PathBuf {
 }
 
 impl Watch {
-    /// A line with the frontier and the exceptions, one for each word of checked answers, and one with the hash.
+    /// A line with the frontier and the exceptions, one with the landmarks, one with the place and the finds,
+    /// one for each word of checked answers, and one with the hash.
     fn seal(&self, mark: &Mark) -> String {
         let numbers = [&mark.frontier].into_iter().chain(&mark.exceptions);
         let mut lines = Vec::from_iter(numbers.map(|answer| answer.0.to_string())).join(" ");
+        lines.push('\n');
+        lines.extend(mark.landmarks.iter().map(
+            |Landmark { answer, window_closes_at, id, root }| {
+                format!("{} {} {id} {root};", answer.0, window_closes_at.0)
+            },
+        ));
+        lines.push('\n');
+        lines.extend(mark.place.map(|Cursor { index, seal }| format!("{index} {seal:x}")));
+        lines.extend(
+            mark.finds.iter().map(|(no, Find { id, root })| format!(";{} {id} {root}", no.0)),
+        );
         lines.extend(mark.checked.iter().map(|(word, bits)| format!("\n{word} {bits:x}")));
         let Self { cluster, epoch, model, key, share } = self;
         let covered = format!("{cluster} {epoch} {model} {key} {share} {lines}");
@@ -206,7 +347,29 @@ impl Watch {
             let (word, bits) = line.split_once(' ')?;
             Some((word.parse().ok()?, u64::from_str_radix(bits, 16).ok()?))
         };
+        let landmark = |text: &str| {
+            let mut fields = text.split(' ');
+            Some(Landmark {
+                answer: AnswerNo(fields.next()?.parse().ok()?),
+                window_closes_at: LogTime(fields.next()?.parse().ok()?),
+                id: fields.next()?.parse().ok()?,
+                root: fields.next()?.parse().ok()?,
+            })
+        };
+        let find = |text: &str| {
+            let mut fields = text.split(' ');
+            let answer = AnswerNo(fields.next()?.parse().ok()?);
+            Some((
+                answer,
+                Find { id: fields.next()?.parse().ok()?, root: fields.next()?.parse().ok()? },
+            ))
+        };
+        let landmarks = lines.next()?.split_terminator(';').map(landmark).collect::<Option<_>>()?;
+        let mut fields = lines.next()?.split(';');
         let mark = Mark {
+            landmarks,
+            place: word(fields.next()?).map(|(index, seal)| Cursor { index, seal }),
+            finds: fields.map(find).collect::<Option<_>>()?,
             frontier: numbers.next()??,
             exceptions: numbers.collect::<Option<_>>()?,
             checked: lines.map_while(word).collect(),
@@ -226,6 +389,15 @@ mod tests {
 
     fn save(bookmark: &Bookmark, frontier: u64) {
         bookmark.save(&bookmark.mark(AnswerNo(frontier))).unwrap();
+    }
+
+    fn find() -> Find {
+        Find { id: AnswerId([7; 32]), root: Root::from([8; 32]) }
+    }
+
+    fn accuse(bookmark: &Bookmark, answer: u64) {
+        bookmark.hold(AnswerNo(answer));
+        bookmark.hand_on(AnswerNo(answer), find(), || true);
     }
 
     fn left_of(bookmark: &Bookmark, count: u64) -> Vec<u64> {
@@ -309,6 +481,86 @@ mod tests {
     }
 
     #[test]
+    fn a_restart_checks_a_wrong_answer_that_still_stands_though_it_is_not_in_the_share() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let bookmark = open();
+        bookmark.hold(AnswerNo(5));
+        save(&bookmark, 9);
+        let selected = [5, 6, 9].map(|answer| open().selects(AnswerNo(answer), || false));
+        assert_eq!(selected, [true, false, false]);
+    }
+
+    #[test]
+    fn finds_on_both_sides_of_the_frontier_are_handed_on_until_a_life_has_dealt_with_them() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let finds = || Vec::from_iter(open().earlier_finds().iter().map(|answer| answer.0));
+        let first = open();
+        [2, 5, 20, 30, 40].into_iter().for_each(|answer| accuse(&first, answer));
+        first.release(AnswerNo(40));
+        save(&first, 9);
+        assert_eq!(finds(), [2, 5, 20, 30]);
+        assert!(open().selects(AnswerNo(20), || false));
+        save(&open(), 0);
+        let third = open();
+        assert!(third.has_find(AnswerNo(20), find()));
+        for other in
+            [Find { id: AnswerId([0; 32]), ..find() }, Find { root: watch(1).model, ..find() }]
+        {
+            assert!(!third.has_find(AnswerNo(20), other));
+        }
+        third.release(AnswerNo(2));
+        third.put_back(AnswerNo(20));
+        save(&third, 0);
+        assert_eq!(finds(), [5, 30]);
+    }
+
+    #[test]
+    fn a_lie_that_is_put_back_or_was_found_in_doubt_or_by_no_replay_is_checked_again() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let bookmark = open();
+        [2, 5].into_iter().for_each(|answer| accuse(&bookmark, answer));
+        bookmark.put_back(AnswerNo(2));
+        [6, 7].into_iter().for_each(|answer| bookmark.hold(AnswerNo(answer)));
+        bookmark.hand_on(AnswerNo(6), find(), || false);
+        save(&bookmark, 9);
+        assert_eq!(open().earlier_finds(), [AnswerNo(5)]);
+        assert_eq!(left_of(&open(), 9), [2, 5, 6, 7]);
+    }
+
+    /// W40.
+    #[test]
+    fn a_bookmark_knows_when_the_weights_have_been_imported_again() {
+        let [data, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let bookmark = Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        save(&bookmark, 9);
+        fs::create_dir(cache.path().join("model")).unwrap();
+        let weights = fs::File::create(cache.path().join("model/1.weights")).unwrap();
+        let (now, hour) = (std::time::SystemTime::now(), Duration::from_secs(3600));
+        for (made_at, is_newer) in [(now - hour, false), (now + hour, true)] {
+            weights.set_modified(made_at).unwrap();
+            assert_eq!(bookmark.predates_weights_in(cache.path()), is_newer);
+        }
+    }
+
+    #[test]
+    fn forgotten_finds_leave_the_file_at_once_and_no_save_that_was_under_way_brings_them_back() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let bookmark = open();
+        accuse(&bookmark, 5);
+        save(&bookmark, 9);
+        let under_way = bookmark.mark(AnswerNo(9));
+        assert!(bookmark.forget_finds());
+        bookmark.erase_forgotten_finds();
+        assert_eq!((open().earlier_finds(), left_of(&open(), 9)), (vec![], vec![5]));
+        bookmark.save(&under_way).unwrap();
+        assert_eq!(open().earlier_finds(), []);
+    }
+
+    #[test]
     fn no_wrong_answer_is_passed_for_want_of_room() {
         let data = tempfile::tempdir().unwrap();
         let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
@@ -325,7 +577,7 @@ mod tests {
         let (data, watch) = (tempfile::tempdir().unwrap(), watch(1));
         let open = |watch| Bookmark::open(Some(data.path()), watch).unwrap();
         let bookmark = open(watch);
-        bookmark.hold(AnswerNo(5));
+        accuse(&bookmark, 5);
         save(&bookmark, 12);
         assert_eq!(left_of(&open(watch), 13), [5, 12]);
         for other in [

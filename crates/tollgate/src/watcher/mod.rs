@@ -14,7 +14,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
-use tollgate_client::Party;
+use tollgate_client::{Client, Party};
 use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{
     AccountView, AnswerNo, By, Credits, Refusal, Side, Speed, Status, Transcript,
@@ -22,7 +22,7 @@ use tollgate_protocol::{
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
-use self::bookmark::{Bookmark, Watch};
+use self::bookmark::{Bookmark, Find, Watch};
 use self::seat::Seat;
 use crate::account::Account;
 use crate::device::Hardware;
@@ -35,6 +35,8 @@ use crate::soundness::Soundness;
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
 /// so this has a refund for each.
 const REFUND_PERCENT: u8 = 10;
+/// Finds are read so many at a time, so that the oldest are challenged before the last have come.
+const FINDS_AT_ONCE: usize = 128;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,6 +56,10 @@ pub struct Args {
     #[arg(long)]
     model: ModelName,
 
+    // A bookmark spares a restarted watcher the answers that it has checked. The gain over having
+    // none was not measured. It is off until a directory is named; no other reason is recorded.
+    // Give one to any watcher that may restart, as deploy/watcher.toml does. See
+    // journal/bug-W15-skipped-lies.md.
     /// Where to note how far it has got [default: check every open answer again after a restart]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -62,6 +68,10 @@ pub struct Args {
     #[arg(long, default_value = "1", value_parser = share)]
     share: f64,
 
+    // With no seat, a watcher risks no seat's bond and is given no new audits; that gain was not
+    // measured. It is off by default because only audits are paid, and a model needs auditors. Turn
+    // it on, with `--share 0`, before stopping for good or changing the model. See
+    // journal/auditors.md.
     /// Take no seat for the model's audits, and leave any that this key has
     #[arg(long)]
     no_seat: bool,
@@ -71,6 +81,10 @@ pub struct Args {
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
 
+    // Spares the judge this watcher's feed of claims. With 200 feeds at 1,000 purchases a second,
+    // the replicas used 3.21 cores in place of 3.57, but the oldest claim was 3.1 s old in place of
+    // 0.09 s. It is off by default because it needs a mirror that relays. Turn it on when many
+    // watchers load the judge, and windows last a minute or more. See journal/mirrors.md.
     /// A mirror to take the claims from, as http://HOST:PORT. The judge confirms them, and takes the
     /// mirror's place if that lies or lags [default: take them from the judge]
     #[arg(long, value_name = "URL")]
@@ -115,6 +129,7 @@ async fn start(
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
+    let has_file = !matches!(args.model, ModelName::Tiny);
     let (model, manifest) = load(&client, args.model).await?;
     let watch = Watch {
         cluster: client.cluster(),
@@ -123,7 +138,11 @@ async fn start(
         key: party.key(),
         share: args.share,
     };
-    let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), watch)?);
+    let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), watch)?.held_to(&client).await);
+    let catalog = tollgate_catalog::Catalog::from_env();
+    if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
+        disown_finds_now(&bookmark);
+    }
     let obligations =
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
     // First, so that no audit can come after the check.
@@ -131,8 +150,12 @@ async fn start(
     obligations.check(&manifest, args.share == 0.0).await?;
 
     let has_duties = async || obligations.open().await.is_some();
-    let (engine, mut setup) =
-        args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
+    let opened = args.hardware.open(model.clone(), &manifest, has_duties, probes).await;
+    // The last life may have made its finds on what has now failed its test.
+    if !opened.as_ref().is_ok_and(|(engine, _)| engine.device_failure().is_none()) {
+        disown_finds_now(&bookmark);
+    }
+    let (engine, mut setup) = opened?;
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
@@ -143,7 +166,23 @@ async fn start(
     let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
-    fitness(&model, &manifest, probes).await?;
+    let accuse = Arc::new(accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes));
+    let is_in_share = secret_share(party.identity(), args.share);
+    let earlier = bookmark.clone();
+    let select = Arc::new(move |it: &Transcript| earlier.selects(it.answer, || is_in_share(it.id)));
+    let from = bookmark.start();
+    let mirror = link::relay(probes, args.mirror);
+    let identity = party.identity().clone();
+    let checked = bookmark.checked().clone();
+    let config = Config { identity, from, checked, mirror, select, accuse };
+
+    fitness(&model, &manifest, probes).await.inspect_err(|_| disown_finds_now(&bookmark))?;
+    // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
+    // held to its speed anyway, so its finds need not wait for the trial.
+    let is_early = !bookmark.earlier_finds().is_empty() && has_duties().await;
+    if is_early {
+        challenge_finds(&client, &advocate, &bookmark).await;
+    }
     stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
     let speeds =
         block_in_place(|| Speeds::to_declare(&engine, advocate.setup(), Side::Challenger, false));
@@ -158,31 +197,9 @@ async fn start(
         speeds.by_clock
     }));
 
-    let (accuser, accused) = (advocate.clone(), bookmark.clone());
-    let (judged, unchallenged) = (soundness.clone(), Arc::new(AtomicU64::new(0)));
-    let count = unchallenged.clone();
-    let help =
-        "Answers found wrong, and not challenged since this machine has been shown to be wrong";
-    probes.counter("watcher_unchallenged", help, move || count.load(Ordering::Relaxed));
-    let accuse = move |transcript: Arc<Transcript>| {
-        // The next start checks it again.
-        accused.hold(transcript.answer);
-        if judged.fault().is_some() {
-            unchallenged.fetch_add(1, Ordering::Relaxed);
-            return;
-        }
-        tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
-        accuser.challenge(transcript, vec![PartyNo(0)]);
-    };
-    let is_in_share = secret_share(party.identity(), args.share);
-    let earlier = bookmark.clone();
-    let select =
-        Arc::new(move |it: &Transcript| !earlier.has_passed(it.answer) && is_in_share(it.id));
-    let from = bookmark.start();
-    let mirror = link::relay(probes, args.mirror);
-    let identity = party.identity().clone();
-    let checked = bookmark.checked().clone();
-    let config = Config { identity, from, checked, mirror, select, accuse: Arc::new(accuse) };
+    if !is_early {
+        challenge_finds(&client, &advocate, &bookmark).await;
+    }
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
@@ -199,14 +216,76 @@ async fn start(
     let held = seat.clone();
     let watching = async move {
         tokio::select! {
-            result = bookmark.follow(watcher.progress()) => result,
+            result = bookmark.clone().follow(watcher.progress()) => result,
             error = soundness.guard(model) => {
+                disown_finds_now(&bookmark);
                 held.leave().await;
                 Err(error)
             }
         }
     };
     Ok((obligations, seat, watching))
+}
+
+/// Challenges what earlier lives found wrong, with no replay. They had begun to, so this risks nothing that
+/// they did not. A find whose claim the judge does not hold is left to the checks.
+async fn challenge_finds(client: &Client, advocate: &Advocate<Prosecution>, bookmark: &Bookmark) {
+    for answers in bookmark.earlier_finds().chunks(FINDS_AT_ONCE) {
+        let mut standing = client.transcripts_of(answers.to_vec()).await;
+        let now = client.now();
+        standing
+            .retain(|it| it.window_closes_at > now && bookmark.has_find(it.answer, Find::of(it)));
+        let is_gone = |answer: &&AnswerNo| standing.iter().all(|it| it.answer != **answer);
+        answers.iter().filter(is_gone).for_each(|&answer| bookmark.put_back(answer));
+        tracing::info!(
+            finds = standing.len(),
+            "challenging what it had found wrong before this start"
+        );
+        standing.into_iter().for_each(|transcript| advocate.inherit_challenge(transcript.into()));
+    }
+}
+
+/// After a loss that wrong replays would explain, no later life may challenge on their word.
+fn doubt(soundness: &Soundness, bookmark: &Arc<Bookmark>) {
+    soundness.doubt();
+    if bookmark.forget_finds() {
+        // Games must not wait for the disk.
+        let bookmark = bookmark.clone();
+        tokio::task::spawn_blocking(move || bookmark.erase_forgotten_finds());
+    }
+}
+
+/// Returns once the file has no finds, since the process may be about to end.
+fn disown_finds_now(bookmark: &Bookmark) {
+    bookmark.forget_finds();
+    block_in_place(|| bookmark.erase_forgotten_finds());
+}
+
+/// Challenges each wrong answer, unless this machine has been shown to be wrong.
+fn accuser(
+    advocate: Advocate<Prosecution>,
+    bookmark: Arc<Bookmark>,
+    soundness: Arc<Soundness>,
+    probes: &Probes,
+) -> impl Fn(Arc<Transcript>) + use<> {
+    let unchallenged = Arc::new(AtomicU64::new(0));
+    let count = unchallenged.clone();
+    let help =
+        "Answers found wrong, and not challenged since this machine has been shown to be wrong";
+    probes.counter("watcher_unchallenged", help, move || count.load(Ordering::Relaxed));
+    move |transcript| {
+        bookmark.hold(transcript.answer);
+        if soundness.fault().is_some() {
+            unchallenged.fetch_add(1, Ordering::Relaxed);
+            return;
+        }
+        // The next life must not make a challenge that this one holds back.
+        if !advocate.is_too_slow() {
+            bookmark.hand_on(transcript.answer, Find::of(&transcript), || soundness.is_trusted());
+        }
+        tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
+        advocate.challenge(transcript, vec![PartyNo(0)]);
+    }
 }
 
 /// Declares what its games and audits call for, and sees to its seat.
@@ -227,8 +306,9 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
     seat.review(&AccountView { speed, ..account }, speeds.measured, advocate.is_too_slow()).await;
 }
 
-/// A game on an answer before `first_new` is an earlier process's, if it was open at the start or this process
-/// has not accused the answer. That one's weights may have been bad, so to lose it says nothing of this one.
+/// A game on an answer before `first_new` is an earlier process's, if it was open at the start, is on one of that
+/// one's finds, or this process has not accused the answer. That one's weights may have been bad, so to lose it
+/// says nothing of this one.
 fn listener(
     bookmark: Arc<Bookmark>,
     first_new: AnswerNo,
@@ -255,7 +335,10 @@ fn listener(
             answer >= first_new || (bookmark.holds(answer) && !inherited.contains(&answer))
         };
         match notice {
-            Notice::Inherited(answer) => _ = inherited.insert(answer),
+            Notice::Inherited(answer) => {
+                inherited.insert(answer);
+                bookmark.hold(answer);
+            }
             Notice::Audited { transcript, is_right: true } => {
                 passed.fetch_add(1, Ordering::Relaxed);
                 bookmark.checked().insert(transcript.answer);
@@ -264,6 +347,8 @@ fn listener(
                 tracing::info!(id = %transcript.id, answer = %transcript.answer, "fails its audit");
                 failed.fetch_add(1, Ordering::Relaxed);
                 bookmark.hold(transcript.answer);
+                bookmark
+                    .hand_on(transcript.answer, Find::of(&transcript), || soundness.is_trusted());
             }
             Notice::Settled(answer, status) => {
                 if bookmark.release(answer) | inherited.remove(&answer) {
@@ -276,21 +361,28 @@ fn listener(
                     seat.handle_lost_step();
                     soundness.condemn("it has lost a game on a step");
                 }
-                bookmark.release(answer);
-                inherited.remove(&answer);
-                soundness.doubt();
+                doubt(&soundness, &bookmark);
+                // A game that has timed out is resumed, by the next start if not by this one.
+                if by != By::Timeout {
+                    bookmark.release(answer);
+                    inherited.remove(&answer);
+                }
                 tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
             }
             Notice::Refused(answer, _, refusal) => {
                 if refusal == Refusal::Late {
                     bookmark.release(answer);
                 }
+                // If its replays are wrong, the stake is all that bounds these, so they are not handed on.
+                if matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. }) {
+                    bookmark.put_back(answer);
+                }
                 if refusal == Refusal::BadProof {
-                    soundness.doubt();
                     if is_own(answer) {
                         seat.handle_lost_step();
                         soundness.condemn("the judge has refused its proof of a step");
                     }
+                    doubt(&soundness, &bookmark);
                 }
                 // A watcher that is short of stake is refused again and again.
                 if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {

@@ -92,6 +92,8 @@ async fn rot_largest_files(count: usize, places: &[usize]) {
 
     let (mut stopped, mut unharmed) = (0, 0);
     let mut all = files(&judges.data(victim));
+    // An empty file has no bit to flip, and a restored disk lacks the one that marks its birth.
+    all.retain(|file| file.metadata().unwrap().len() > 0);
     all.sort_by_key(|file| Reverse(file.metadata().unwrap().len()));
     for file in all.into_iter().take(count) {
         for &eighths in places {

@@ -101,11 +101,15 @@ impl Judges {
         }
     }
 
-    /// Waits until `replica` has written four times as much log as it keeps under [`short_log`].
+    /// Waits until `replica` has written four times as much log as it keeps under [`short_log`], and has
+    /// purged all that came before.
     pub async fn purges_its_log(&self, replica: usize) {
         let log_bytes = || self.status(replica)?["log_bytes"].as_u64();
         let enough = log_bytes().unwrap() + (4 << 20);
-        until("the log to be purged", async || (log_bytes()? > enough).then_some(())).await;
+        let index = |name| self.status(replica)?[name].as_u64();
+        let before = index("applied").unwrap();
+        let is_purged = async || (log_bytes()? > enough && index("purged")? > before).then_some(());
+        until("the log to be purged", is_purged).await;
     }
 
     /// Waits until `replica` says that it cannot rejoin for want of peers.

@@ -186,6 +186,24 @@ async fn replicas_too_far_behind_for_the_log_catch_up_by_snapshot_and_then_hold_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_laggards_and_two_empty_disks_get_the_state_from_its_one_holder() {
+    let mut judges = Judges::start_with(short_log).await;
+    let traffic = Traffic::start(&judges).await;
+    let [lost, also_lost, holder, laggards @ ..] = judges.by_rank(ALL).await;
+    judges.kill(&laggards);
+    judges.purges_its_log(holder).await;
+    judges.kill(&[lost, also_lost, holder]);
+
+    [lost, also_lost].into_iter().for_each(|replica| judges.boot(replica, Disk::Empty));
+    [holder, laggards[0], laggards[1]].into_iter().for_each(|it| judges.boot(it, Disk::Intact));
+    judges.serving(&ALL).await;
+    for replica in laggards {
+        assert_ne!(judges.status(replica).unwrap()["snapshots_installed"], 0);
+    }
+    traffic.audit(&mut judges, &ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn with_one_replica_lost_for_good_any_other_can_still_restart_on_any_disk() {
     let mut judges = Judges::start().await;
     let traffic = Traffic::start(&judges).await;

@@ -3,6 +3,7 @@
 //! Each test ends with an audit of all that the parties were told. Waiting is always for a
 //! condition; the only sleeps are the lengths of faults.
 
+mod ci;
 mod disks;
 mod heads;
 mod history;
@@ -13,6 +14,7 @@ mod moves;
 mod operator;
 mod pauses;
 mod pruning;
+mod releases;
 mod traffic;
 mod upkeep;
 

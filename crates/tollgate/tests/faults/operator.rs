@@ -1,6 +1,8 @@
 //! The operator's commands, as an operator would use them.
 
 use std::fs;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 use tollgate_cluster::{Node, Ports, Role, Supervisor};
 use tollgate_protocol::Settings;
@@ -62,6 +64,32 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operato
     assert!(operate(dir, &register).unwrap_err().contains("needs the operator's key"));
     write_key(&Founding::operator_path(dir), &party).unwrap();
     assert!(operate(dir, &["issue", &key, "--add", "5"]).unwrap_err().contains("not the key"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overlapping_commands_each_issue_stake_or_unstake_their_whole_amount() {
+    let (judges, party) = (Judges::start().await, new_identity());
+    let (dir, key) = (judges.layout.dir(), party.key().to_string());
+    write_key(&dir.join("party.key"), &party).unwrap();
+    let amounts = ["700", "700", "1000", "700", "1000", "700", "100", "100"];
+    for (arguments, balance) in [
+        (["operator", "issue", &key, "--add"].as_slice(), 20_000),
+        (&["stake", "--key", "party.key"], 0),
+        (&["unstake", "--key", "party.key"], 20_000),
+    ] {
+        for _ in 0..4 {
+            let start = |amount| {
+                let mut command = Command::new(PROGRAM);
+                command.current_dir(dir).env("TOLLGATE_DIR", dir).stdout(Stdio::null());
+                command.args(arguments).arg(amount).spawn().unwrap()
+            };
+            for mut command in amounts.map(start) {
+                assert!(command.wait().unwrap().success());
+            }
+        }
+        let report = judges.operate(&["issue", &key, "--total", "1"]).unwrap();
+        assert_eq!(report["balance"], balance, "after {arguments:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -132,4 +160,89 @@ async fn two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_s
     judges.serving(&[a, b, c]).await;
     traffic.audit(&mut judges, &ALL).await;
     is_shut_out();
+}
+
+#[test]
+fn no_two_replicas_are_founded_on_one_port() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |last| {
+        let hosts = ["127.0.0.1:10", "127.0.0.1:20", "127.0.0.1:30", "127.0.0.1:40", last];
+        operate(dir.path(), &[&["init"], &hosts[..]].concat())
+    };
+    for last in ["127.0.0.1:20", "127.0.0.1:22", "127.0.0.1:18", "localhost:20"] {
+        assert!(init(last).unwrap_err().contains("shares a port with replica 1"), "{last}");
+    }
+    init("127.0.0.1:23").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_is_not_moved_to_anothers_address() {
+    let mut judges = Judges::start().await;
+    judges.kill(&[1]);
+    let cluster = judges.cluster();
+    let replace = |at: &str| judges.operate(&["replace", "1", "--at", at]).unwrap_err();
+    assert!(replace(&cluster.replicas[2].parties).contains("shares a port with replica 2"));
+    assert_eq!(judges.cluster(), cluster);
+
+    // The operator's copy of the file does not know where replica 2 is.
+    let (copy, mut stale) = (tempfile::tempdir().unwrap(), cluster.clone());
+    stale.replicas[2] = cluster.replicas[1].clone();
+    stale.write(&Founding::cluster_path(copy.path())).unwrap();
+    fs::copy(Founding::operator_path(judges.layout.dir()), Founding::operator_path(copy.path()))
+        .unwrap();
+    let (_, port) = cluster.replicas[2].http.rsplit_once(':').unwrap();
+    let at = format!("127.0.0.1:{}", port.parse::<u16>().unwrap() - 2);
+    let refusal = operate(copy.path(), &["replace", "1", "--at", &at]).unwrap_err();
+    assert!(refusal.contains("replica 2 answers at"), "{refusal}");
+
+    // Nor do its replicas count for a cluster that was founded at the same addresses.
+    let genesis = &cluster.genesis;
+    let other = tollgate_wire::found(cluster.replicas.clone(), genesis.settings, genesis.terms);
+    other.unwrap().cluster.write(&Founding::cluster_path(copy.path())).unwrap();
+    assert!(operate(copy.path(), &["status"]).unwrap_err().contains("other_cluster"));
+}
+
+/// An earlier release signed such a move, and a host's name can come to the same.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_whose_address_is_anothers_too_counts_once_and_still_rejoins() {
+    let mut judges = Judges::start().await;
+    judges.kill(&[1]);
+    let (mut cluster, operator) = (judges.cluster(), judges.layout.operator().unwrap());
+    cluster.relocate(&operator, 1, cluster.replicas[2].clone(), SystemTime::now()).unwrap();
+    cluster.write(&Founding::cluster_path(judges.layout.dir())).unwrap();
+    for replica in [0, 3, 4] {
+        let has_heard = async || judges.log(replica).contains("replica 1 is now at").then_some(());
+        until("the move to be taken up", has_heard).await;
+    }
+    judges.kill(&[2]);
+    judges.boot(2, Disk::Intact);
+    judges.serving(&[0, 2, 3, 4]).await;
+
+    let status = until("a leader", async || judges.operate(&["status"]).ok()).await;
+    assert!(status["replicas"][1]["status"].is_null(), "replica 2 was counted twice");
+    assert_eq!(status["replicas"][1]["occupant"]["replica"], 2);
+    assert!(judges.operate(&["wait", "--timeout", "1s"]).unwrap_err().contains("stop none"));
+
+    let at = judges.ports.take_run(3).unwrap().to_string();
+    judges.operate(&["replace", "1", "--at", &at]).unwrap();
+    judges.boot(1, Disk::Empty);
+    judges.operate(&["wait", "--timeout", "60s"]).unwrap();
+}
+
+#[test]
+fn of_two_replacements_at_once_both_are_kept() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let hosts = [(); 7].map(|()| ports.take_run(3).unwrap().to_string());
+    let (dir, hosts) = (dir.path(), hosts.each_ref().map(String::as_str));
+    operate(dir, &[&["init"], &hosts[..5]].concat()).unwrap();
+    let read = || Cluster::read(&Founding::cluster_path(dir)).unwrap();
+    // A lost host that never answers holds each command between its read and its write.
+    let _silent = std::net::TcpListener::bind(&read().replicas[0].http).unwrap();
+    std::thread::scope(|scope| {
+        for (replica, at) in [("3", hosts[5]), ("4", hosts[6])] {
+            scope.spawn(move || operate(dir, &["replace", replica, "--at", at]).unwrap());
+        }
+    });
+    let moved = read().relocations.into_iter().map(|it| it.to.parties);
+    assert_eq!(Vec::from_iter(moved), hosts[5..]);
 }

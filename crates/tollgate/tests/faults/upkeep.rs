@@ -4,6 +4,7 @@ use std::fs;
 
 use tollgate_client::Client;
 use tollgate_protocol::AnswerRef;
+use tollgate_wire::Founding;
 
 use crate::judges::{ALL, Disk, Judges};
 use crate::patiently;
@@ -152,6 +153,45 @@ async fn a_replica_leaves_alone_a_disk_in_a_format_that_it_does_not_know() {
     fs::write(judges.data(0).join("format-999"), "").unwrap();
     judges.boot(0, Disk::Intact);
     assert!(judges.last_words(0).await.contains("run the release that wrote it"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_disk_whose_state_is_gone_does_not_pass_for_an_empty_judge() {
+    let mut judges = Judges::start().await;
+    let file = judges.layout.dir().join("backup").display().to_string();
+    judges.operate(&["backup", &file]).unwrap();
+    judges.kill(&ALL);
+    let data = judges.data(0);
+    fs::remove_dir_all(&data).unwrap();
+    judges.operate(&["restore", &file, "--data", &data.display().to_string()]).unwrap();
+    fs::remove_dir_all(data.join("state")).unwrap();
+    for _ in 0..2 {
+        judges.boot(0, Disk::Intact);
+        assert!(judges.last_words(0).await.contains("its state is gone"));
+    }
+}
+
+/// L14. With no mark, five replicas would found an empty judge.
+#[test]
+fn a_restore_that_finds_no_cluster_file_leaves_its_mark() {
+    let root = tempfile::tempdir().unwrap();
+    let mut restore = std::process::Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    restore.args(["operator", "--dir", "mistyped", "restore", "backup", "--data", "data"]);
+    assert!(!restore.current_dir(&root).output().unwrap().status.success());
+    assert!(root.path().join("data/restore-unfinished").exists());
+}
+
+/// Five replicas that took the advice to start without it would found an empty judge.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_cannot_run_its_state_says_to_keep_it() {
+    let mut judges = Judges::start().await;
+    judges.kill(&ALL);
+    let mut edited = judges.cluster();
+    edited.genesis.settings.allowance_ms += 1;
+    edited.write(&Founding::cluster_path(judges.layout.dir())).unwrap();
+    judges.boot(0, Disk::Intact);
+    let advice = judges.last_words(0).await;
+    assert!(advice.contains("other settings") && advice.contains("Keep the directory"), "{advice}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,10 +6,12 @@ use tollgate_protocol::Turn;
 
 use crate::by_hand::Hand;
 use crate::local::Local;
+use crate::restores::wait_for_bookmark;
 
 /// The answer's status, and who won its only game and how.
 pub fn verdict(answer: &Value) -> [&str; 3] {
     let [game] = &answer["games"].as_array().unwrap()[..] else { panic!("{answer}") };
+    assert!(game["resumptions"].is_null() || game["resumptions"] == 0, "{answer}");
     [&answer["status"], &game["winner"], &game["by"]].map(|word| word.as_str().unwrap())
 }
 
@@ -86,6 +88,32 @@ fn a_watcher_killed_in_mid_game_and_restarted_on_an_empty_disk_still_wins() {
     }
     game.play_out();
     assert_eq!(verdict(&local.settled(&id)), ["overturned", "challenger", "step"]);
+}
+
+/// That game may time out while the watcher is down again, and the next start must then find the lie.
+#[test]
+fn a_restarted_watchers_bookmark_does_not_pass_a_lie_on_which_it_has_found_its_own_game() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h --allowance 30m");
+    Hand::join(&local).cheat(&local).wait_for_turn();
+    local.wipe("watcher-0");
+    local.restart("watcher-0", &[]);
+    let bookmark = wait_for_bookmark(&local, "1 0");
+    // Its frontier, its landmarks, its place and its checksum.
+    assert_eq!(bookmark.lines().count(), 4, "it has the lie as checked: {bookmark}");
+}
+
+#[test]
+fn a_restarted_watcher_that_has_games_turns_to_its_finds_before_the_rest_of_its_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h --allowance 30m");
+    Hand::join(&local).cheat(&local).wait_for_turn();
+    wait_for_bookmark(&local, "1 0");
+    local.kill("watcher-0");
+    local.restart("watcher-0", &[]);
+    let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+    let (_, rest) = log.rsplit_once("challenging what it had found").expect("it has no finds");
+    assert!(rest.contains("watching, at"), "{log}");
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn relay(local: &Local) -> String {
 }
 
 /// As an image of the file system would, this leaves a replica no way to tell that it has a copy.
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(to).status().unwrap().success());
     let forgetting = Command::new("find").arg(to).args(["-name", "born-*", "-delete"]).status();
     assert!(forgetting.unwrap().success());

@@ -85,3 +85,32 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
     });
     assert!(local.json("balance")["balance"].as_u64() > funds["balance"].as_u64());
 }
+
+#[test]
+fn a_challenger_who_has_timed_out_resumes_when_it_asks_to_and_not_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0 --challenge-window 1h --allowance 1s");
+    let play = |id| {
+        let mut verify = tollgate(local.dir, &format!("verify {id} --challenge"));
+        let mut verify = verify.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(verify.stderr.as_mut().unwrap()).lines();
+        let has_game = said.any(|line| line.unwrap().starts_with("Round"));
+        (verify, has_game)
+    };
+    let mut game = Hand::join(&local).cheat(&local);
+    let id = game.id;
+    let winner = || local.json(&format!("answer {id}"))["games"][0]["winner"].clone();
+
+    let (mut first, _) = play(id);
+    signal(first.id(), Signal::STOP);
+    game.make_move(&game.wait_for_turn());
+    eventually("it has timed out", || (winner() == "server").then_some(()));
+    signal(first.id(), Signal::CONT);
+    first.wait().unwrap();
+    assert_eq!(winner(), "server", "it has left a game open");
+
+    let (mut second, has_game) = play(id);
+    _ = second.kill();
+    second.wait().unwrap();
+    assert!(has_game, "it has not resumed");
+}

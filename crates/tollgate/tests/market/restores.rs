@@ -3,12 +3,14 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
 use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get, signal, tollgate};
+use crate::mirrors::copy;
 use crate::monitoring::level;
 
 fn back_up(local: &Local) -> PathBuf {
@@ -27,6 +29,15 @@ fn restore(local: &mut Local, backup: &Path) {
     for judge in &judges {
         local.restarted.start(local.node(judge).clone()).unwrap();
     }
+}
+
+pub fn wait_for_bookmark(local: &Local, frontier: &str) -> String {
+    eventually("the bookmark has passed them", || {
+        let files = std::fs::read_dir(&local.node("watcher-0").data).ok()?.flatten();
+        let files = files.filter(|file| file.path().extension().is_none());
+        let mut texts = files.filter_map(|file| std::fs::read_to_string(file.path()).ok());
+        texts.find(|text| text.lines().next() == Some(frontier))
+    })
 }
 
 #[test]
@@ -56,11 +67,7 @@ fn parties_that_run_through_a_restore_sell_defend_and_catch_a_lie_with_a_number_
     let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 40s");
     let backup = back_up(&local);
     (0..5).for_each(|_| drop(local.buy("server-0")));
-    eventually("the bookmark has passed them", || {
-        let files = std::fs::read_dir(&local.node("watcher-0").data).ok()?.flatten();
-        let mut texts = files.filter_map(|file| std::fs::read_to_string(file.path()).ok());
-        texts.any(|text| text.lines().next() == Some("5")).then_some(())
-    });
+    wait_for_bookmark(&local, "5");
 
     restore(&mut local, &backup);
     for party in ["server-0", "cheater-0", "watcher-0", "gateway"] {
@@ -79,4 +86,77 @@ fn parties_that_run_through_a_restore_sell_defend_and_catch_a_lie_with_a_number_
     hand.challenge(&right).play_out();
     assert_eq!(local.settled(&lie)["status"], "overturned");
     assert_eq!(verdict(&local.settled(&right)), ["final", "server", "step"]);
+}
+
+/// Kills the five replicas, does `work` with each one's directory and a place for its image, and starts them again.
+fn with_judge_down(local: &mut Local, work: impl Fn(&Path, &Path)) {
+    let judges = [0, 1, 2, 3, 4].map(|number| format!("judge-{number}"));
+    judges.iter().for_each(|judge| local.kill(judge));
+    for judge in &judges {
+        work(&local.node(judge).data, &local.dir.join(format!("{judge}.image")));
+        local.restarted.start(local.node(judge).clone()).unwrap();
+    }
+    local.restarted.wait_ready(Duration::from_secs(300)).unwrap();
+}
+
+fn go_back(data: &Path, image: &Path) {
+    std::fs::remove_dir_all(data).unwrap();
+    copy(image, data);
+}
+
+/// The watcher checks two answers. While it is `away`, the judge goes back to images from before them, and
+/// their numbers go to lies. Gives the watcher's log, once it is `back` and has found every lie.
+fn find_lies_after_images(away: impl Fn(&mut Local), back: impl Fn(&mut Local)) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h --allowance 30m");
+    with_judge_down(&mut local, copy);
+    // A request that fails is the same purchase when it is sent again.
+    for _ in 0..2 {
+        eventually("it sells", || local.chat("server-0")["id"].is_string().then_some(()));
+    }
+    wait_for_bookmark(&local, "2");
+
+    away(&mut local);
+    ["gateway", "server-0"].into_iter().for_each(|party| local.kill(party));
+    with_judge_down(&mut local, go_back);
+    (0..3).for_each(|_| drop(Hand::join(&local).cheat(&local)));
+    back(&mut local);
+    let metrics = format!("{}/metrics", local.node("watcher-0").http);
+    eventually("it has found the three lies", || {
+        get(&metrics)?.1.contains("watcher_open_games 3").then_some(())
+    });
+    std::fs::read_to_string(local.restarted.log("watcher-0")).unwrap()
+}
+
+#[test]
+fn a_watcher_that_was_down_while_the_judge_went_back_to_images_checks_the_same_numbers_again() {
+    let restart = |local: &mut Local| local.restart("watcher-0", &[]);
+    let log = find_lies_after_images(|local| local.kill("watcher-0"), restart);
+    assert!(log.contains("the judge has lost answers that its bookmark had passed"), "{log}");
+}
+
+#[test]
+fn so_does_one_that_was_paused_and_it_throws_its_bookmark_away_before_it_starts_again() {
+    let send = |sent| move |local: &mut Local| signal(local.node("watcher-0").pid, sent);
+    let log = find_lies_after_images(send(Signal::STOP), send(Signal::CONT));
+    assert!(log.contains("starting again") && !log.contains("its bookmark"), "{log}");
+}
+
+#[test]
+fn a_watcher_that_was_down_while_the_judge_lost_a_verdict_and_no_claim_challenges_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 1h --allowance 30m");
+    local.kill("watcher-0");
+    let lie = local.buy("cheater-0");
+    with_judge_down(&mut local, copy);
+    local.restart("watcher-0", &[]);
+    assert_eq!(local.settled(&lie)["status"], "overturned");
+    wait_for_bookmark(&local, "1");
+
+    local.kill("watcher-0");
+    with_judge_down(&mut local, go_back);
+    local.restart("watcher-0", &[]);
+    let log = std::fs::read_to_string(local.restarted.log("watcher-0")).unwrap();
+    assert!(log.contains("checking every open answer again"), "{log}");
+    assert_eq!(local.settled(&lie)["status"], "overturned");
 }

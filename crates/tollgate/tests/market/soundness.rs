@@ -8,6 +8,7 @@ use tollgate_wire::read_key;
 use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get};
+use crate::restores::wait_for_bookmark;
 
 fn hand_of(local: &Local, node: &str) -> Hand {
     let hand = Hand::join(local);
@@ -106,4 +107,56 @@ fn a_watcher_that_loses_a_game_on_a_true_lie_that_its_last_process_spoiled_goes_
     let lie = AnswerRef::Id(Hand::join(&local).cheat(&local).id);
     let view = || runtime.block_on(party.client().answer(lie)).unwrap();
     eventually("it has challenged the next lie", || view().games.items.first().copied());
+}
+
+/// The numbers of the finds in the watcher's bookmark, once its first line is `frontier`.
+fn finds_at(local: &Local, frontier: &str) -> Vec<u64> {
+    let bookmark = wait_for_bookmark(local, frontier);
+    let finds = bookmark.lines().nth(2).unwrap().split(';').skip(1);
+    finds.map(|find| find.split(' ').next().unwrap().parse().unwrap()).collect()
+}
+
+/// The finds are of right answers, as from a life that computed wrongly and never learned of it. So a
+/// challenge shows that no replay came first.
+#[test]
+fn a_restarted_watcher_challenges_the_very_claims_of_its_finds_at_once_and_is_not_blamed_for_them()
+{
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h");
+    local.kill("watcher-0");
+    let Hand { party, runtime, model } = hand_of(&local, "watcher-0");
+    let client = party.client();
+    let view = |id| runtime.block_on(client.answer(AnswerRef::Id(id))).unwrap();
+    let answers = [(); 2].map(|()| view(local.buy("server-0").parse().unwrap()).receipt.answer);
+    let transcripts = runtime.block_on(client.transcripts_of(answers.into()));
+    let [other, same] = &transcripts[..] else { panic!("{transcripts:?}") };
+    let finds = [(other, model.root()), (same, same.root)];
+    let finds = finds.map(|(it, root)| format!(";{} {} {root}", it.answer.0, it.id)).concat();
+    let (cluster, epoch) = (client.cluster(), client.epoch().unwrap());
+    let lines = format!("0\n\n{finds}");
+    let covered = format!("{cluster} {epoch} {} {} 1 {lines}", model.root(), party.key());
+    let file = local.node("watcher-0").data.join(format!("checked-{cluster:.16}"));
+    std::fs::write(&file, format!("{lines}\n{}\n", blake3::hash(covered.as_bytes()))).unwrap();
+
+    local.restart("watcher-0", &[]);
+    eventually("it has lost that game, or has passed both answers with none", || {
+        let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+        let has_passed = std::fs::read_to_string(&file).unwrap().starts_with("2\n");
+        (log.contains("lost a game by") || has_passed).then_some(())
+    });
+    assert_eq!([other, same].map(|it| view(it.id).games.items.len()), [0, 1]);
+    let lie = Hand::join(&local).cheat(&local).id;
+    eventually("it has challenged the next lie", || view(lie).games.items.first().copied());
+}
+
+#[test]
+fn a_watcher_that_has_lost_a_game_on_a_step_leaves_no_finds_to_its_next_life() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--challenge-window 1h --allowance 30m");
+    Hand::join(&local).cheat(&local).wait_for_turn();
+    eventually("it has saved its find", || (finds_at(&local, "1 0") == [0]).then_some(()));
+    hand_of(&local, "watcher-0").challenge(&local.buy("server-0")).play_along();
+    wait_until_it_says(&local, "watcher-0", "lost a game on a step");
+    Hand::join(&local).cheat(&local);
+    assert_eq!(finds_at(&local, "3 0 2"), [0; 0]);
 }

@@ -1,7 +1,8 @@
 //! Starting, stopping and resuming a local cluster.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -51,6 +52,32 @@ fn a_cluster_that_was_founded_for_other_hosts_is_left_alone() {
     let refusal = tollgate(dir.path(), "demo --model tiny").output().unwrap().stderr;
     assert_eq!(cluster_file(), before);
     assert!(String::from_utf8(refusal).unwrap().contains("did not make"));
+}
+
+/// The kernel ends it at the first file that is larger than so many blocks.
+#[test]
+fn a_first_start_that_is_ended_among_its_writes_can_be_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    for blocks in [0, 1] {
+        let script =
+            format!("ulimit -c 0; ulimit -f {blocks}; exec \"$0\" up --port 0 --dir \"$1\"");
+        let mut up = Command::new("sh");
+        up.args(["-c", &script, env!("CARGO_BIN_EXE_tollgate")]).arg(dir.path());
+        assert_eq!(up.output().unwrap().status.signal(), Some(Signal::XFSZ.as_raw()));
+    }
+    assert!(dir.path().join("operator.key").exists());
+    assert_eq!(Local::up(dir.path(), "").chat("server-0")["provider"], "server-0");
+}
+
+#[test]
+fn a_key_that_up_did_not_make_is_left_alone_however_often_it_is_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let key = dir.path().join("operator.key");
+    std::fs::write(&key, "precious").unwrap();
+    for _ in 0..2 {
+        assert!(!tollgate(dir.path(), "up --port 0").output().unwrap().status.success());
+    }
+    assert_eq!(std::fs::read(key).unwrap(), b"precious");
 }
 
 #[test]

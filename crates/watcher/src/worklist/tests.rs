@@ -270,3 +270,20 @@ fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new
         assert_eq!((worklist.missed(), worklist.frontier()), (missed, AnswerNo(100)));
     }
 }
+
+/// W40. Nothing tells the lies from the rest before their replays, and there is time for only half of those.
+#[test]
+#[should_panic(expected = "a lie was never checked")]
+fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {
+    let mut market = Market::new(1, 0);
+    let mut lies = vec![];
+    for _ in 0..40 {
+        market.sell(1, 9);
+        lies.extend(market.lie(1, 1));
+    }
+    for awake in 0..WINDOW_S {
+        market.checks_a_second = if awake % 10 == 0 { 100 } else { 0 };
+        market.pass(1);
+    }
+    assert_eq!(market.checked_of(&lies), lies.len(), "a lie was never checked");
+}

@@ -149,5 +149,6 @@ macro_rules! refusals {
 
 refusals! {
     Oversized, BadSignature, Repeated, NotOperator, UnknownModel, UnknownAnswer, Expired, WrongRoot,
-    Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor
+    Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor,
+    Overtaken, Forgotten
 }

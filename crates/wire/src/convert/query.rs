@@ -52,14 +52,14 @@ messages! {
 
     AnswerView => AnswerView {
         receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games,
-        is_pruned
+        is_pruned, signature
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
     }
     PurchaseView => PurchaseView { balance, spent_on }
     Lengths => Lengths { prompt, steering, output }
-    GameView => GameView { challenger, rounds, interval, verdict, fees }
+    GameView => GameView { challenger, rounds, interval, verdict, fees, resumptions }
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }

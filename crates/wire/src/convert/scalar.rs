@@ -10,7 +10,7 @@ use tollgate_protocol::{
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
-use crate::{Cursor, proto};
+use crate::proto;
 
 macro_rules! scalars {
     ($($type:ty => $proto:ty: $to:expr, $from:expr;)*) => {$(
@@ -41,7 +41,6 @@ scalars! {
     u8 => u32: |n| (*n).into(), |n| n.try_into().map_err(|_| BadMessage("a number is over 255"));
     AnswerNo => u64: |n| n.0, |n| Ok(Self(n));
     Credits => u64: |n| n.0, |n| Ok(Self(n));
-    Cursor => u64: |n| n.0, |n| Ok(Self(n));
     LogTime => u64: |n| n.0, |n| Ok(Self(n));
     SequenceNo => u64: |n| n.0, |n| Ok(Self(n));
     Work => u64: |n| n.0, |n| Ok(Self(n));
@@ -49,6 +48,9 @@ scalars! {
     PartyKey => Bytes: |key| Bytes::copy_from_slice(&key.0), |bytes| name(&bytes).map(Self);
     Root => Bytes:
         |root| Bytes::copy_from_slice(root.as_bytes()), |bytes| name(&bytes).map(Self::from);
+    [u8; 64] => Bytes:
+        |signature| Bytes::copy_from_slice(signature),
+        |bytes| bytes[..].try_into().map_err(|_| BadMessage("a signature is not 64 bytes long"));
     Arc<[u8]> => Bytes: |bytes| Bytes::from_owner(bytes.clone()), |bytes| Ok(bytes[..].into());
     BTreeSet<PartyKey> => Vec<Bytes>:
         |keys| keys.iter().map(Convert::to_proto).collect(),

@@ -80,7 +80,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
             sequence,
         },
     ];
-    let bulletin = Bulletin { cursor: Cursor(0), now: LogTime(0), gap: false, events };
+    let bulletin = Bulletin { cursor: Cursor::at(0), now: LogTime(0), gap: false, events };
     survives::<proto::Bulletin, _>(bulletin);
     survives::<proto::Query, _>(Query::Transcripts(Scope::Only(vec![])));
     survives::<proto::Query, _>(Query::Duties { party: KEY, scope: Scope::From(AnswerNo(0)) });

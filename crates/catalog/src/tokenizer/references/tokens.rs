@@ -121,7 +121,7 @@ fn awkward_text_gets_the_tokens_that_mistrals_program_gives() {
     let Some(path) = downloaded(&TEKKEN) else { return };
     let algorithm = Algorithm::BytePairs(PreTokenizer::named("tekken").unwrap());
     let encoder = TrainedEncoder::new(&tekken_as_converted(&path), algorithm).unwrap();
-    assert_as_recorded("tekken", |text| encoder.encode(text).unwrap());
+    assert_as_recorded("tekken", |text| encoder.encode(text, None).unwrap());
 }
 
 /// In quadratic time, any of these would take hours.

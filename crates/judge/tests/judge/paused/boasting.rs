@@ -50,6 +50,7 @@ async fn a_leader_outlives_a_follower_that_boasts_of_an_entry_that_it_was_never_
             consensus: tokio::runtime::Handle::current(),
             boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
             started_us: STARTS.fetch_add(1, Ordering::Relaxed),
+            wall_clock_s: None,
             relocation: None,
         };
         let config = Config {

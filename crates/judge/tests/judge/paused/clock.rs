@@ -173,12 +173,59 @@ async fn one_follower_slows_log_time_to_a_tenth_at_most() {
     assert!((8000..10_000).contains(&passed_ms), "{passed_ms} ms in 80 s");
 }
 
-/// A limit. The leader hears just the same from a follower that is sick, or that lies.
+/// A limit, W28. The leader hears just the same from a follower that is sick, or that lies. This is the very
+/// history of the test above, with the opposite demand.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "log time outran the guaranteed rate")]
 async fn log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is() {
     let passed_ms = passing_ms_at_a_slow_follower(SECOND * 4 / 5).await;
     assert!(passed_ms < 4500, "log time outran the guaranteed rate");
+}
+
+/// The server as it is shipped, and the replicas that it reaches, which are at first only `follower`.
+fn server_behind(bench: &Bench, follower: &Node) -> (Party, Switch) {
+    let reached = Switch::default();
+    reached.send_modify(|it| _ = it.insert(follower.id, follower.replica.clone()));
+    let client = Client::new(genesis(), Dialer(reached.clone()), 0);
+    (client.party(bench.server.identity().clone()), reached)
+}
+
+/// It does not send its moves singly, as the test above does.
+#[tokio::test(start_paused = true)]
+async fn a_shipped_party_behind_so_slow_a_follower_merges_its_moves_and_keeps_up() {
+    let bench = Bench::new().await;
+    let [leader, follower, ..] = bench.roles();
+    let ((server, _), cpu) = (server_behind(&bench, follower), follower.cpu.clone());
+    cpu.stall(Pool::Signatures);
+    tokio::spawn(async move {
+        loop {
+            sleep(SECOND * 4 / 5).await;
+            cpu.run_stalled(1);
+        }
+    });
+    let take_ms = async |number: u32| {
+        sleep(number * SECOND * 2 / 5).await;
+        let sent_at = leader.now();
+        _ = server.act(one_pick().remove(0)).await;
+        leader.now().since(sent_at)
+    };
+    let longest_ms = futures::future::join_all((0..200).map(take_ms)).await.into_iter().max();
+    assert!(longest_ms.unwrap() < Settings::default().response_window_ms / 2, "{longest_ms:?} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_one_that_is_stuck_it_moves_as_soon_as_any_other_way_opens_as_after_a_cut() {
+    for opening in [0, 2] {
+        let bench = Bench::new().await;
+        let roles @ [_, follower, ..] = bench.roles();
+        let (server, reached) = server_behind(&bench, follower);
+        follower.cpu.stall(Pool::Signatures);
+        let mut moving = Box::pin(server.act(one_pick().remove(0)));
+        assert!(timeout(60 * SECOND, &mut moving).await.is_err());
+        let Node { id, replica, .. } = roles[opening];
+        reached.send_modify(|it| _ = it.insert(*id, replica.clone()));
+        assert!(timeout(2 * SECOND, moving).await.is_ok(), "it stayed with the follower");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -344,9 +391,8 @@ async fn strangers_a_buyer_and_a_party_that_flood_every_follower_do_not_slow_the
     assert_eq!(leader.reading("backlog_holds"), 0);
 }
 
-/// A known issue, W28. A batch that is withdrawn counts as served, so the follower seems only busy.
+/// W28. If a batch that is withdrawn counted as served, the follower would seem only busy.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "log time waited for a follower that is stuck")]
 async fn a_buyer_that_keeps_hanging_up_does_not_make_log_time_wait_for_a_stuck_follower() {
     let bench = Bench::new().await;
     let (buyer, junk) = buyer_with_junk(&bench, 1).await;

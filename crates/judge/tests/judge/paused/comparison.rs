@@ -56,6 +56,15 @@ async fn replicas_whose_rows_have_another_hash_than_a_quorums_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_writes_a_row_wrongly_stops_though_nobody_asks_for_a_hash() {
+    let bench = settled().await;
+    let [_, wrong, right, ..] = bench.roles();
+    *wrong.state.spoiled.lock() = Some(Table::Purchases as u8);
+    bench.sell(1).await;
+    assert!(is_stopped_as_deviant(wrong).await && !is_stopped_as_deviant(right).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_is_made_only_of_rows_whose_hash_three_replicas_have() {
     let bench = settled().await;
     let (peers, [leader, wrong, right, ..]) = (operator(&bench), bench.roles());

@@ -91,6 +91,7 @@ async fn a_replica_that_refuses_its_state_writes_nothing_to_its_log() {
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(0),
         started_us: 0,
+        wall_clock_s: None,
         relocation: None,
     };
     let (genesis, identity) = (genesis(), replica_identity(0));

@@ -23,6 +23,7 @@ pub struct Start {
     pub state: Arc<State>,
     pub serial: u64,
     pub started_us: u64,
+    pub wall_clock_s: Option<fn() -> u64>,
     pub keeps_short_log: bool,
 }
 
@@ -65,6 +66,7 @@ impl Hosts {
             consensus: tokio::runtime::Handle::current(),
             boot: Boot(self.0.len() as u64),
             started_us: start.started_us,
+            wall_clock_s: start.wall_clock_s,
             relocation: (start.serial > 0).then_some(relocation),
         };
         let identity = replica_identity(id);

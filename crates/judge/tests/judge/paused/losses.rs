@@ -2,7 +2,8 @@
 
 use std::io;
 
-use tollgate_judge::host::LogDisk;
+use tollgate_client::News;
+use tollgate_judge::host::{LogDisk, StateDisk};
 use tollgate_judge::{Report, Salvage, Stopped, Vouch};
 use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
 
@@ -30,13 +31,13 @@ impl Hosts {
         peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
     }
 
-    async fn salvage(&self, process: usize, signer: &Identity) -> io::Result<Report> {
+    pub(super) async fn salvage(&self, process: usize, signer: &Identity) -> io::Result<Report> {
         let (peers, id) = (self.peers(process), self[process].id);
         let order = Salvage { boot: peers.report(id).await?.boot, term: 7 * TERMS_PER_EPOCH };
         peers.salvage(id, &signer.sign(genesis().cluster, order)).await
     }
 
-    fn epoch(&self, process: usize) -> u64 {
+    pub(super) fn epoch(&self, process: usize) -> u64 {
         self[process].replica.status().term / TERMS_PER_EPOCH
     }
 }
@@ -85,6 +86,30 @@ async fn a_salvage_begins_a_new_epoch_survives_a_power_cut_and_excuses_no_later_
         }
         hosts.connect(&all);
         hosts.assert_silent(&all[2..]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_salvage_the_empty_disks_get_a_snapshot_from_two_holders_or_from_one() {
+    for holders in [2, 1] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        for process in &mut all {
+            let disk = Start { keeps_short_log: true, ..hosts.kill(*process) };
+            *process = hosts.start(hosts[*process].id as usize, disk).await;
+        }
+        hosts.connect(&all);
+        assert!(hosts.issue(&all, 5000).await);
+        sleep(A_WHILE).await;
+        assert!(hosts[all[0]].log.state().purged.index > 0);
+        for process in &mut all[holders..] {
+            *process = hosts.wipe(*process).await;
+        }
+        hosts.connect(&all);
+        sleep(SECOND).await;
+        hosts.salvage(all[0], &identity(0)).await.unwrap();
+        hosts.assert_balance(&all, 5000).await;
+        assert_eq!(all.map(|it| hosts.epoch(it)), [7; 5]);
+        assert!(all[holders..].iter().all(|&it| hosts[it].reading("snapshots_installed") > 0));
     }
 }
 
@@ -233,6 +258,99 @@ async fn a_party_whose_acknowledged_entry_is_undone_starts_again_though_no_repli
         sleep(A_WHILE).await;
         hosts.name(&names, alive);
         timeout(A_WHILE, restarted).await.expect("the party has not noticed");
+    }
+}
+
+/// It is away until the new log is longer. The images were made while the judge
+/// was down, so the term is the same too.
+#[tokio::test(start_paused = true)]
+async fn a_party_starts_again_if_its_feeds_cursor_is_of_another_log_with_the_same_term() {
+    for goes_back in [false, true] {
+        let (mut hosts, _) = Hosts::founded().await;
+        let mut all = [0, 1, 2, 3, 4];
+        let images = all.map(|it| Start { log: hosts.kill(it).log, ..Start::default() });
+        for process in &mut all {
+            *process = hosts.restart(*process).await;
+        }
+        hosts.connect(&all);
+        let names = Switch::default();
+        let client = hosts.client(&names, &all);
+        let (restarted, mut feed) = (client.keep_to_epoch(), client.feed(Topics::default()));
+        client.party(identity(0)).act(issue(9, 5000)).await.unwrap();
+        let later = client.overview().await.now.after(1000);
+        while !matches!(feed.next().await, News::Events { now, .. } if now >= later) {}
+
+        hosts.name(&names, &[]);
+        for (id, image) in images.into_iter().enumerate() {
+            let disk = hosts.kill(all[id]);
+            all[id] = hosts.start(id, if goes_back { image } else { disk }).await;
+        }
+        hosts.connect(&all);
+        hosts.assert_balance(&all, if goes_back { 100 } else { 5000 }).await;
+        sleep(A_WHILE).await;
+        hosts.name(&names, &all);
+        tokio::spawn(async move {
+            loop {
+                feed.next().await;
+            }
+        });
+        assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), goes_back);
+    }
+}
+
+/// The same, but the party stays away until the replicas have started again from later checkpoints, and so no
+/// longer know the hash at its cursor. Another has saved its place, and asks for it before and after that.
+#[tokio::test(start_paused = true)]
+async fn a_place_in_another_log_is_known_for_that_though_the_replicas_have_forgotten_its_entry() {
+    for goes_back in [false, true] {
+        let (mut hosts, _) = Hosts::founded().await;
+        let mut all = [0, 1, 2, 3, 4];
+        let images = all.map(|it| Start { log: hosts.kill(it).log, ..Start::default() });
+        for process in &mut all {
+            *process = hosts.restart(*process).await;
+        }
+        hosts.connect(&all);
+        let names = Switch::default();
+        let client = hosts.client(&names, &all);
+        let (restarted, mut feed) = (client.keep_to_epoch(), client.feed(Topics::default()));
+        client.party(identity(0)).act(issue(9, 5000)).await.unwrap();
+        let later = client.overview().await.now.after(5000);
+        while !matches!(feed.next().await, News::Events { now, .. } if now >= later) {}
+        let place = client.place().unwrap();
+        let is_denied = async |hosts: &Hosts, all: &[usize]| {
+            !hosts.client(&Switch::default(), all).still_has_place(place).await
+        };
+
+        hosts.name(&names, &[]);
+        for (id, image) in images.into_iter().enumerate() {
+            let disk = hosts.kill(all[id]);
+            all[id] = hosts.start(id, if goes_back { image } else { disk }).await;
+        }
+        hosts.connect(&all);
+        assert_eq!(is_denied(&hosts, &all).await, goes_back);
+        let is_past = |it: &usize| hosts[*it].state.position().unwrap().index > place.index;
+        while !all.iter().all(is_past) {
+            sleep(A_WHILE).await;
+            let leader = hosts[all[0]].replica.status().leader.unwrap();
+            hosts.peers(all[0]).hash_state(leader).await.unwrap();
+        }
+        assert_eq!(is_denied(&hosts, &all).await, goes_back);
+        // Two elections, so that no pulse says where the party's term ended.
+        for _ in 0..2 {
+            for process in &mut all {
+                *process = hosts.restart(*process).await;
+            }
+            hosts.connect(&all);
+            hosts.assert_balance(&all, if goes_back { 100 } else { 5000 }).await;
+        }
+        hosts.name(&names, &all);
+        tokio::spawn(async move {
+            loop {
+                feed.next().await;
+            }
+        });
+        assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), goes_back, "it got only a gap");
+        assert_eq!(is_denied(&hosts, &all).await, goes_back);
     }
 }
 

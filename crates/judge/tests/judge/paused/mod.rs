@@ -24,8 +24,10 @@ use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 mod boasting;
 mod clock;
 mod comparison;
+mod counters;
 mod disks;
 mod distance;
+mod epochs;
 mod failover;
 mod handover;
 mod hosts;
@@ -125,6 +127,7 @@ async fn boot_keeping(
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
         started_us: STARTS.fetch_add(1, Ordering::Relaxed),
+        wall_clock_s: None,
         relocation: None,
     };
     let config = Config { id, genesis, identity: replica_identity(id), log_retention_bytes };

@@ -185,3 +185,38 @@ async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
         assert_eq!(timeout(SECOND, acks.count()).await, Ok(sent_at.len()));
     }
 }
+
+/// Credit is only advice. Whoever gets past it, by any mix of batches, waits for the quota all the same.
+#[tokio::test(start_paused = true)]
+async fn a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself() {
+    let bench = Bench::new().await;
+    let flooder = bench.booth.party(&bench.client, 2).await;
+    for (nonce, node) in (0..).zip(&bench.roles()[..2]) {
+        let before = node.now();
+        let sessions = (0..8).map(|_| node.submit(flooder.identity(), refused(), 500));
+        let selling = async {
+            sleep(5 * SECOND).await;
+            let mut acks = node.submit(bench.server.identity(), bench.claim(nonce), 1);
+            timeout(MOMENT, acks.next()).await.expect("it does not wait behind them").unwrap()
+        };
+        let flood = stream::select_all(sessions).count();
+        let (bytes, ack) = tokio::join!(growth(node, 10 * SECOND, flood), selling);
+        assert!(bytes < 19 * MIB && has_receipts(&ack).await, "{bytes}");
+        assert!(node.now().since(before) > 9500);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pieces_of_ever_new_claims_that_are_never_finished_get_a_bounded_share_of_the_log() {
+    let bench = Bench::new().await;
+    let ([leader, ..], server) = (bench.roles(), bench.server.identity());
+    bench.server.act(Act::Declare { version: 1, speed: Speed::new(1 << 20) }).await.unwrap();
+    let piece = |nonce| {
+        let claim = bench.booth.claim(server.key(), nonce);
+        Act::Claim(Box::new(Piece { claim, chunks: Chunk::cut(Stream::Prompt, &PROMPT) }))
+    };
+    let batches = (0..1000).map(|at| (30 * at..30 * at + 30).map(piece).collect()).collect();
+    let acks = submit_each(leader, server, batches).take_until(sleep(5 * SECOND));
+    let answered = acks.count().await;
+    assert!(answered < 500, "{answered}");
+}

@@ -147,6 +147,7 @@ async fn a_key_alone_takes_no_replicas_place() {
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(0),
         started_us: u64::MAX,
+        wall_clock_s: None,
         relocation: None,
     };
     let (genesis, identity) = (genesis(), replica_identity(0));

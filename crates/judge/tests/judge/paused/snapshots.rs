@@ -3,7 +3,7 @@
 use tollgate_judge::host::{Caller, LogDisk, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, SnapshotPart, Vote, snapshot_part};
-use tollgate_judge::{Peers, Position, Request};
+use tollgate_judge::{Disk, Peers, Position, Request};
 use tollgate_rules::Table;
 
 use super::*;
@@ -131,9 +131,8 @@ async fn with_two_replicas_down_two_laggards_get_the_state_from_its_one_holder()
     bench.assert_recovered([leader, laggards[0], laggards[1]]).await;
 }
 
-/// L4, what is left of it. The laggards hear just what they do in the test above.
+/// The laggards hear just what they do in the test above.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong rows were copied")]
 async fn wrong_rows_are_not_copied_from_the_only_replica_that_is_up_and_holds_the_state() {
     let (bench, [leader, down, also_down, laggards @ ..]) = Bench::with_laggards(2).await;
     [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
@@ -142,6 +141,72 @@ async fn wrong_rows_are_not_copied_from_the_only_replica_that_is_up_and_holds_th
     sleep(15 * SECOND).await;
     let installed = laggards.map(|id| bench.nodes[id].reading("snapshots_installed"));
     assert_eq!(installed, [0, 0], "wrong rows were copied");
+}
+
+fn purchases(node: &Node) -> Vec<tollgate_wire::Row> {
+    let rows = node.state.export().unwrap().rows.map(Result::unwrap);
+    rows.filter(|row| row.table == Table::Purchases as u8).collect()
+}
+
+/// The holder's disk is true to what it was given, and no result has shown the difference.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_its_one_holder_wrote_wrongly_is_made_again_from_the_log() {
+    for cuts_power in [false, true] {
+        let (mut bench, [holder, down, also_down, laggards @ ..]) = Bench::with_laggards(2).await;
+        *bench.nodes[holder].state.spoiled.lock() = Some(Table::Purchases as u8);
+        bench.sell(5).await;
+        // Several times as much as the log keeps.
+        sleep(10 * SECOND).await;
+        let right = purchases(&bench.nodes[down]);
+        assert!(right.len() == 2 && purchases(&bench.nodes[holder]) != right);
+        [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+        if cuts_power {
+            bench.nodes.iter().for_each(|node| node.replica.stop());
+            bench.unplug(holder as ReplicaId);
+            for (id, node) in bench.nodes.iter_mut().enumerate() {
+                let kept = (node.log.after_power_cut(), node.state.clone());
+                let (log, state) =
+                    if id == down || id == also_down { <_>::default() } else { kept };
+                *node = boot(&bench.switch, node.id, log, state).await;
+            }
+        } else {
+            laggards.iter().for_each(|&id| bench.replug(id));
+        }
+        sleep(20 * SECOND).await;
+        for id in laggards {
+            assert_eq!(purchases(&bench.nodes[id]), right, "power cut: {cuts_power}");
+        }
+        assert_eq!(timeout(5 * SECOND, bench.sell(6)).await, Ok(AnswerNo(2)));
+    }
+}
+
+/// The real store would panic on them, long before any witness was heard.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_refused_at_its_first_row_that_is_out_of_order_or_has_no_fit_key() {
+    let bench = Bench::new().await;
+    let [.., sender, follower] = bench.roles();
+    let is_refused = async |parts: &[&[(u32, &'static [u8])]]| {
+        let request = |rows: &&[(u32, &'static [u8])]| {
+            let row = |&(table, key): &(u32, &'static [u8])| snapshot_part::Row {
+                table,
+                key: key.into(),
+                value: "".into(),
+            };
+            let (rows, position) = (rows.iter().map(row).collect(), Some(<_>::default()));
+            let part = SnapshotPart { rows, position, ..Default::default() };
+            Request { kind: Some(Kind::Snapshot(part)), ..Request::default() }
+        };
+        let requests = stream::iter(Vec::from_iter(parts.iter().map(request)));
+        let requests = requests.chain(stream::pending()).boxed();
+        let mut answers = follower.replica.exchange(Caller::Replica(sender.id), requests);
+        matches!(timeout(MOMENT, answers.next()).await, Ok(Some(Err(_))))
+    };
+    assert!(!is_refused(&[&[(0, b"a"), (0, b"b")], &[], &[(1, &[0; 32])]]).await);
+    assert!(is_refused(&[&[(0, b"b"), (0, b"a")]]).await);
+    assert!(is_refused(&[&[(0, b"a")], &[], &[(0, b"a")]]).await);
+    assert!(is_refused(&[&[(1, b"a"), (0, b"b")]]).await);
+    assert!(is_refused(&[&[(0, b"")]]).await);
+    assert!(is_refused(&[&[(0, &[0; 33])]]).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -278,6 +343,18 @@ async fn with_two_replicas_down_an_install_of_five_minutes_is_waited_for() {
     assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
 }
 
+/// The leader waits for the silent ones once, and each laggard asks them twice.
+#[tokio::test(start_paused = true)]
+async fn two_laggards_beside_two_silent_replicas_have_the_judge_commit_within_four_seconds() {
+    let (bench, [holder, silent, also_silent, laggards @ ..]) = Bench::with_laggards(2).await;
+    let silent = [silent, also_silent].map(|id| id as ReplicaId);
+    bench.lose(move |it| silent.contains(&it.from) || silent.contains(&it.to));
+    laggards.iter().for_each(|&id| bench.replug(id));
+    let last = bench.nodes[holder].log.state().last.index;
+    sleep(4 * SECOND).await;
+    assert!(bench.nodes[holder].replica.status().applied > last);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas() {
     let (bench, [.., silent, also_silent, laggard]) = Bench::with_laggards(1).await;
@@ -288,5 +365,31 @@ async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas(
     while bench.nodes[laggard].reading("snapshots_installed") == 0 {
         assert!(began_at.elapsed() < 2 * SECOND + 2 * MOMENT, "they are waited out again");
         sleep(MOMENT / 30).await;
+    }
+}
+
+/// Or it would be one of the three whole disks without which the judge waits for the operator.
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_is_not_whole_until_its_snapshot_is_installed() {
+    for is_installed in [false, true] {
+        let (bench, [leader, .., lost]) = Bench::with_laggards(1).await;
+        let (switch, id) = (bench.switch.clone(), leader as ReplicaId);
+        let cable = Cable { switch, id, is_mute: Arc::default(), delays: Arc::default() };
+        let peers = Peers::new(Arc::new(cable));
+        bench.nodes[lost].replica.stop();
+        let empty = boot(&bench.switch, lost as ReplicaId, Log::default(), Arc::default()).await;
+        empty.cpu.stall(Pool::Rules);
+        sleep(20 * SECOND).await;
+        assert!(peers.report(empty.id).await.unwrap().last > empty.log.state().last);
+        if is_installed {
+            empty.cpu.resume();
+            sleep(SECOND).await;
+        }
+        empty.replica.stop();
+        let again = boot(&bench.switch, empty.id, empty.log.after_power_cut(), empty.state).await;
+        again.is_mute.store(true, Ordering::Relaxed);
+        let report = peers.report(again.id).await.unwrap();
+        assert_eq!(report.last > Position::default(), is_installed);
+        assert_eq!(report.disk == Disk::Whole, is_installed, "{report:?}");
     }
 }

@@ -2,12 +2,13 @@
 //! replica's place.
 
 use futures::TryFutureExt;
+use tollgate_client::News;
 use tollgate_judge::host::{Caller, LogDisk, LogEntry, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, Credits, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
+    AnswerId, AnswerRef, Credits, Done, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::{Bulletin, Cursor, LogPart, LogRequest, Pace, Pulse};
@@ -340,6 +341,39 @@ async fn a_leader_cannot_have_two_pairs_of_followers_apply_different_entries() {
     );
 }
 
+/// Known issue C2. All four hear each other, and two are far away. The thief leads those two, and then
+/// helps the old leader to commit another entry before it has heard of that.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the leader and a pair applied different entries")]
+async fn a_member_cannot_have_the_leader_and_a_far_pair_apply_different_entries() {
+    let one_way = SECOND / 10;
+    for phase in 0..8 {
+        let bench = Bench::new().await;
+        let [leader, _, thief, a, b] = bench.roles();
+        let (far, thiefs) = ([a.id, b.id], thief.id);
+        far.iter().for_each(|&id| bench.delays.lock()[id as usize] = one_way);
+        bench.lose(move |it| it.to == thiefs && far.contains(&it.from));
+        thief.log.stall();
+        sleep(2 * SECOND).await;
+        // Nothing is committed for a moment, so the pair has nothing left to apply.
+        [a, b].iter().for_each(|node| node.log.stall());
+        sleep(5 * one_way + phase * one_way / 8).await;
+        [a, b].iter().for_each(|node| node.log.resume());
+        let before = a.reading("acts");
+        let append = a.append(thief.id, acts(issue(&identity(98)).for_the_log()));
+        let index = append.committed.unwrap().index;
+        for node in [a, b] {
+            node.answers(Caller::Replica(thief.id), Kind::Append(append.clone())).await;
+        }
+        sleep(one_way + SECOND / 100).await;
+        thief.log.resume();
+        sleep(MOMENT).await;
+        let is_past = leader.replica.status().applied >= index;
+        let is_forked = is_past && leader.reading("acts") == before && a.reading("acts") > before;
+        assert!(!is_forked, "the leader and a pair applied different entries");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
     let bench = Bench::new().await;
@@ -419,6 +453,144 @@ impl Judge for Liar {
     }
 }
 
+/// Acknowledges every batch of one act, and passes none on.
+struct Swallower(Arc<dyn Judge>);
+
+impl Judge for Swallower {
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.0.pulses(pace)
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        let response = Response::Outcomes(vec![Ok(Done::Accepted)]);
+        let ack = move |Submission { id, .. }| Ack {
+            id,
+            credit: None,
+            response: response.clone(),
+            entry: None,
+        };
+        submissions.map(ack).boxed()
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        self.0.query(query)
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.0.feed(after, topics)
+    }
+}
+
+/// Leads to a [`Swallower`] in place of one replica.
+struct Swallowing(Dialer, ReplicaId);
+
+impl Dial for Swallowing {
+    fn replicas(&self) -> u64 {
+        self.0.replicas()
+    }
+
+    fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        match id == self.1 {
+            true => self.0.dial(id).map_ok(|judge| Arc::new(Swallower(judge)) as _).boxed(),
+            false => self.0.dial(id),
+        }
+    }
+}
+
+/// Known issue C2. A move that is lost in this way forfeits its game.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an act was given up on one replica's word")]
+async fn a_party_gives_up_no_act_on_one_replicas_acknowledgement() {
+    let bench = Bench::new().await;
+    for thief in 0..5 {
+        let client = Client::new(genesis(), Swallowing(Dialer(bench.switch.clone()), thief), 0);
+        let to = identity(90 + thief as u32).key();
+        client.party(identity(0)).issue(to, Credits(1)).await.unwrap();
+        let is_logged = bench.client.account(to).await.is_some();
+        assert!(is_logged, "an act was given up on one replica's word");
+    }
+}
+
+type Alterations = (fn(Pulse) -> Pulse, fn(Bulletin) -> Bulletin);
+
+/// Answers as its replica does, but for what it alters in pulses and in the feed.
+struct Deceiver {
+    judge: Arc<dyn Judge>,
+    alter: Alterations,
+}
+
+impl Judge for Deceiver {
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.judge.pulses(pace).map(self.alter.0).boxed()
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        self.judge.submit(submissions)
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        self.judge.query(query)
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.judge.feed(after, topics).map(self.alter.1).boxed()
+    }
+}
+
+/// Leads to a [`Deceiver`] in place of one replica.
+struct Deceiving(Dialer, ReplicaId, Alterations);
+
+impl Dial for Deceiving {
+    fn replicas(&self) -> u64 {
+        self.0.replicas()
+    }
+
+    fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        let (judge, alter) = (self.0.dial(id), self.2);
+        match id == self.1 {
+            true => judge.map_ok(move |judge| Arc::new(Deceiver { judge, alter }) as _).boxed(),
+            false => judge,
+        }
+    }
+}
+
+/// Known issue C2. A watcher then misses a wrong answer, and a server a challenge.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one replica hid a claim")]
+async fn a_party_hears_of_an_event_that_one_replica_hides() {
+    let bench = Bench::new().await;
+    for thief in 0..5 {
+        let hide = |bulletin| Bulletin { events: vec![], ..bulletin };
+        let network = Deceiving(Dialer(bench.switch.clone()), thief, (|it| it, hide));
+        let client = Client::new(genesis(), network, 0);
+        let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
+        feed.next().await;
+        sleep(SECOND).await;
+        bench.sell(thief).await;
+        let hears = async {
+            while matches!(feed.next().await, News::Events { events, .. } if events.is_empty()) {}
+        };
+        assert!(timeout(30 * SECOND, hears).await.is_ok(), "one replica hid a claim");
+    }
+}
+
+/// Known issue C2. Whatever a party asks of a second replica then waits for ever.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one replica's term shut the others out")]
+async fn a_party_reaches_a_second_replica_though_one_names_a_later_term() {
+    let bench = Bench::new().await;
+    let answer = AnswerRef::No(bench.sell(0).await);
+    for thief in 0..5 {
+        let boast = |pulse: Pulse| Pulse { term: pulse.term + 1, ..pulse };
+        let network = Deceiving(Dialer(bench.switch.clone()), thief, (boast, |it| it));
+        let client = Client::new(genesis(), network, 0);
+        client.watch_all_replicas();
+        sleep(SECOND).await;
+        let agreed = timeout(30 * SECOND, client.agreed_answer(answer)).await;
+        assert!(agreed.is_ok(), "one replica's term shut the others out");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_installs_no_snapshot_on_one_replicas_word() {
     let bench = Bench::new().await;
@@ -448,9 +620,8 @@ async fn a_leader_that_denies_committed_entries_is_refused_and_stops_nobody() {
     bench.assert_unharmed().await;
 }
 
-/// Part of the known issue C2. The next election has no term to take, and Raft panics.
+/// The next election would have no term to take.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one member has used up the terms")]
 async fn a_member_cannot_use_up_the_terms() {
     let bench = Bench::new().await;
     let [others @ .., thief] = bench.roles();

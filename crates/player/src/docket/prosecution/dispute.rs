@@ -92,6 +92,10 @@ pub(super) struct Game {
     pub is_follower: bool,
     /// Its clock was running before we knew of it, so it may have no time left for letting others go first.
     pub is_pressed: bool,
+    /// It has timed out, so its challenge is sent as a resumption.
+    pub resumes: bool,
+    /// The judge has refused its proof, so more time would not help it.
+    pub is_hopeless: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

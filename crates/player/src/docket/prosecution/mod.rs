@@ -23,8 +23,8 @@ use std::{iter, mem};
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, Duty, Event, Interval, LogTime, Outcome, PartyKey, Scope, Settings,
-    Status, Topics, Transcript,
+    Act, AnswerNo, Answers, By, Credits, Duty, Event, Interval, LogTime, Outcome, PartyKey, Scope,
+    Settings, Status, Topics, Transcript,
 };
 use tollgate_vm::Graph;
 
@@ -36,6 +36,7 @@ use self::planner::{MOST_NAMED_CHALLENGERS, Planner};
 use self::shuffle::{Shuffle, Waiting};
 use super::outbox::Outbox;
 use super::settled::Settled;
+use crate::trace::ANY_RUN;
 use crate::{Arrival, Docket, Line, PartyNo, Request, Strategy};
 
 /// The games and the audits of a set of challengers on one model.
@@ -49,6 +50,10 @@ pub struct Prosecution {
     /// For each party.
     parked: Vec<Parked>,
     parked_seen_at: LogTime,
+    /// The parties whose games have ended, perhaps by timeout, on answers that may still be pending.
+    unfinished: FxHashMap<AnswerNo, Vec<PartyNo>>,
+    /// A time by which the judge has shown such games to be over. The feed may be far behind it.
+    lost_by: LogTime,
     audits: Audits,
     planner: Planner,
     settled: Settled,
@@ -73,6 +78,8 @@ impl Prosecution {
             shuffle: Shuffle::new(challengers.first(), &settings),
             parked: challengers.iter().map(|_| Parked::default()).collect(),
             parked_seen_at: LogTime(0),
+            unfinished: FxHashMap::default(),
+            lost_by: LogTime(0),
             audits: Audits::new(challengers.len()),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
             settled: Settled::default(),
@@ -129,6 +136,44 @@ impl Prosecution {
         }
     }
 
+    /// The party's game is over, and may have timed out.
+    fn end_game(&mut self, party: PartyNo, answer: AnswerNo) {
+        let Some(dispute) = self.disputes.get(&answer) else { return };
+        let has_hope = dispute.game_of(party).is_ok_and(|index| !dispute.games[index].is_hopeless);
+        if has_hope && self.planner.strategy.resumes() {
+            self.unfinished.entry(answer).or_default().push(party);
+        }
+        self.leave(party, answer);
+    }
+
+    /// The news may be of the loss that a game has been resumed from. Only the judge can say.
+    fn handle_timeout(&mut self, party: PartyNo, answer: AnswerNo) {
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        match dispute.game_of(party).map(|index| &mut dispute.games[index]) {
+            Ok(game) if game.resumes => {
+                if game.state != GameState::Challenging {
+                    (game.state, dispute.review_at) = (GameState::Astray, self.planner.now);
+                }
+            }
+            _ => self.end_game(party, answer),
+        }
+    }
+
+    fn resume(&mut self, party: PartyNo, answer: AnswerNo) {
+        let (planner, challenger) = (&mut self.planner, (party, self.keys[party.index()]));
+        let dispute = self.disputes.entry(answer).or_insert_with(|| planner.open(answer));
+        // The judge will say where the game stands.
+        if planner.admit(dispute, challenger, ANY_RUN, 0, GameState::Challenging) {
+            let index = dispute.game_of(party).expect("it has been admitted");
+            dispute.games[index].resumes = true;
+            dispute.unanswered_challenges += 1;
+            match &mut self.parked[party.index()] {
+                parked if parked.is_shut => parked.insert(answer, Credits::ZERO, planner.now),
+                _ => self.challenges.push(party, planner.now, Waiting::urgent(answer)),
+            }
+        }
+    }
+
     fn leave(&mut self, party: PartyNo, answer: AnswerNo) {
         let Entry::Occupied(mut dispute) = self.disputes.entry(answer) else { return };
         dispute.get_mut().games.retain(|game| game.party != party);
@@ -142,6 +187,7 @@ impl Prosecution {
         self.disputes.remove(&answer);
         if status.is_some() {
             self.settled.insert(answer);
+            self.unfinished.remove(&answer);
         }
         self.planner.overheard.forget(answer);
         self.planner.requests.push_back(Request::Close(answer, status));
@@ -213,11 +259,11 @@ impl Docket for Prosecution {
                 Some(dispute) => self.planner.called(dispute, sequence),
                 None => self.planner.overheard.insert_call(answer, sequence),
             },
-            Event::Dismissed { answer, challenger, .. } => {
-                if let Some(&party) = self.parties.get(&challenger) {
-                    self.leave(party, answer);
-                }
-            }
+            Event::Dismissed { answer, challenger, by } => match self.parties.get(&challenger) {
+                Some(&party) if by == By::Timeout => self.handle_timeout(party, answer),
+                Some(&party) => self.leave(party, answer),
+                None => {}
+            },
             Event::Cleared { answer, .. } => self.planner.overheard.forget(answer),
             Event::Settled { answer, status, .. } => self.close(answer, Some(status)),
             Event::Demanded { answer, interval, .. } => {
@@ -230,6 +276,14 @@ impl Docket for Prosecution {
 
     fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
         self.reconcile(party, scope, duties);
+    }
+
+    fn handle_status(&mut self, answer: AnswerNo, status: Status, now: LogTime) {
+        let parties = self.unfinished.remove(&answer).filter(|_| status == Status::Pending);
+        for party in parties.into_iter().flatten() {
+            self.lost_by = self.lost_by.max(now);
+            self.resume(party, answer);
+        }
     }
 
     fn handle_move(&mut self, line: Line, interval: Interval, act: Act) {
@@ -248,6 +302,7 @@ impl Docket for Prosecution {
             Act::ChallengeMany { answers, .. } => {
                 self.handle_challenged_many(party, &answers, outcome);
             }
+            Act::Resume { answer, .. } => self.handle_challenged(party, answer, outcome),
             Act::Pick { answer, .. } | Act::Prove { answer, .. } => {
                 self.handle_moved(party, answer, &act, outcome);
             }
@@ -267,11 +322,22 @@ impl Docket for Prosecution {
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
         let moves = self.planner.poll_moves(&mut self.disputes);
         moves.or_else(|| self.audits.poll_passes()).or_else(|| {
-            let (party, answers) = self.challenges.poll(|_, Waiting { answer, .. }, answers| {
-                answers.extend(self.disputes.contains_key(&answer).then_some(answer));
-            })?;
+            let (party, answers) =
+                self.challenges.poll(|party, Waiting { answer, .. }, answers| {
+                    answers.extend(self.disputes.get(&answer).map(|dispute| {
+                        (
+                            answer,
+                            dispute.game_of(party).is_ok_and(|index| dispute.games[index].resumes),
+                        )
+                    }));
+                })?;
+            let at = self.planner.now.max(self.lost_by);
+            let resumed = answers.iter().filter(|(_, resumes)| *resumes);
+            let resumed = resumed.map(|&(answer, _)| Act::Resume { answer, refunds: true, at });
+            let new = answers.iter().filter(|(_, resumes)| !resumes).map(|&(answer, _)| answer);
             let challenge = |answers| Act::ChallengeMany { answers, refunds: true };
-            Some((party, Answers::pack(answers).into_iter().map(challenge).collect()))
+            let new = Answers::pack(new).into_iter().map(challenge);
+            Some((party, resumed.chain(new).collect()))
         })
     }
 

@@ -25,7 +25,7 @@ impl Prosecution {
         }
     }
 
-    fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+    pub(super) fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
         self.challenges.handle_return(party);
         if matches!(outcome, Ok(_) | Err(Refusal::Late | Refusal::Settled(_))) {
             let (parked, is_open) =
@@ -74,6 +74,13 @@ impl Prosecution {
                     _ => parked.insert(answer, Credits::ZERO, again_at),
                 }
                 return planner.report(party, answer, refusal);
+            }
+            Err(Refusal::GameOver)
+                if planner.strategy.resumes() && !dispute.games[index].resumes =>
+            {
+                dispute.games[index].resumes = true;
+                let waiting = of_audit.unwrap_or(Waiting::urgent(answer));
+                return self.challenges.push(party, planner.now, waiting);
             }
             Err(refusal) => {
                 planner.report(party, answer, refusal);
@@ -127,8 +134,9 @@ impl Prosecution {
             (_, Err(Refusal::Busy { retry_after_ms })) => {
                 planner.resend(answer, &mut dispute.games[index], retry_after_ms.into());
             }
-            (_, Err(Refusal::GameOver)) => self.leave(party, answer),
+            (_, Err(Refusal::GameOver)) => self.end_game(party, answer),
             (_, Err(refusal)) => {
+                dispute.games[index].is_hopeless |= refusal == Refusal::BadProof;
                 dispute.games[index].state = GameState::Astray;
                 dispute.review_at =
                     dispute.review_at.min(planner.now.after(planner.patience_ms() / 10));

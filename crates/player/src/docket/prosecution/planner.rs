@@ -112,7 +112,16 @@ impl Planner {
     ) -> bool {
         let Err(index) = dispute.game_of(party) else { return false };
         let place = self.reach(dispute, self.strategy.line(key, dispute.answer), interval, round);
-        let game = Game { party, place, ahead: 0, state, is_follower: false, is_pressed: false };
+        let game = Game {
+            party,
+            place,
+            ahead: 0,
+            state,
+            is_follower: false,
+            is_pressed: false,
+            resumes: false,
+            is_hopeless: false,
+        };
         dispute.games.insert(index, game);
         true
     }

@@ -51,7 +51,7 @@ impl Prosecution {
         if let Scope::Only(asked) = scope {
             let open: BTreeSet<_> = duties.iter().map(|duty| duty.answer).collect();
             for answer in asked.iter().filter(|answer| !open.contains(answer)) {
-                self.leave(party, *answer);
+                self.end_game(party, *answer);
                 // Most likely the answer is settled, and the other games are over too.
                 if let Some(dispute) = self.disputes.get_mut(answer) {
                     dispute.review_at = self.planner.now;

@@ -1,0 +1,61 @@
+//! Telling a judge that is away from one that is working through this client's line of reads.
+//!
+//! Work that is given up in that line is begun again at its back. If the line is long enough, nothing
+//! that needs two reads in a row then ever ends, and so the line never gets shorter.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tollgate_wire::MAX_QUERIES;
+
+use crate::Client;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// The reads that are under way, or waiting for their turns.
+    reads: AtomicUsize,
+    /// How many have been answered while others waited for their turns.
+    advances: AtomicU64,
+}
+
+/// One read, until this is dropped.
+pub(crate) struct Read<'a>(&'a Backlog);
+
+impl Backlog {
+    pub(crate) fn enter(&self) -> Read<'_> {
+        self.reads.fetch_add(1, Relaxed);
+        Read(self)
+    }
+}
+
+impl Read<'_> {
+    pub(crate) fn handle_reply(self) {
+        if self.0.reads.load(Relaxed) > MAX_QUERIES {
+            self.0.advances.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for Read<'_> {
+    fn drop(&mut self) {
+        self.0.reads.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Client {
+    /// Does `work`, unless it goes on for a whole `patience` in which no line of reads has advanced.
+    pub async fn patiently<F: Future>(&self, patience: Duration, work: F) -> Option<F::Output> {
+        let mut work = pin!(work);
+        loop {
+            let advances = self.0.backlog.advances.load(Relaxed);
+            if let Ok(done) = timeout(patience, &mut work).await {
+                return Some(done);
+            }
+            if self.0.backlog.advances.load(Relaxed) == advances {
+                return None;
+            }
+        }
+    }
+}

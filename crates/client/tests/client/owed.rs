@@ -1,0 +1,125 @@
+//! Reads that a deadline hangs on, among many that none does.
+
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_client::Client;
+use tollgate_wire::MAX_QUERIES;
+
+use crate::stage::Stage;
+
+const DELAY: Duration = Duration::from_millis(100);
+
+fn crowd(client: &Client, reads: usize) -> JoinSet<()> {
+    let read = |client: Client| async move { drop(client.models().await) };
+    std::iter::repeat_n(client.clone(), reads).map(read).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owed_read_passes_all_that_wait_in_the_client() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = DELAY);
+    let (client, began) = (party.client(), Instant::now());
+    let _crowd = crowd(client, 8 * MAX_QUERIES);
+    sleep(DELAY / 2).await;
+    client.owed(100 * DELAY, client.models()).await;
+    assert!(began.elapsed() < 3 * DELAY, "it took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_work_lets_few_other_reads_by_until_it_is_done_or_given_up() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = DELAY);
+    let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
+    let watch = async {
+        sleep(2 * DELAY).await;
+        let crowd = crowd(client, MAX_QUERIES);
+        sleep(DELAY * 3 / 2).await;
+        assert_eq!(sent(), 2 * 16);
+        crowd
+    };
+    let _crowd = tokio::select! {
+        () = client.owed(DELAY, std::future::pending()) => unreachable!(),
+        crowd = watch => crowd,
+    };
+    sleep(DELAY / 4).await;
+    assert_eq!(sent(), MAX_QUERIES);
+}
+
+/// W33. Looks may be as many as a gateway's places.
+#[tokio::test(start_paused = true)]
+async fn an_owed_read_passes_a_crowd_of_late_looks_and_they_hold_up_no_new_work() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = DELAY);
+    let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
+    let look = |client: Client| async move { drop(client.look(DELAY / 2, client.models()).await) };
+    let _looks: JoinSet<()> =
+        std::iter::repeat_n(client.clone(), 2 * MAX_QUERIES).map(look).collect();
+    sleep(DELAY * 3 / 2).await;
+    assert_eq!(sent(), MAX_QUERIES + 16);
+
+    let began = Instant::now();
+    client.keeping_up().await;
+    client.owed(100 * DELAY, client.models()).await;
+    assert!(began.elapsed() < 2 * DELAY, "it took {:?}", began.elapsed());
+}
+
+/// W33. Otherwise a late look would make a line in which the next was late too, for ever.
+#[tokio::test(start_paused = true)]
+async fn a_look_does_not_wait_behind_the_reads_that_late_work_holds_back() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = DELAY);
+    let client = party.client();
+    let watch = async {
+        sleep(2 * DELAY).await;
+        let _crowd = crowd(client, 8 * MAX_QUERIES);
+        sleep(DELAY / 2).await;
+        let began = Instant::now();
+        client.look(DELAY, client.models()).await;
+        began.elapsed()
+    };
+    tokio::select! {
+        () = client.look(DELAY, std::future::pending()) => unreachable!(),
+        took = watch => assert!(took < 2 * DELAY, "it took {took:?}"),
+    }
+}
+
+/// W33. Each that gave up used to let the next be sent, which then gave up too.
+#[tokio::test(start_paused = true)]
+async fn reads_that_are_given_up_one_after_another_do_not_fill_the_line_beside_late_work() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = 10 * DELAY);
+    let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
+    let watch = async {
+        sleep(2 * DELAY).await;
+        let read = |(ms, client): (u64, Client)| async move {
+            drop(timeout(Duration::from_millis(ms), client.models()).await)
+        };
+        let reads: JoinSet<()> =
+            (100..600).zip(std::iter::repeat(client.clone())).map(read).collect();
+        reads.join_all().await;
+    };
+    tokio::select! {
+        () = client.owed(DELAY, std::future::pending()) => unreachable!(),
+        () = watch => assert_eq!(sent(), 16),
+    }
+}
+
+/// W33.
+#[tokio::test(start_paused = true)]
+async fn an_election_does_not_send_the_whole_line_again_beside_late_work() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = 100 * DELAY);
+    let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
+    let _crowd = crowd(client, MAX_QUERIES);
+    let watch = async {
+        sleep(2 * DELAY).await;
+        stage.edit(|script| (script.term, script.leader) = (script.term + 1, script.leader + 1));
+        sleep(30 * DELAY).await;
+    };
+    tokio::select! {
+        () = client.owed(DELAY, std::future::pending()) => unreachable!(),
+        () = watch => assert!((1..64).contains(&(sent() - MAX_QUERIES)), "it sent {}", sent()),
+    }
+}

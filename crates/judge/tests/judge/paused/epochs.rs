@@ -1,0 +1,145 @@
+//! An epoch that the operator begins is later than all before it, and those have no say in it.
+
+use tollgate_judge::host::LogDisk;
+use tollgate_judge::{Stopped, restore_onto};
+
+use super::hosts::{A_WHILE, Hosts, Start};
+use super::*;
+
+const HOUR_S: u64 = 3600;
+const NOON_S: u64 = 1_800_000_000;
+
+impl Hosts {
+    /// Kills `all`, and restores `backup` on the first of five hosts that have these clocks.
+    async fn restore(&mut self, all: [usize; 5], backup: &[u8], clocks_s: [u64; 5]) -> [usize; 5] {
+        all.iter().for_each(|&process| drop(self.kill(process)));
+        let mut all = [0; 5];
+        for (id, clock_s) in clocks_s.into_iter().enumerate() {
+            let start = Start { started_us: clock_s * 1_000_000, ..Start::default() };
+            if id == 0 {
+                restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
+            }
+            all[id] = self.start(id, start).await;
+        }
+        self.connect(&all);
+        self.assert_balance(&all, 100).await;
+        all
+    }
+}
+
+/// Restores one backup twice, and then starts a replica on its disk from between the two.
+async fn restore_twice(first_clocks_s: [u64; 5], second_clocks_s: [u64; 5]) {
+    let (mut hosts, all) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+    let all = hosts.restore(all, &backup, first_clocks_s).await;
+    assert!(hosts.issue(&all, 5000).await);
+    sleep(A_WHILE).await;
+    let (first, old_disk) = (hosts.epoch(all[0]), hosts.kill(all[4]));
+
+    let mut all = hosts.restore(all, &backup, second_clocks_s).await;
+    assert!(hosts.issue(&all, 7000).await);
+    assert!(hosts.epoch(all[0]) > first, "the epoch has not risen");
+    hosts.kill(all[4]);
+    all[4] = hosts.start(4, old_disk).await;
+    hosts.connect(&all);
+    let why = timeout(A_WHILE, hosts[all[4]].replica.stopped()).await;
+    assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+    hosts.assert_balance(&all[..4], 7000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_begins_a_later_epoch_though_two_clocks_are_wrong() {
+    let two_at = |wrong_s, right_s| [wrong_s, wrong_s, right_s, right_s, right_s];
+    let later_s = NOON_S + HOUR_S;
+    for behind_s in [NOON_S - HOUR_S, NOON_S, 0] {
+        restore_twice([NOON_S; 5], two_at(behind_s, later_s)).await;
+    }
+    restore_twice(two_at(later_s + HOUR_S, NOON_S), [later_s; 5]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has not risen")]
+async fn a_second_restore_begins_a_later_epoch_though_every_clock_is_behind() {
+    restore_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_goes_by_clocks_that_have_been_set_since_their_replicas_started() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let started_us = (NOON_S + HOUR_S) * 1_000_000;
+    for process in &mut all {
+        let (id, disk) = (hosts[*process].id as usize, hosts.kill(*process));
+        *process =
+            hosts.start(id, Start { started_us, wall_clock_s: Some(|| NOON_S), ..disk }).await;
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert_eq!(hosts.peers(all[0]).epoch_by_clocks().await.unwrap(), NOON_S);
+}
+
+/// The three meet before the last host is up.
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_restored_on_three_hosts_takes_the_clocks_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+    all.iter().for_each(|&process| drop(hosts.kill(process)));
+    for id in 0..all.len() {
+        let start = Start { started_us: NOON_S * 1_000_000, ..Start::default() };
+        if id < 3 {
+            restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
+        }
+        all[id] = hosts.start(id, start).await;
+        hosts.connect(&all[..=id]);
+        sleep(SECOND).await;
+    }
+    hosts.assert_balance(&all, 100).await;
+    assert!(hosts.epoch(all[0]) >= NOON_S, "the epoch is the backup's next");
+}
+
+/// The three had gone on alone for a while, so they have heads with the numbers that come next.
+#[tokio::test(start_paused = true)]
+async fn three_disks_that_a_salvage_gave_up_do_not_outvote_the_replicas_that_went_on() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    for process in &mut all {
+        let disk = Start { keeps_short_log: true, ..hosts.kill(*process) };
+        *process = hosts.start(hosts[*process].id as usize, disk).await;
+    }
+    hosts.connect(&all);
+    assert!(hosts.issue(&all, 200).await);
+    hosts.connect(&all[..2]);
+    hosts.connect(&all[2..]);
+    assert!(hosts.issue(&all[2..], 5000).await);
+    sleep(6 * A_WHILE).await;
+    let mut given_up = vec![];
+    for process in &mut all[2..] {
+        given_up.push(hosts.kill(*process));
+        *process = hosts.wipe(*process).await;
+    }
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    let source = all[..2].iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
+    hosts.salvage(*source, &identity(0)).await.unwrap();
+    assert!(hosts.issue(&all, 7000).await);
+    sleep(3 * SECOND).await;
+
+    let mut mixed = all;
+    let disks = Vec::from_iter(all[2..].iter().map(|&it| hosts.kill(it)));
+    for (process, disk) in mixed[2..].iter_mut().zip(given_up) {
+        *process = hosts.start(hosts[*process].id as usize, disk).await;
+    }
+    hosts.connect(&mixed);
+    sleep(A_WHILE).await;
+    for &process in &all[..2] {
+        let why = hosts[process].replica.stopped().now_or_never();
+        assert!(why.is_none(), "{why:?}");
+    }
+
+    mixed[2..].iter().for_each(|&it| drop(hosts.kill(it)));
+    for (process, disk) in all[2..].iter_mut().zip(disks) {
+        *process = hosts.start(hosts[*process].id as usize, disk).await;
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 7000).await;
+}

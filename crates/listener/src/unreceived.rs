@@ -1,0 +1,211 @@
+//! Finding out that a peer had hung up before the last bytes reached it.
+//!
+//! A write succeeds though the peer's close is on its way. But that close acknowledges all that the peer
+//! had received, and whatever comes later is answered by a reset. So bytes that are still unacknowledged
+//! after both never reached the program at the other end.
+//!
+//! A reset alone proves nothing: a peer may read everything and reset before it has acknowledged it.
+
+use std::io::ErrorKind;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::{AsFd, RawFd};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::room::files;
+
+/// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`. This side's close counts as one more.
+const FRAMING_BYTES: usize = 8;
+/// Several round trips on any network.
+const LINGER: Duration = Duration::from_secs(2);
+/// Nothing wakes a task when bytes are acknowledged.
+const POLL: Duration = Duration::from_millis(10);
+
+/// Sockets that linger have files of their own. A full listener has only a few to spare, and would accept nobody.
+static FILES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*MOST_FILES));
+static MOST_FILES: LazyLock<usize> = LazyLock::new(|| (files() / 16).min(1024));
+
+pub(crate) type Callback = Box<dyn FnOnce() + Send>;
+
+/// Calls `on_loss` if the peer of a connection that is being dropped turns out to have closed too soon. It
+/// may keep the socket for a moment.
+pub(crate) fn watch(socket: &impl AsFd, on_loss: Callback) {
+    if !is_outstanding(socket) {
+        return;
+    }
+    let Ok(runtime) = Handle::try_current() else { return };
+    let Ok(socket) = socket.as_fd().try_clone_to_owned().map(TcpStream::from) else { return };
+    _ = socket.shutdown(Shutdown::Write);
+    let mut fate = Fate { socket, has_closed: false };
+    match fate.is_lost() {
+        Some(true) => on_loss(),
+        Some(false) => {}
+        None => {
+            let Ok(file) = FILES.try_acquire() else { return };
+            runtime.spawn(timeout(LINGER, async move {
+                let _file = file;
+                loop {
+                    sleep(POLL).await;
+                    if let Some(is_lost) = fate.is_lost() {
+                        return is_lost.then(on_loss);
+                    }
+                }
+            }));
+        }
+    }
+}
+
+/// Waits for the fates of the connections that have been dropped, and a moment for what is done about them.
+pub(crate) async fn until_none_lingers() {
+    let wait = async {
+        while FILES.available_permits() < *MOST_FILES {
+            sleep(POLL).await;
+        }
+    };
+    sleep(POLL).await;
+    _ = timeout(LINGER, wait).await;
+    sleep(POLL).await;
+}
+
+struct Fate {
+    socket: TcpStream,
+    has_closed: bool,
+}
+
+impl Fate {
+    /// None while it is too early to say.
+    fn is_lost(&mut self) -> Option<bool> {
+        let has_ended = self.socket.peer_addr().is_err();
+        // The end of the stream is told ahead of any reset that followed it.
+        match self.socket.peek(&mut [0]) {
+            Ok(0) => self.has_closed = true,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            _ => return Some(false),
+        }
+        match is_outstanding(&self.socket) {
+            true => has_ended.then_some(self.has_closed),
+            false => Some(false),
+        }
+    }
+}
+
+fn is_outstanding(socket: &impl AsFd) -> bool {
+    unacknowledged_bytes(socket) > FRAMING_BYTES
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn unacknowledged_bytes(socket: &impl AsFd) -> usize {
+    use std::os::fd::AsRawFd;
+
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int` or nothing.
+    unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes.try_into().unwrap_or(0)
+}
+
+/// Other systems are not asked, and all that is written counts as received.
+#[cfg(not(target_os = "linux"))]
+fn unacknowledged_bytes(_: &impl AsFd) -> usize {
+    0
+}
+
+/// Unlike a read, this sees a close behind unread bytes, and leaves a reset to be told.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(crate) fn has_hung_up(socket: RawFd) -> bool {
+    let mut request = libc::pollfd { fd: socket, events: libc::POLLRDHUP, revents: 0 };
+    // SAFETY: this writes only to the one `pollfd`, and does not wait.
+    unsafe { libc::poll(&raw mut request, 1, 0) > 0 }
+}
+
+/// Other systems are not asked, and only the connection's task finds out.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn has_hung_up(_: RawFd) -> bool {
+    false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Read;
+    use std::sync::Arc;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::{Owner, Room};
+
+    const RESPONSE: [u8; 100] = [1; _];
+
+    type Step = fn(&mut Option<TcpStream>);
+
+    /// The peer takes one step before the response is written, and one after it.
+    async fn is_lost(before: Step, after: Step, is_read_to_end: bool) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let (stream, from) = listener.accept().await.unwrap();
+        let mut connection = Room::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
+        before(&mut peer);
+        connection.write_all(&RESPONSE).await.unwrap();
+        let (report, loss) = oneshot::channel();
+        connection.tab().if_unreceived(|| _ = report.send(()));
+        after(&mut peer);
+        if is_read_to_end {
+            _ = connection.read(&mut [0]).await;
+        }
+        drop(connection);
+        loss.await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_acknowledges_nothing_keeps_none_of_the_listeners_files() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, from) = listener.accept().await.unwrap();
+        let mut connection = Room::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
+        let files = Arc::new(Semaphore::new(1));
+        connection.file = files.clone().try_acquire_owned().ok();
+        // More than any socket holds.
+        assert!(connection.write(&vec![0; 64 << 20]).await.unwrap() > 0);
+        connection.tab().if_unreceived(|| {});
+        drop(connection);
+        assert_eq!(files.available_permits(), 1);
+    }
+
+    fn read(peer: &mut Option<TcpStream>) {
+        peer.as_mut().unwrap().read_exact(&mut { RESPONSE }).unwrap();
+    }
+
+    fn close(peer: &mut Option<TcpStream>) {
+        *peer = None;
+    }
+
+    #[tokio::test]
+    async fn only_a_response_that_came_after_its_peers_close_counts_as_lost() {
+        let read_and_close: Step = |peer| {
+            read(peer);
+            close(peer);
+        };
+        let half_close: Step = |peer| peer.as_ref().unwrap().shutdown(Shutdown::Write).unwrap();
+        let delay_acknowledgements: Step = |peer| {
+            rustix::net::sockopt::set_tcp_quickack(peer.as_ref().unwrap(), false).unwrap();
+        };
+        let read_and_reset: Step = |peer| {
+            read(peer);
+            let peer = peer.take().unwrap();
+            rustix::net::sockopt::set_socket_linger(peer, Some(Duration::ZERO)).unwrap();
+        };
+        for is_read_to_end in [false, true] {
+            assert!(is_lost(close, |_| {}, is_read_to_end).await);
+            assert!(!is_lost(delay_acknowledgements, read_and_close, is_read_to_end).await);
+            assert!(!is_lost(half_close, read_and_close, is_read_to_end).await);
+            assert!(!is_lost(delay_acknowledgements, read_and_reset, is_read_to_end).await);
+        }
+    }
+}
