@@ -120,27 +120,38 @@ and [rejoining](rejoining.md).
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
-| The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md) checks | Recorded histories held against each promise, independently |
+| The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md), [tenth](tenth-check.md) and [eleventh](eleventh-check.md) checks | Recorded histories held against each promise, independently |
+| The [twelfth](twelfth-check.md) check | Testers attacked every part, and then the fixes |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs
 
 One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. [bugs](bugs.md) has the earlier ones.
+Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
 
 | | | Is any of it open? |
 |---|---|---|
 | [L1](bug-L1-same-name.md) | A replica that was replaced under the same host name was never shut out | No |
 | [L2](bug-L2-move-taken-back.md) | Taking a move back let the old process vote with its old log | No |
 | [L3](bug-L3-advice-that-loses-data.md) | The tools' own advice rolled back acknowledged writes | [Yes](../README.md#known-issues) |
-| [L4](bug-L4-journal-rot.md) | One flipped bit in the state's journal gave other verdicts and balances | [Yes](../README.md#known-issues) |
+| [L4](bug-L4-journal-rot.md) | One flipped bit in the state's journal gave other verdicts and balances | No |
 | [L5](bug-L5-list-of-files.md) | A damaged list of files, or a missing file, made a replica deny acknowledged claims | No |
 | [L6](bug-L6-undone-entries.md) | A replica whose applied entries were undone went on serving them | No |
 | [L7](bug-L7-whole-disk-called-failed.md) | A whole disk was called failed, with advice to empty it | No |
-| [L8](bug-L8-mirror-disk-and-restore.md) | A mirror missed a restore, or blamed the judge for its own disk | [Yes](../README.md#known-issues) |
+| [L8](bug-L8-mirror-disk-and-restore.md) | A mirror missed a restore, or blamed the judge for its own disk | No |
 | [L9](bug-L9-unflushed-names.md) | Names that were never flushed, and a backup older than its hash | No |
 | [L10](bug-L10-log-length-taken-for-a-tear.md) | One flipped bit in the log passed for a torn tail | No |
 | [L11](bug-L11-source-that-was-down.md) | A source that was down excused a later loss | No |
 | [L12](bug-L12-founding-beside-a-judge.md) | An empty disk could take a judge for one that had yet to be founded | No |
+| [L13](bug-L13-overlapping-amounts.md) | Of two `issue --add`, `stake` or `unstake` at once, one was confirmed and lost | No |
+| [L14](bug-L14-backup-of-another-release.md) | `restore` confirmed a backup that no replica could run | No |
+| [L15](bug-L15-two-restores.md) | A stalled restore erased a later one, and the judge served an empty ledger | No |
+| [L16](bug-L16-two-replacements.md) | Of two `replace` commands at once, one was confirmed and lost | No |
+| [L17](bug-L17-epoch-from-one-clock.md) | One host's clock could take the epoch back | [Yes](../README.md#known-issues) |
+| [L18](bug-L18-older-snapshot-wins.md) | After a kill, an older snapshot could take a newer one's place | No |
+| [L19](bug-L19-outvoted-by-given-up-disks.md) | Three disks that a salvage gave up could condemn right replicas | No |
+| [L20](bug-L20-whole-before-installed.md) | An empty disk was marked whole before its snapshot was installed | No |
+| [L21](bug-L21-stalled-backup.md) | A stalled backup replaced a later one | No |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
@@ -151,8 +162,8 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [W8](bug-W8-unfunded-challenges.md) | Challenges that a watcher could not afford crowded out its auditor's | No |
 | [W9](bug-W9-chosen-work.md) | Opponents chose work that was slower than the declared speed | No |
 | [W10](bug-W10-swamped-seat.md) | The first seat is handed every waiting audit | No |
-| [W11](bug-W11-buyer-kept-out.md) | Strangers kept a buyer from challenging while log time ran | [Yes](../README.md#known-issues) |
-| [W11](bug-W11-forgotten-tokens.md) | A gateway that restarted forgot the tokens that a server had signed | [Yes](../README.md#known-issues) |
+| [W11](bug-W11-buyer-kept-out.md) | Strangers kept a buyer from challenging while log time ran | No |
+| [W11](bug-W11-forgotten-tokens.md) | A gateway that restarted forgot the tokens that a server had signed | No |
 | [W12](bug-W12-crowd-starves-a-party.md) | Sixty bonded keys held an honest party under its guaranteed rate | No |
 | [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](../README.md#known-issues) |
 | [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | No |
@@ -168,10 +179,24 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
 | [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | [Yes](../README.md#known-issues) |
 | [W26](bug-W26-buried-audits.md) | A flood of audits buries a drawn lie | No |
-| [W27](bug-W27-two-audits.md) | An audited purchase pays for two audits | [Yes](../README.md#known-issues) |
+| [W27](bug-W27-two-audits.md) | An audited purchase pays for two audits | No |
 | [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | [Yes](../README.md#known-issues) |
 | [W29](bug-W29-swamped-by-games.md) | A flood of caught lies buries a drawn one | No |
 | [W30](bug-W30-bookmark-after-lost-entries.md) | A watcher kept its bookmark when the judge lost entries in the same epoch | No |
+| [W31](bug-W31-spelt-out-control-tokens.md) | A message could pose as another turn | No |
+| [W32](bug-W32-evidence-waits-in-line.md) | A contradiction waited behind other purchases' reads | No |
+| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | No |
+| [W34](bug-W34-retry-overtakes.md) | A retry with no key could overtake its client's close, and pay again | No |
+| [W35](bug-W35-retry-took-an-unpaid-purchase.md) | A retry with no key took an unpaid purchase while a paid one waited | No |
+| [W36](bug-W36-stop-at-a-byte.md) | The stop string U+FFFD cut sound text | No |
+| [W37](bug-W37-lost-with-their-replica.md) | The clock ran when parties were lost together with their replicas | No |
+| [W38](bug-W38-stop-with-a-control-token.md) | A stop string with a control token and other text was ignored | No |
+| [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
+| [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
+| [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](../README.md#known-issues) |
+| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | No |
+| [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
+| [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -190,15 +215,31 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [C14](bug-C14-flooders-backlog.md) | A flooder's own batches waited long after its flood | No |
 | [C15](bug-C15-nested-outcomes.md) | One reply from a leader overflowed a follower's stack | No |
 | [C16](bug-C16-shut-out-by-a-given-up-disk.md) | A disk that had been given up shut living replicas out | No |
+| [C17](bug-C17-frames-keep-their-buffers.md) | Frames of one byte let strangers take gigabytes of a replica | No |
+| [C18](bug-C18-false-entries-on-disk.md) | A lying source's entries stayed on a mirror's disk | No |
+| [C19](bug-C19-snapshot-out-of-order.md) | A snapshot whose rows were out of order crashed its receiver | No |
+| [C20](bug-C20-bad-signatures.md) | One account's bad signatures jammed the parties' port | No |
+| [C21](bug-C21-conflict-with-nothing.md) | One follower's answer aborted its leader | No |
+| [C22](bug-C22-filler-read-as-a-row.md) | One query from a stranger aborted any replica | No |
+| [C23](bug-C23-reads-given-up-in-line.md) | Purchases gave up in a long line of reads, and none ever ended | No |
 | [X1](bug-X1-list-of-pages.md) | A check passes 1 ms among very many challengers | No |
 | [X2](bug-X2-default-chat.md) | A chat with no `max_tokens` always got 503 on `up --model gemma3` | No |
 | [X3](bug-X3-locked-out-buyer.md) | A server shut an honest buyer out for ten minutes | No |
 | [X4](bug-X4-guides-and-unit.md) | An ignored variable, the shipped unit, and three false statements | No |
 | [X5](bug-X5-documents-disagree.md) | The documents disagreed with each other, and with the code | No |
-| [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels have never run on a GPU | [Yes](../README.md#known-issues) |
-| [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | [Yes](../README.md#known-issues) |
+| [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels had never run on a GPU | No |
+| [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | No |
 | [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../README.md#known-issues) |
-| [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | [Yes](../README.md#known-issues) |
+| [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | No |
+| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../README.md#known-issues) |
+| [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
+| [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | No |
+| [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
+| [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
+| [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
+| [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
+| [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

@@ -89,5 +89,5 @@ single node and its list of weights, the VM and the adversary. The compiler asks
 
 - No real Qwen or Mistral has run, since none could be had through pip.
 - Mixtures of experts, soft-capped logits and LongRoPE are refused.
-- **The changed kernels have run only on the emulator**, since no GPU could be had. Those are the new `adjust_heads`, `add_normalised` and `attend_tile_256`, and small changes to every
+- **The changed kernels have not been timed on a GPU.** They have [passed their tests on one](bug-X6-kernels-on-no-gpu.md). Those are the new `adjust_heads`, `add_normalised` and `attend_tile_256`, and small changes to every
   other attention kernel, to `embed` and `normalise`, and to how any kernel reads a projection's sums. They assemble for both architectures. Whether `7b-shape` kept its speed on a GPU is unmeasured.

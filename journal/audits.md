@@ -62,7 +62,8 @@ A party has one game on an answer. If the drawn seat has one in play, that game 
 A second game was the obvious cure, but a lost game can still be linked into a spot's queue. So the audit is drawn again a response window later.
 
 **The first version of that was wrong.** It gave the audit up if such a draw came after the wait for a seat was over. So one beaten accomplice could have a lie marked unaudited beside an honest seat.
-The simulator found it at seed 235. Now chores go through the seats one by one, and the audit is given up only if every one is beaten.
+The simulator found it at seed 235. Chores then went through the seats one by one, and the audit was given up only if every one was beaten.
+Since [X9](bug-X9-held-for-ever.md), draws offer it to each seat once, and without the pause.
 
 ## Work
 

@@ -3,6 +3,8 @@
 **How it showed.** One stranger opened 160 `Feed` calls of a mebibyte each, which named 524,000 servers with empty keys, and never ended them. A replica
 held 2,885 MiB, of which 483 were charged. `Ask`, a mirror's relay and a server's `Sell` had the same fault.
 
+**Found by** the first survey's review of what a stranger can reach, with real processes.
+
 **The cause.** A listener charged three times a message's length. An empty key is 2 bytes on the wire and 32 once decoded, and a small number is 1 and 8.
 
 **The fix.** `listener::grpc::Requests` reads a request whole, and `wire::footprint` adds up its lists by a walk over its tags. The connection is charged for that

@@ -3,6 +3,8 @@
 **How it showed.** A chat template of 52 bytes overflowed the stack in any role that imported its file, and one that waited for a word killed a gateway. Another compared two lists for ever.
 Four control tokens of 1 MB each took over 4 GiB.
 
+**Found by** the first survey's review of the guides and model files, with hostile files.
+
 **Cause.** Templates were compiled and run in the role's own process. Their fuel counts steps, and bounds nothing inside one. The search for control tokens was free to build a full table.
 
 **Fix.** A template from a file is compiled and run only in a child process, one for each chat, with limits on memory and on processor time. Its death is a one-line error.

@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading, and no order is known that makes the engine panic. A run that is handed a token outside the vocabulary stands in for one, and aborted the process.
 
+**Found by** the first survey's reading of the project's own records.
+
 **Cause.** Sales are taken inside a bulkhead, but they run on the batcher's threads, which are outside it.
 
 **Fix.** A panic on a lane, or on one of its helpers, unwinds. The lane's runs are dropped, their orders are declined, and the lane starts again with new helpers.
@@ -14,3 +16,8 @@ The panic hook knows those threads by their names.
 ## An independent review
 
 By reading only: a helper that panics releases the threads that wait for it, the store of prefixes takes over a poisoned lock, and a finished trace leaves its lane's threads before the defence has it.
+
+## A second review
+
+It held, as far as it was tried. The test above panics before the run begins, even on a model that gives its lane a helper. So model `a_helpers_panic_is_handed_to_the_caller` now makes helpers panic:
+the lane gets the panic, their names are ones that the hook spares, and they do the next pass. By reading, a sale's run is never merged into a batch of the defence's, even on a GPU.

@@ -2,6 +2,8 @@
 
 **How it showed.** If the `head` row could not be read while a crowd's clocks were being started, opening the rules ended in "index out of bounds", and not in the disk's error.
 
+**Found by** the first survey's review of the fault tests.
+
 **Cause.** A failed read finds nothing, so the rules went on with no models, and then looked up each dispute's model.
 
 **Fix.** `Shelf::open` passes over the disputes once the store has failed. Its caller then stops with the disk's error.

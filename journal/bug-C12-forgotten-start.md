@@ -1,6 +1,8 @@
 # C12: a forgotten start shut its replica out
 
-**Fixed.** It came with the fix of [L1](bug-L1-same-name.md), and an independent review showed it in a test.
+**Fixed.** It came with the fix of [L1](bug-L1-same-name.md).
+
+**Found by** the reviewer of L1's fix, who showed it in a test.
 
 **How it showed.** A replica started while it could reach only one peer, which was cut off from the rest. It then lost its disk, started with an earlier clock, and rejoined the other three.
 When that peer came back, the replica was shut out. A restart cured it, and nothing was lost.

@@ -2,6 +2,8 @@
 
 Fixed. It delayed the flooder, and lost nothing.
 
+**Found by** the simulator, on fresh seeds.
+
 **How it showed.** In one of 300 fresh runs of `faults`, seed 880000224, the mob flooded the judge with refused dissections for most of 17 s. Five seconds after the last fault, the leader had still not answered one of its batches.
 
 **Cause.** [Refused acts have a quota](bug-C7-refused-acts.md). A party that is over it is served at its guaranteed rate, which is 200 kB a second with that run's ticks of 200 ms.
@@ -17,3 +19,8 @@ The room is now the cost of as many such batches as would fit. That test is as i
 
 **What it cost.** A payer that owes much has less in flight. Keys with no account share a quota of 1 MiB, so their credit stays near that. No format or protocol changes.
 A party with several sessions at one replica may fill what is left of its quota on each, and one that ignores its credit waits as before.
+
+## An independent review
+
+A sender that mixes cheap batches with dear ones can have up to 8 MiB a session in flight past its quota. That breaks no promise: credit only advises, and each batch still waits for the quota before the log.
+In `a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself`, eight sessions ignore their credit at a leader and at a follower. The log grows by no more than for one, the clock keeps its pace, and another party's claim does not wait.

@@ -1,6 +1,8 @@
 # C16: a disk that had been given up shut living replicas out
 
-**Fixed.** It came with the fix of [C12](bug-C12-forgotten-start.md), and an independent review showed it in a test.
+**Fixed.** It came with the fix of [C12](bug-C12-forgotten-start.md).
+
+**Found by** the reviewer of C12's fix, who showed it in a test.
 
 **How it showed.** Two replicas restarted beside a silent peer, which gave each start a place in the log. Four disks were then lost, and the judge was salvaged from the silent peer's.
 Later one of the lost disks was started again. It told of the two old starts, and the two living replicas were shut out, though every clock was right. A restore has the same shape.

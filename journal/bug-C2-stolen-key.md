@@ -5,6 +5,8 @@
 With a follower's key file and one `Forward` each, a script moved log time on by 3,600 s, issued itself 10^15 credits under a signature of zeros, and stopped all five
 replicas with the byte `0xff`. They stopped again at every start, each saying that its disk had failed. A replaced replica's key did as well, since a caller that gave no address was let in.
 
+**Found by** the first survey's review of what a stranger can reach, and its reading of the project's own records.
+
 ## Cause
 
 The peers' port asked only for a certificate of the cluster. The leader copied a forwarded command into the log unread, and followers stored whatever a leader sent.
@@ -92,7 +94,7 @@ A gateway keeps a second connection while it buys. If it reaches only the signer
 
 **An independent review.** It held. A stream on a forged receipt ends in an error, as an unstreamed purchase does. With three replicas that pulse and answer nothing, the read finds the one besides the signer within a response window,
 and the signer's word alone never ends it (client `a_receipt_finds_the_one_replica_besides_its_signer`). By reading, a second replica that says no only sends the purchase on under the same nonce, so it cannot be paid twice,
-and `tollgate ask` buys through a gateway. The test that was an expected failure is as strict for a buyer, and no longer covers a saved receipt, which `tollgate verify` still takes on one signature.
+and `tollgate ask` buys through a gateway. The test that was an expected failure is as strict for a buyer, and no longer covers a saved receipt, which [now needs two signatures](#one-replicas-word).
 
 ## The operator's calls, and a peer's memory
 
@@ -108,7 +110,7 @@ Each row has a test that failed with its fix switched off: `a_key_file_that_fill
 `a_member_that_announces_more_than_its_allowance` and `a_message_of_many_empty_items`. The older `nothing_lies_unread_behind_a_visitors_first_message` has now been seen to fail too, without either of its two limits.
 The allowance is an estimate from the sizes of messages. No member's flood was run against a process with a limit on its memory.
 
-`hand-over` now needs `operator.key`. The other commands use it if it is there. A replica can work out any ticket that is meant for it, so the thief can still pass for the operator at the one replica whose key it has.
+`hand-over` now needs `operator.key`. The other commands use it if it is there. The operator's ticket [is now signed](#signed-tickets).
 
 ## A member can still fork the log
 
@@ -130,13 +132,105 @@ Comparing contents, or asking for signed votes and acknowledgements, would fail 
 The check also cost availability. It broke `distance_causes_no_election_and_no_wait_for_a_quorums_call` and `followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until_they_can`. It was undone.
 
 **What would work.** A follower must hear from all three other followers, by the entries' hashes, and go on without some only after a timeout. An election must do the same, and must not take one voter's word for its log.
-That is safe while the liar and those who are down or late number at most two. It is another consensus protocol, and `openraft` has no place for its election. It was not built.
+That is safe while the liar and those who are down or late number at most two. It is another consensus protocol, and `openraft` has no place for its election.
+
+**The second design** built the part that does without the election. Before a replica applied entries, it noted them as committed, and asked its four peers for the hash of what each took for committed there.
+It went on at once if three agreed. Otherwise it waited for every peer, gave a silent one up after 250 ms, and did not wait for that one again until it answered. It then needed two peers that agreed or were silent, and one more for each that differed.
+Of two replicas that are told different things and hear each other, one thus finds out, and a fork becomes a stop. It was tried in two forms, and both made the two older expected failures pass.
+
+| Who asks | What broke it |
+|---|---|
+| Every replica | The leader cannot tell a far pair that is merely behind from one that the thief leads, so each commit waited for the pair. With two replicas 200 ms away and back, a claim took 394 ms in place of 4, and log time ran at a tenth of its pace. Three fault tests failed: `log_time_keeps_up_with_real_time_and_the_leader_stays`, `receipts_resume_soon_after_the_leader_is_lost` and `distance_causes_no_election` |
+| Followers alone | Claims were as quick as before. But the thief led the far pair, let it ask and apply, and then acknowledged another entry to the honest leader, before news of the later term had come. That is `a_member_cannot_have_the_leader_and_a_far_pair_apply_different_entries`, a new expected failure |
+
+Those times are on the paused clock. The first form stops the new attack, and the second does not. So the leader must hear from a third honest replica before it answers, and a far or slow pair then sets the pace.
+Neither form covered a follower that signs a receipt on its leader's word, or entries that the peers have purged. Each made up to twelve or twenty more calls for a commit. Both were undone, before all of the judge's tests had been run on them.
 
 ## A review of the receipts and the operator's calls
 
 - **An audit's pass was one replica's word.** A thief who diverted a gateway's connection to one replica had an audited purchase delivered, though its auditor never moved. The gateway now asks two more times, of two different replicas.
-  gateway `an_audited_answer_is_not_delivered_on_any_one_replicas_word` fails without that. It costs an audited purchase two reads. A thief can still make such a purchase fail, or be bought again, by saying that it was refunded.
+  gateway `an_audited_answer_is_not_delivered_on_any_one_replicas_word` fails without that. It costs an audited purchase two reads.
 - **A nested reply stopped a follower.** That is [C15](bug-C15-nested-outcomes.md), and fixed.
-- **A replica's key passes for the operator at that replica.** `a_replicas_key_does_not_pass_for_the_operator_at_that_replica` shows it, and is expected to fail. A cure needs a signature in the operator's ticket or call. None was tried.
+- **A replica's key passed for the operator at that replica.** That is [fixed below](#signed-tickets).
 
 The allowances and the shared hash were only read. That the fault tests now dial as the operator weakens none of their assertions.
+
+## Using up the terms
+
+**How it showed.** One append with the term 2^64 - 1 left no term for the next election, and Raft panicked on every replica. A campaign did the same, and so did a follower's answer to its leader.
+
+**The fix.** A replica refuses any request or answer with a term or an index above its *ceiling* (`ceiling.rs`). That is 2^62 plus the microseconds since 1970. An honest judge never passes 2^62, so the wall clock matters only after an attack.
+A replica whose clock is behind takes the second highest number that its peers report. A limit on each step would not do: a restore jumps by some 2^51 terms on one replica's word. Nor would a limit that counts from each start, since the thief could lead one replica far away from the rest.
+
+**Its neighbours.** An answer to an append could name a higher vote that *elected* the leader itself in a later term, and Raft took that up. Such an answer is now refused, as is one that elects a replica that does not exist.
+An epoch is part of a term. An incarnation is signed by its own replica, so a thief can use up only its own numbers, and `replace` outdoes those (read, not run).
+
+**Tests.** `a_member_cannot_use_up_the_terms`, and six in `paused::counters`. Each fails with the checks switched off, where a test of several attacks stops at its first. The one with a clock that is behind also fails if the peers are not asked.
+
+**What it cost.** A few comparisons for each message. Nothing changes on the wire or on disk. A thief can still begin an epoch, and [security.md](../docs/security.md#a-stolen-key) says what follows from that.
+
+## Signed tickets
+
+A ticket's MAC rests on a secret that the replica shares, so that replica's key file made anybody's. A ticket now also carries its party's signature. The peers' port takes no other.
+The parties' port still takes an unsigned ticket, for clients that were written to the older protocol, but only until that key has shown it a signed one.
+
+The lobby checks a signature only once the MAC is good and the party has a place in line. After a bad one, it checks no more for that party and address for up to a second. [That was not enough](bug-C20-bad-signatures.md).
+
+**Tests.** `a_replicas_key_does_not_pass_for_the_operator_at_that_replica`, which was an expected failure, and `a_replicas_key_does_not_pass_for_a_party_that_signs_its_tickets`.
+
+**What it cost.** 64 bytes, one signature and one check for each connection. The check is on the lobby's thread, and floods were not measured again. An older client that shares its key with a newer one is a stranger, until the replica restarts.
+
+## One replica's word
+
+**How it showed.** A thief in one replica's place said that an audited answer had been refunded, and the gateway paid for a second. Or it said that a claim did not exist, and the gateway gave up an answer that was paid for.
+`tollgate verify` took a saved receipt on one signature.
+
+**The fix.** What decides a purchase is read until two replicas agree (`Client::agreed_answer`, `agreed_transcript`). A third settles a difference. So are an answer's status at the gateway, and what `tollgate answer` and `verify ID` start from.
+The replica that bears a receipt out now signs it in the same read. A completion's `signed` holds both, end to end, and `verify` needs two different signers.
+
+**Tests.** gateway `an_audited_answer_is_not_bought_again_on_any_one_replicas_word` and `an_answer_that_is_paid_for_is_not_given_up` fail if the first reply is believed. story `a_saved_receipt_needs_the_signatures_of_two_replicas` is for the file.
+
+**What it cost.** Those reads are made twice, and need two replicas within reach. A purchase that goes well makes no more reads, and costs the judge one more signature. A receipt that was saved before has one signature, and `verify` refuses it.
+`AnswerView` has a new field. A program that decodes `signed` must allow for the second receipt.
+
+**What is left.** Servers and watchers believe the replica that they are connected to, about their acts and their feed. [security.md](../docs/security.md#one-replicas-word) has the list, and `a_party_gives_up_no_act_on_one_replicas_acknowledgement` is an expected failure.
+No cure in a party would stop a thief who leads from leaving the act out. For a thief who does not lead, one was [tried, and undone](#lines-to-two-replicas).
+
+## Lines to two replicas
+
+The smallest cure would have a party ask a second replica for its duties now and then. That cannot work by itself, because the client also takes the *term* on one replica's word.
+A thief who names a later one makes every other replica look behind, and a question for a second replica then waits for ever: `a_party_reaches_a_second_replica_though_one_names_a_later_term`.
+A gateway's reads wait in the same way, so its purchases fail.
+
+So the design that was built lay below the client's routing, in about 150 lines. The line to replica *n* also went to *n* + 1, and any three replicas have such a pair among them.
+
+- A pulse had the lower term and time of the two, and a leader only if both named it.
+- Events were passed on once both feeds had told the same ones, up to one cursor.
+- Duties had to be the same at both.
+- A batch went to the second replica once the first had answered. If it was news there, the second's answer counted.
+
+That made three expected failures pass: the one above, `a_party_gives_up_no_act_on_one_replicas_acknowledgement` and `a_party_hears_of_an_event_that_one_replica_hides`. It was undone for two reasons.
+
+| What broke it | |
+|---|---|
+| A thief who passes an act on and says that it was refused | The party was told `Late` of an act that had been done. The second replica can say only that the copy is a repeat, and not what became of the first |
+| 28 of the client's 45 tests | Many only count connections or copies, which are doubled. But a move, a challenge and a query no longer found the one way that works, and a client that reached one replica did not learn of a restore. So a cut that leaves a party one replica, which it survives today, would cost it its games |
+
+That second fault is in any such design. A party that reaches one replica cannot tell an honest one from a thief, and must believe it or stand still. So a cure must believe one replica while it hears no other, and a thief who can also cut the party off defeats it.
+
+That leaves a cure possible for a party that reaches two honest replicas. It would need a term and a time that two others can outvote, a way to ask any replica for the outcomes of an entry, and reads at a given entry, since two replicas' duties need never agree in a siege. None of those was built.
+
+## A review of the ceiling, the tickets and the buyers
+
+**Broke, and fixed.** [C20](bug-C20-bad-signatures.md), in the lobby, and [C21](bug-C21-conflict-with-nothing.md), which a test of the ceiling had been hiding.
+
+**The ceiling held.** A replica that is pushed while its clock is ahead stays out after the clock is put right, as security.md says, and comes back with an empty disk: `a_replica_that_was_pushed_while_its_clock_was_ahead`.
+By reading, a restore or a vouch after a push passes the ceiling by at most two epochs, which it gains in about two seconds.
+
+**Buyers held.** By reading, what two replicas must agree on changes only a few times in an answer's life, so no crowd of challengers keeps them apart. With one replica in reach a purchase fails after 30 s, and a late claim is not examined until there are two.
+
+One run of the promise check's `gateways`, with seed 7, had counted 23 purchases with no key that were paid twice. Its record was not kept. The same seed on a later build with these changes, at about the same load, counted one of 1,378.
+Its client's kernel had acknowledged the response, and reset the connection 0.7 s later, which is [W22's second case](bug-W22-refused-and-charged.md#what-has-no-cure). So the 23 were not reproduced, and their cause is not known.
+That run broke `money` by one credit, because its checker did not know that [a fallen answer pays for its pass](bug-W27-two-audits.md#a-lie-that-an-accomplice-passes).
+
+The simulator made 48 runs, from seed 71000, with no violation. The tests that these fixes changed are as strict as before.

@@ -4,6 +4,8 @@
 
 512 keys kept four connections each to the leader, which is one more than it has seats. Log time gained nothing in 40 s. Raising the least stake did not unseat them.
 
+**Found by** the first survey's review of what a stranger can reach, and its reading of the project's own records.
+
 ## Cause
 
 The leader held the clock for 12 s after it turned any bonded party away, however often that was. The door's list of bonded keys changed only at a key's own next act.
@@ -51,3 +53,8 @@ A round is now also at most 2.5 s long, [for the sake of claims](bug-W19-late-cl
 
 **Turns that nobody had come for still counted.** They are kept for ever, so the two keys could put off every turn by 100 ms for each key that had ever been turned away and had not come back, staked or not.
 Only turns that are yet to come count now. `nor_do_they_by_the_turns_of_a_crowd_that_left_long_ago` failed without that. The test whose body became a helper asserts what it did before.
+
+## A fourth review
+
+It held. In `no_play_of_a_crowd_lengthens_a_hold_past_its_keys`, up to 199 keys ask, come, leave, fall silent and enter disputes at random, over one to four seats. In 300 seeds, of which CI runs 8,
+no hold outlasted 24 s and a turn for each key, and a party that kept asking was never outside for half a response window.

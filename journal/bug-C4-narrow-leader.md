@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the first survey's outside check.
+
 A path with a wrong MTU blocks a connection at its first large packet, while heartbeats and pings pass on another.
 
 | Large packets were lost | What happened |

@@ -4,6 +4,8 @@
 
 With a retention of 16 MiB and one follower's disk frozen, the leader's log reached 180 MiB, and in a longer run 939. After a hand-over the next leader's grew too.
 
+**Found by** the first survey's review of durability, by hanging a disk.
+
 ## Cause
 
 Raft purges nothing that an open stream has yet to deliver, and nothing after a snapshot that is being sent. Neither had a limit, and the hung follower still answered keep-alives.

@@ -2,6 +2,8 @@
 
 **How it showed.** Disputes stopped while claims went on, and 8 to 11 journals of 64 MB collected where there should be 2.
 
+**Found by** the first survey's review of durability, and its reading of the project's own records.
+
 **Cause.** `fjall` deletes a journal only when every table has a file as new as its last write there. A compaction that meets a table's last rows and their deletions leaves it with no such file.
 
 **Fix.** When a checkpoint finds more than two journals, every table is flushed, and each that can lose all its rows gets a file with a filler row. Scans, exports and digests leave that row out.

@@ -2,6 +2,8 @@
 
 **How it showed.** A watcher grew by 70 KB for each one-token lie with 64 KiB of steering. A server under a budget of 4 MiB took 1,000 such orders.
 
+**Found by** the first survey's review of the honest parties, and its reading of the project's own records.
+
 **Cause.** The scheduler kept the transcript of every accused answer, outside any budget. A sale's room counted only positions. And the budgets came from the machine's memory, whatever the service's limit.
 
 **Fix.** Beyond 64 MiB of transcripts, an answer keeps its own only while it has a duty, and fetches it again for the next. A sale takes room for seven copies of its steering.
@@ -45,7 +47,7 @@ On real processes with four cores, in the optimised build for tests. Every answe
 
 With all of a large machine's memory the last reached 4.3 GiB, well inside its budget. A sale took about 570 KiB, where the budget counts 448.
 
-The 24,000 moves took 165 s, and none was late. By reading, more transcripts were fetched only when the time was next told, so now they are fetched whenever a move or a fetch ends. No test in CI covers that.
+The 24,000 moves took 165 s, and none was late. By reading, more transcripts were fetched only when the time was next told, so now they are fetched whenever a move or a fetch ends.
 It was not the main cause, since 12,000 moves then took 57 s. The likely one is older, and was not confirmed: with 8,192 answers in play, the scheduler begins more only at the declared speed.
 
 ## A third review
@@ -56,4 +58,4 @@ with transcripts of mixed sizes, fetches of half a second and a silent opponent.
 The slow floods fit the pacing. Their challenger is silent, so no game ends, and `only_so_many_games_are_begun_until_one_ends` shows that 8,192 are then begun at once and the next 8,192 a quarter of a response window later.
 That was 150 s, and 24,000 moves took 165 s. Between those, moves go at the declared speed: 3,808 in 53 s is 72 a second. That is what deadlines are set for. It was not timed again.
 
-The prompt fetch still has no test. By reading, a party that lacked it would fetch when it is next told the time, and would not hang.
+The prompt fetch has since got two tests, in which the judge's clock stands still: advocate `more_transcripts_are_fetched_as_soon_as_a_fetch_ends` and `more_transcripts_are_fetched_as_soon_as_a_move_has_made_room`. Both failed without it.

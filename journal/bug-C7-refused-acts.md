@@ -5,6 +5,8 @@
 One connection sent a batch of refused proofs again and again, and put 25 to 100 MiB a second into the log. A mirror that was away for 21 s skipped 5,387 entries.
 With well-signed contradictions of no answer, a mirror was 31 s behind after 40 s.
 
+**Found by** the first survey's review of what a stranger can reach, and its reading of the project's own records.
+
 ## Cause
 
 The strangers' class had a weight and no ceiling, so it got all that was idle. Only the rules can refuse such an act, and by then it is in the log.
@@ -71,3 +73,6 @@ the draft is looked at. A piece with no chunks is refused earlier, so `Repeated`
 
 **An independent review** read these changes, and found no honest retry that loses its guaranteed rate. A client takes `Repeated` for a piece as it took `Partial`. A batch with any upkeep in it is in the untimed lane, so that wait never holds the clock.
 A draft ends only by lapsing or in a claim that locks stake, so its pieces cannot be sent anew for nothing. The two changed tests are as strict. What the quota did break is [C14](bug-C14-flooders-backlog.md).
+
+**A further review** flooded a leader with first pieces of ever new claims, each of which is accepted and refunded. It held: the rules' limit on drafts refuses them, and the quota then applies.
+437 batches of 1,000 were answered in 5 s. The test is `pieces_of_ever_new_claims_that_are_never_finished`.

@@ -3,6 +3,8 @@
 **How it showed.** A host hung, and its name was pointed at a new one. Two peers still resolved the name to the old host, which woke. The newcomer and the other two acknowledged a balance of 5,000.
 The old process and its two peers then elected a leader, and a linearizable read gave 100. No disk was lost.
 
+**Found by** the first survey's review of the operator's tools. Its reading of the project's own records had reasoned the same.
+
 **Cause.** Peers knew a caller by the text of its address, which the two processes shared. `replace` without `--at` signed nothing.
 
 ## The fix

@@ -1,7 +1,9 @@
 # L10: one flipped bit in the log passed for a torn tail
 
-**How it showed.** An independent review of [L7](bug-L7-whole-disk-called-failed.md) flipped each bit of a small log in turn. With bit 26 flipped the log opened without an error, and empty.
+**How it showed.** Each bit of a small log was flipped in turn. With bit 26 flipped the log opened without an error, and empty.
 The rejoin rule treats a shorter log as an old disk, so one such disk loses nothing. But the replica gave no sign, still counted as whole, and had deleted records that may have been a last copy. Promise 8 says that it stops.
+
+**Found by** the reviewer of [L7](bug-L7-whole-disk-called-failed.md)'s fix.
 
 **Cause.** A record's checksum comes after its bytes, so nothing guarded its length. A damaged length of up to 4 MiB that reaches past the end of the file looks like a write that was cut short, and the library cuts the file there.
 A flip in a record's type has other bytes read as a length, with the same result.

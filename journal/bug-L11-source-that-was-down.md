@@ -1,6 +1,8 @@
 # L11: a source that was down excused a later loss
 
-**Fixed.** An independent review of [L3](bug-L3-advice-that-loses-data.md) showed it in a test.
+**Fixed.**
+
+**Found by** the reviewer of [L3](bug-L3-advice-that-loses-data.md)'s fix, who showed it in a test.
 
 **How it showed.** After a salvage, the source was killed before it had seen the others catch up. Those three acknowledged a balance of 5,000, and lost their disks again.
 The source came back, and a read gave 100, with no command from the operator.

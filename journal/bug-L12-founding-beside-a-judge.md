@@ -1,6 +1,8 @@
 # L12: an empty disk could take a judge for one that had yet to be founded
 
-**Fixed.** The model of rejoining found it, once it could [begin after a salvage](bug-L11-source-that-was-down.md). No real run has shown it.
+**Fixed.** No real run has shown it.
+
+**Found by** the model of rejoining, once it could [begin after a salvage](bug-L11-source-that-was-down.md).
 
 **How it showed.** An empty disk called the roll. One peer answered with an empty disk, and then caught up. The only whole disk was then lost, and answered as empty too.
 The caller took the first step of founding, and the second when it next saw a whole disk. It then counted as a witness, though it held nothing, and an entry could be lost with nobody asked.

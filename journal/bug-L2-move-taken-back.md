@@ -3,6 +3,8 @@
 **How it showed.** A replica was moved, and its old process stayed up, shut out. The stand-in helped to acknowledge a balance of 5,000. The operator stopped it, and moved the replica back.
 The old process elected a leader with two laggards, and a linearizable read gave 100.
 
+**Found by** the first survey's review of durability, with real processes.
+
 **Cause.** The gate closes only at a boot, and peers knew a caller by its address. Once that address was listed again, the old process voted, though it lacked all that the stand-in had acknowledged.
 
 **The fix** is [that of L1](bug-L1-same-name.md). Peers remember the stand-in's incarnation, which outranks the old process for good. A restart with the new file outranks the stand-in, and rejoins like any other.

@@ -1,6 +1,8 @@
 # L3: the tools' own advice rolled back acknowledged writes
 
-**Fixed, but for old images of whole disks,** which [no replica can detect](#what-no-replica-can-know). Mirrors do, and so do most running parties.
+**Fixed, but for old images of whole disks,** which [no replica can detect](#what-no-replica-can-know). Mirrors do, and [so do parties](#parties-that-were-away).
+
+**Found by** the first survey's review of the operator's tools, and its reading of the project's own records.
 
 **How it showed.** Three unreachable replicas were started on empty disks, which the tools called "always safe", and a balance of 5,000 read as 100. So it did after `vouch` for an empty disk, which that replica itself advised.
 A restore that failed left a directory on which five replicas founded a new judge.
@@ -85,8 +87,8 @@ The first must go on with no operator. So the second does too, and no rule on th
 A new epoch at every power cut would announce both alike, and so tell nobody which had happened. It would also stop every mirror that had been away. Only those who were told of the write can tell the two apart, and they do: a party starts again, and a mirror has proof of a fork.
 `three_old_copies_of_disks_undo_nothing_unannounced` has the second history, and is expected to fail.
 
-A party can miss it (reasoned) if only a query or a feed told it of the lost entries, in the moment since its last pulse. It can too if the new log uses its entry's term again or passes two elections, and the party does not hear its old replica until that has got as far as before. A party that was down knows nothing.
-A watcher that misses it passes over the answers whose numbers it has already checked. Old files that are written over the present ones in place are like an image. So is any copy on a file system that keeps no time of birth.
+Until [a later fix](#parties-that-were-away), a party could miss it (reasoned) if only a query or a feed told it of the lost entries, in the moment since its last pulse. It could too if the new log uses its entry's term again or passes two elections, and the party does not hear its old replica until that has got as far as before. A party that was down knew nothing.
+A watcher that missed it passed over the answers whose numbers it had already checked. Old files that are written over the present ones in place are like an image. So is any copy on a file system that keeps no time of birth.
 
 ## An independent review of the second design
 
@@ -115,3 +117,58 @@ But the fault tests' old disks had become known copies, so no real replica was t
 They held. On a paused clock, 120 seeded runs each had up to 24 restarts, wipes and power cuts of all five, at any moment of the last recovery, with at most two disks empty at once.
 None needed the operator, and none made a party start again. Two runs ended early, since the test took the refusal of a repeat for a failure.
 `kills_wipes_and_power_cuts_need_no_operator` keeps four of them, and fails if a replica serves before it has applied its log. Times of birth, later epochs and the bookmark were only read.
+
+## Parties that were away
+
+**How it showed.** A real watcher checked two answers, and was killed. Five replicas went back to images, and three lies took the first numbers. The watcher came back, and challenged only the third.
+A running party missed the loss too, if the term was used again and it was away until the log was as long. Its feed then went on from its old cursor, and so skipped new events, such as challenges.
+
+**Cause.** All that a party held the judge to was terms and indexes, and a log that goes back uses both again.
+
+**The fix.**
+
+1. **A feed's cursor has a seal:** eight bytes of the log's hash. A replica compares it with its own at that index. If they differ, it sends the same index with its own seal, and the party starts again. If it no longer knows its own, it tells of a gap.
+2. **Each connection has a landmark:** the last claim that it has told of, by number, id, root and the close of its window. A replica cannot lose an entry without ending its connections.
+   So when one ends, the party asks the judge for that number, and starts again if it gets another claim or none (`client::landmarks`). That works however long the party was away.
+3. **A watcher saves its landmarks in its bookmark,** and asks for them before it believes that.
+
+**Tests.** Each failed without its part: judge `a_party_starts_again_if_its_feeds_cursor_is_of_another_log_with_the_same_term`; client `a_client_is_told_if_a_number_has_gone_to_another_claim_while_its_lines_were_down`;
+and, on real processes, `a_watcher_that_was_down_while_the_judge_went_back_to_images_checks_the_same_numbers_again`.
+
+**What it cost.** Nine bytes in each bulletin, and 3 MiB at a replica, which keeps the seals of 131,072 entries. A feed that has been away for more is told of a gap. The fields are new, and a client that sends no seal is served as before.
+A party makes one small query for each connection that ends, and a watcher one more for each gap. A bookmark of an earlier release is ignored. Speed was not measured.
+
+**What was left** (reasoned), until the review below. Both cases need a party that was down, or a replica that no longer has the seal.
+
+- A landmark is one claim. A cheater who made the last lost claim, and knows of the loss, could make it again under the same number. It would have to do so at the same millisecond of log time.
+  A hash of all earlier claims in each answer's row would close that, at 32 bytes for every answer.
+- If no claim that a running party knew of is lost, it gets only a gap. It asks again what it owes, but does not start again.
+
+client `a_client_goes_on_only_in_a_log_that_has_all_that_it_was_told` was seen to fail when a client ignores a log that rules its last entry out, and when it ignores its feed's cursor.
+
+## An independent review of that
+
+**Broke, and fixed.** Both tests failed without their fixes.
+
+- **A watcher that was down missed the loss of a verdict, if no claim was lost with it.** On real processes it overturned a lie, and was killed. The judge went back to images from between the claim and the challenge.
+  The watcher's landmarks all stood, so it believed its bookmark, which had passed the lie. A bookmark now also saves the furthest cursor of its watcher's feeds, and is void unless the log still has that (`Client::still_has_place`).
+  That shows a claim that is made again, too, since the log's hash differs. Test: `a_watcher_that_was_down_while_the_judge_lost_a_verdict_and_no_claim_challenges_again`.
+- **A party whose cursor the replicas had forgotten got only a gap.** One restart from a later checkpoint makes them forget. By reading, that does harm: a server ignores duties on an answer that it knows as settled.
+  The state now keeps the log's hash at the 1st, 2nd, 4th, 8th... entry of each term, as *milestones*, and half of a seal is the last of those. A log that goes back begins a term, so its milestones differ.
+  Test: `a_place_in_another_log_is_known_for_that_though_the_replicas_have_forgotten_its_entry`.
+
+**Cost.** Up to 12 KiB in each checkpoint. A watcher's start waits for one more query and two bulletins, and it writes its bookmark up to once a second even when there are no claims. A seal has 32 bits of its own entry's hash, where it had 64.
+
+**What is left** (reasoned). Landmarks still cover the claims in each of these.
+
+- A replica keeps 1,024 milestones, which is at least thirty terms. A party that is away for more gets a gap.
+- A term that is used again may begin with the same entries, until its leader first logs the wall clock, which takes at most a second of log time. A cursor from about then is told apart only while the replicas remember its entry.
+- A watcher's feed may be a moment behind its queries. A watcher that is killed in that moment misses a loss of just those entries.
+
+**False alarms.** By reading, no sound replica causes one. Reads are linearizable, a pruned answer keeps its receipt, a mirror's claims count only once the judge's hash has confirmed them, and a snapshot brings the log's hash.
+The new test also holds a client through three power cuts and a checkpoint with no loss. A lying replica can cause one, by a false claim, denial or seal, as it could before by a pulse.
+To ask a second replica would not stop that: a claim that one replica told of and four deny is what a true loss looks like too. It is listed under [one replica's word](../docs/security.md#one-replicas-word).
+
+**Changed tests.** The cursors in the feed's tests, the client's stage and the wait for a bookmark are as strict as before.
+
+**Runs.** With the fixes, `nemesis` held with seed 90418, and no party started again or gave up a bookmark. The simulator's `restores` and `faults` had no violation in 30 runs each.

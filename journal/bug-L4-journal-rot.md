@@ -3,6 +3,8 @@
 **How it showed.** One bit was flipped in a row's header in `state/0/0.jnl` of a stopped replica. It started, was ready, and had lost the games of 20 overturned answers.
 Two wiped replicas then took its snapshot, and `operator hashes` advised wiping the two that were right.
 
+**Found by** the first survey's review of durability, by flipping bits.
+
 **Cause.** `fjall` takes a header that it cannot parse for the end of the journal, and cuts the file in silence. Tables that were already in files kept their later rows.
 The position went back, and the log was applied over rows from its own future. Nothing of ours checked the result, and replicas never compared their hashes unasked.
 
@@ -81,14 +83,10 @@ Replicas make their checkpoints at different entries, so nobody else had a hash 
 | One has the same hash, and none has another | Installs |
 | None has a hash, and one holds the entry | Refuses |
 | Three that have rejoined, itself included, lack the entry. So it was never committed | Refuses |
-| Nobody that answers holds the entry, and no log has grown for a second | Installs, with a warning |
+| Nobody that answers holds the entry, and no log has grown for a second | Installs only an anchor |
 
-**With what a holder keeps today, no rule can do without the last row.** An entry is committed on three disks, and any two may be lost. The third then has the only copy, and two laggards must take it or the judge is gone.
-They hear the same whether its rows are right or wrong: one replica has the entry, and no other. `with_two_replicas_down_two_laggards` needs them to install, and
-`wrong_rows_are_not_copied_from_the_only_replica` needs them not to. The second is an expected failure.
-
-That is no proof that it cannot be fixed. The two histories would differ if each replica also kept rows whose hash three had signed, and the log since: laggards could start from those, as a mirror does.
-That takes a second copy of the state, which the store cannot keep across a restart, and a log that is never purged past it. It has not been built.
+An entry is committed on three disks, and any two may be lost. The third then has the only copy, and two laggards must take it or the judge is gone.
+At first they took it on its sender's word. Now they take [its anchor](#the-only-holder).
 
 **Designs that were dropped.** A running digest of the rows at every head would have the rules save every open dispute each second. A sum of hashes is also no defence against a thief.
 Hashing at once, without an entry, fails when a new leader has applied less than its follower.
@@ -132,3 +130,75 @@ An install of five minutes with two replicas down held: `with_two_replicas_down_
 
 It held. With about 4,000 disputes open, a witness was asked for a hash while its disk was stalled, with and without an earlier checkpoint under way, and a later one was ordered behind it.
 The disk then went on, or the power was cut, once just after the witness's own checkpoint. In all four cases its rows came to hash like the others'. That was on the store in memory, and the experiment was not kept.
+
+## The only holder
+
+**How it showed.** With two replicas down and two behind the log, the fifth one's snapshot had no witness. A row that had gone wrong in its memory was copied, whether it was still unsaved or had been written with a digest to match.
+
+**Why nothing less will do.** Such a row looks right to its own replica, and nobody else can be asked by then. So the holder must be able to make rows that were compared earlier, and must have the log since.
+Rebuilding from its last checkpoint misses a wrong row that was written. A digest in the heads would show wrong rows but give no right ones, and would save every open dispute each second.
+A second copy of the state would double the disk. Only the rows that have changed since need keeping.
+
+**The fix.**
+
+1. The leader has all replicas make a checkpoint at one entry: after 64 MiB of log if it is calm, and in any case after seven eighths of the retention. An entry that hashes the state is one too.
+2. They compare its digest. A replica that three peers agree against stops. One that two peers agree with makes that checkpoint its *anchor*.
+3. Each later checkpoint first saves the rows that it writes over (`os::undo`). Neither the log nor a file of pruned rows is dropped past the anchor.
+4. A leader that sees no other holder sends the rows at its anchor, and that digest. So does one whose receiver found no witness.
+5. The receiver makes the digest of what arrives. It installs an anchor only when it would once have taken the sender's word, so a thief gains nothing. It then runs the log since for itself.
+
+| What went wrong in the only holder | What happens |
+|---|---|
+| A row in memory, after the anchor | The laggards make the right one from the log, [if they come together](#an-independent-review-of-the-anchor) |
+| The same, and it was written with a digest to match | The same. The holder's anchor does not move past it, and it stops at the next comparison if three peers are up |
+| A row of the anchor, on the disk or on its way out; or the way back to it | The laggards refuse, and the judge waits for another holder. That is a third fault |
+| An entry in its log | The log's checksums stop it |
+
+**What is not covered.** The digests find accidents, and the receiver takes the sender's word that a quorum had that digest: [a thief](bug-C2-stolen-key.md) can still make one up.
+A replica that has lost `log/` and kept `state/` has no log from its anchor. Its last checkpoint is its anchor until the next comparison, which an idle judge makes in eleven minutes.
+The same holds once the folder `undo` is gone, which is how an operator has the last copy taken as it is.
+A holder with a wrong row and two right laggards are no quorum either way. All three go on until a fourth replica returns.
+
+**Tests.** `wrong_rows_are_not_copied_from_the_only_replica` lost only its `should_panic`. It changes the disk, so `a_row_that_its_one_holder_wrote_wrongly` has the row go wrong on its way there, with and without a power cut.
+Both failed when the sender's word was taken, and `a_replica_that_writes_a_row_wrongly_stops` failed without the comparison. `the_rows_at_the_anchor_outlast` tests the real store,
+`two_laggards_and_two_empty_disks` five real processes, and `after_a_salvage_the_empty_disks` a snapshot after a salvage.
+
+At first the common checkpoint was ordered right after one of the leader's own. With a short log that doubled their number, and `a_follower_that_is_down_has_nobody_hash_anything` failed. It now goes by the log alone.
+
+Going back to the anchor takes Raft a few more round trips. With two silent peers that made the simulator's judge miss its pace by 20 ms, in one run of 300.
+A laggard waited a second for those peers, and then another before it asked its witnesses again. The two now overlap: `two_laggards_beside_two_silent_replicas`.
+The wait was older than the anchor. At `551bab3`, `sim --seed 890037172` missed its pace by 20 ms too: two laggards could reach only their new leader, and waited 3 s for witnesses.
+Other changes have since altered that seed's run, so it does not show the cure.
+
+**Cost.** None of it has been timed.
+
+- Each checkpoint writes one more file, with the rows that it replaces and the keys of those that it adds, and makes two more flushes.
+- About one checkpoint in eight falls on all five replicas at once, and is saved in one go. In a storm that stops the rules, once in 448 MiB of log.
+- Pruned rows leave the disk at the next anchor, and not at the next checkpoint.
+- While no three replicas agree, the log is not purged and the files of `undo` pile up.
+- The only holder has each file of `undo` open while it sends, and each laggard runs the log since.
+- The log has a new command, the data directory's format is 5, and three messages between peers have changed.
+
+### An independent review of the anchor
+
+**The way back was held in memory, once for each laggard.** If the anchor falls in a storm, that is every dispute that was open there, beside the holder's own copy. While no three replicas agree it has no bound.
+The files are now merged as the rows are sent. `the_way_back_to_the_anchor_is_read_only_as_its_rows_are_sent` failed without that: all 8 MB were read for the first row. No real process was measured.
+The review also found that [rows out of order crash a receiver](bug-C19-snapshot-out-of-order.md).
+
+**What held.** The first two were experiments on five replicas in memory, and were not kept.
+
+- The power was cut at over 60 points of an anchor's hand-over: to the holder, one laggard, both, or all three. The other two came back empty. The judge recovered each time, with its last answer.
+- With one replica down, the leader or a follower wrote a row wrongly, or its disk hung. The other three went on purging.
+- Five real replicas had the storm of 8,000 wrong answers with no backlog, on eight cores of a busy machine. None called itself deviant, and the largest took 454 MiB.
+- The outside check's `lose-two` and `mirror` held.
+
+**What is left.**
+
+- A laggard that comes later than the other gets no anchor, since the first is a witness by then. If the holder has a wrong row, the two contradict each other and the judge waits. That is a third fault, and nothing wrong is copied.
+  With a fourth replica back the judge committed again, and the late one was served once all were.
+- A rotten file of `undo` is still found only when it is needed. A start could only stop a replica whose rows are whole, or take them on its own word, and the next anchor deletes the file.
+  With any one bit flipped it gives an error that says what to do, or rows in order for the digest to judge: `a_way_back_with_any_bit_flipped`.
+- A thief that leads can order no checkpoint, and so keep all from purging, or order one in every entry. It could already fill their disks, and have them hash their rows.
+- The simulator's `faults` broke its pace by 20 ms at seed 1298 too, before the two waits overlapped. Since then that seed's longest freeze is 5,000 ms, which is just the limit.
+
+`purges_its_log` waits for more than it did. The stores of the tests and of the simulator only gained anchors, and `os::damage` prunes as before.

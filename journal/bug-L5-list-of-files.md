@@ -3,6 +3,8 @@
 **How it showed.** After 260,000 claims, one bit was flipped in `keyspaces/4/v2`. The replica started, deleted that table's file, and said that 13 of 20 acknowledged claims were missing.
 With the table's folder gone it denied all 20. `operator backup` saved that state.
 
+**Found by** the first survey's review of the operator's tools, by damaging files.
+
 **Cause.** `lsm-tree` writes a checksum of the list and never checks it, and deletes every file that is not listed. `fjall` deletes a table that has no list, and we then made a new one.
 `backup` threw away the one hash that it asked for.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A replica was started on its disk from before a restore. It was ready, and a linearizable read gave 5,000 there and 200 on the other four.
 
+**Found by** the first survey's review of the operator's tools, with real processes.
+
 **Cause.** `openraft` takes every entry up to the last committed one to match the leader's, without looking. The new history was applied on top of the old.
 
 ## The fix

@@ -1,5 +1,7 @@
 # L7: a whole disk was called failed, with advice to empty it
 
+**Found by** the first survey's reviews of durability, of the operator's tools and of what a stranger can reach.
+
 The message for a failed disk now says to move the directory aside and keep it. These no longer get that message:
 
 | How it showed | Cause | Fix | Test |

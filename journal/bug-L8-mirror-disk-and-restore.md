@@ -3,6 +3,8 @@
 **A damaged state.** With one bit flipped in a list of files, a mirror accused all five honest replicas of a wrong snapshot. It shares the replicas' store, so it now [does not start](bug-L4-journal-rot.md) on such a disk.
 Before it files a charge of wrong results or rows, it also reads its whole state against the digests, and its base against the signed hash. If either fails, it ends with its own disk's error.
 
+**Found by** the first survey's review of the operator's tools, with real processes.
+
 **The base was never checked.** A flipped bit made a mirror report entry 268,439,989 as verified. `base` now has a checksum, its rows are hashed at every start, and a log that has been trimmed past it is refused.
 The spare file of rows is deleted only after that.
 
@@ -35,13 +37,48 @@ A trigger checks a row before it is changed, or the new checksum would cover the
 
 **Cost.** Nine bytes a row, and the archive's format is 4. An older one is refused. A sketch of the writer's statements, in memory, took 31 µs an answer with the trigger and 24 without; the real writer was not timed. `sqlite3 -readonly` still reads it, and checks nothing.
 
-**What is left.** A damaged index, or a damaged value that a query selects by, can hide a row: the query never comes to it. `a_flipped_bit_in_an_index` is the expected failure.
-Checksums of pages would find that, and need a layer under SQLite in unsafe code. SQLite's `integrity_check` would too, but it looks up every row in every index, and a mirror that is away for minutes loses the log.
-Neither was built.
+That left [the indexes](#the-archives-pages).
 
 ## A second independent review
 
 The missed restore was run again on real processes. Its script forced 8,300 heads by ordering hashes, which are now paced, so the replicas were built to keep 16 heads and not 8,192.
 The mirror stopped with `restored`, and had no evidence of a fork, so it was the case in which no head links the two histories. With the checks of the epoch taken out it skipped 1,083 entries, was ready, and showed an undone answer as final.
 
-The checksums were read and not attacked. `a_flipped_bit_in_a_row` lost only its `should_panic`, and `a_write_that_finds_no_room` asserts what it did. No small fix was found for the index.
+The checksums were read and not attacked. `a_flipped_bit_in_a_row` lost only its `should_panic`, and `a_write_that_finds_no_room` asserts what it did.
+
+## The archive's pages
+
+A damaged index, or a damaged value that a query selects by, hid a row: the query never came to its checksum. SQLite's `integrity_check` at each start would take minutes, and would miss damage while the mirror runs.
+
+**Fix.** A layer between SQLite and its files (`archive::pages`) puts a checksum in the last 24 bytes of every page that is written, and checks it at every read, in the mirror and in the explorer.
+That includes pages in the write-ahead log, which SQLite itself checks only when it recovers. The bytes are chosen to leave SQLite's own checksum of the frame unchanged, so `sqlite3` still reads both files.
+The layer is unsafe code, since SQLite calls it from C.
+
+SQLite takes damage to its log for the log's end. If those pages had been moved to the database, the frames that are left would hide some of them, and each page would still be whole.
+A fourth file, `archive.sqlite-mark`, counts the checkpoints (`archive::checkpoints`), and such a log is refused.
+
+**What is covered.** Any change to the bytes of a page, in either file and at any time, fails the first read of it. So does a page that the mirror wrote and that is found in another's place.
+A log that is cut before any of its pages were moved gives an earlier archive, as it did.
+
+**What is not.** A disk that returns an older, whole version of a page. Bad memory: a page that goes wrong before it is written, where only its rows' checksums help, and SQLite's shared index of the log, which it rebuilds at a start.
+If the whole log is lost in the middle of a checkpoint, only the mirror notices, and not the explorer. Damage is found when the page is read, and no sooner.
+
+**Tests.** `a_flipped_bit_in_an_index` lost only its `should_panic`. `damage` puts flipped bits, zeroed sectors and misplaced pages all over the database, and flipped bits in every frame of a running mirror's log.
+All three failed with the check taken out. `checkpoints::tests` cut the log after every frame, and two of them failed without the mark.
+The tests of the rows' checksums now plant their damage through the layer, or the page would be refused before the row.
+
+The first version covered a logged page's number, which it read from the frame's header. This SQLite writes the header after the page, so no archive opened.
+
+**Cost.** 0.6% of the file, a hash for each page that is read or written, and three more flushes for each 64 MiB of log. None of that has been timed. The archive's format is 5, and an older one is refused.
+A mirror now stops on a damaged index that it would have written over. Whatever another program writes to the archive counts as damage.
+
+### An independent review of the pages
+
+It held. The unsafe code was read line by line, and nothing was changed.
+
+- A writer that made a checkpoint after every second transaction was killed 576 times, and left the mark odd 237 times. It always opened again.
+  Two readers meanwhile checked a whole table 2,891 times, and saw no damage. That experiment was not kept.
+- `a_power_cut_that_tears_pages_while_they_are_moved` mixes old and new sectors all over the database. Both a reader and the writer open it, and find every row. No real power was cut.
+- The explorer's tests pass on this layer.
+
+`spoil` and `a_write_that_finds_no_room` assert what they did.

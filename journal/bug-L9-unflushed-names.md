@@ -1,6 +1,8 @@
 # L9: names that were never flushed, and a backup older than its hash
 
-Both were found by reading and with `strace`. Neither was seen to lose anything.
+Neither was seen to lose anything.
+
+**Found by** the first survey's review of durability, by reading and with `strace`.
 
 **Names.** The data directory, `log/`, `state/` and each table's folder were not flushed in their parents. `os::directory::create_directory` now flushes the first three, and choosing a generation flushes `keyspaces/`.
 They all go through one function, which in tests notes the names that each flush covers. `every_name_on_the_way_to_the_log` requires that of every name down to the log's files and the tables' folders.

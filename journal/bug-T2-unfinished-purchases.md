@@ -2,6 +2,8 @@
 
 **How it showed.** A starved run of `peak-faults.json` reported 524 right answers that had timed out. Its history showed that all of them were lies. Lies that stood went unreported in the same way.
 
+**Found by** the first survey's review of the honest parties, and its reading of the project's own records.
+
 **The cause.** The driver learnt which answers were lies from the purchases that had ended.
 
 **The fix.** It takes them from the plan, by their planned ids.

@@ -3,6 +3,8 @@
 **How it showed.** Four honest servers of one storm lost 145 of 160 right answers, on a judge with one core and a mob on 30 connections. With the mob on 10 they lost none.
 In another workload seven right answers of cheaters fell.
 
+**Found by** the first survey's review of the guaranteed rate.
+
 **Cause.** The judge guarantees its rate to the owner of a connection. A share's servers had one connection between them, and a cheater's `garbage` went through it too.
 
 **Fix.** Each server of a storm, and each standby, has its own client. A server's garbage goes through a client with no ticket. No check was changed.

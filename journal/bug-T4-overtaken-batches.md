@@ -2,6 +2,8 @@
 
 **How it showed.** In one run of `four-standbys.json`, `load` gave up on 3,519 of a garbage challenger's batches while the leader was still answering that sender's earlier ones.
 
+**Found by** the first survey's review of the guaranteed rate.
+
 **The cause.** A batch's 10 s began once any later one was answered, even one that was refused before any queue or was in another lane.
 
 **The fix.** Only a later batch of the same lane, with an act that was accepted, overtakes. A batch at the front of its stream has 10 s as before, so one that is dropped is always found.

@@ -1,6 +1,8 @@
 # T5: checks that could not fail, and tests that CI never ran
 
-Fixed, but for four fault tests and one search that CI still leaves out.
+Fixed, but for [two fault tests](#the-four-long-fault-tests) and one search that CI still leaves out.
+
+**Found by** the first survey's review of the fault tests, and its reading of the project's own records.
 
 **How it showed.** By reading. `guaranteed-batch` looked for a refusal that the judge no longer sends. `load` printed its longest freeze of log time, and held it to nothing.
 `sim` had excuses that it did not need, and lacked the faults behind W1 to W4. CI ran no ignored test.
@@ -51,6 +53,8 @@ Four planted patches take the fixes out. These runs had the same changes behind 
 | W4 | `slow-query-is-given-up` | `reads`, seed 0: the server did |
 
 Fresh seeds from 880000000 found one failure, [C14](bug-C14-flooders-backlog.md), in 980 runs of every kind but `overload`.
+At `551bab3`, 11,500 more from seed 890001000 had one: a [missed pace](bug-L4-journal-rot.md#the-only-holder), by 20 ms. The seed chose the kind of 7,750, and 750 each were `links`, `hangs`, `restores`, `steered` and `reads`.
+At `b2f13244`, 750 from seed 890201000 had nine, all from [the first fix of W27](bug-W27-two-audits.md).
 
 A simulated replica has one thread. So a hung disk stops its flushes and not its pings, which is milder than W3 was. The simulator still has no door, so it does not cover attendance or W24.
 
@@ -58,7 +62,7 @@ A simulated replica has one thread. So a hung disk stops its flushes and not its
 
 It now runs the six longer searches of the rejoin model, which take about 21 minutes of processor time on up to eight threads each. It also runs `bedlam`, a random test of every kind of act, and 84 runs of the new kinds.
 
-The ticker's longer search has one thread, and had not ended after two minutes of processor time, so it is left out. So are `a_flipped_bit_in_any_file`, `replicas_rejoin_in_a_flood`, and the two long workloads of `load`. They run real processes against the wall clock or on files that differ each time, so one could fail by chance.
+The ticker's longer search has one thread, and had not ended after two minutes of processor time, so it is left out. So were four fault tests with real processes, [two of which it now runs](#the-four-long-fault-tests).
 
 ## An independent review
 
@@ -71,3 +75,22 @@ The simulator's checks were read against their old forms, and each excuses no mo
 
 The twelve tests of `load` ran once with about 20 runnable threads for each core. None of the new rules failed one, and the longest freeze in three reports was 5.5 s. Those three failed on `smoke.json`'s old limit of 28 s, since a starved judge
 slows its clock. They passed on four cores of their own. The longer searches of the rejoin model have only properties that must always hold, and no clock, so chance cannot fail them.
+
+## The four long fault tests
+
+Each was run on four cores of a host at a load average of 90 to 250. The two workloads shared theirs with the test of flipped bits in all but their first run.
+
+| Test | Passed | Took, s | In CI |
+|---|--:|--:|---|
+| `every_lie_is_overturned_against_every_play` | 8 of 8 | 36 to 43 | Yes. It has no fault, so an honest party must be held up for 4 s of log time to lose. `smoke.json` allows 5, and runs beside other tests |
+| `replicas_rejoin_in_a_flood` | 8 of 8 | 51 to 80 | Yes. It waits only for conditions, for 60 s each, and the whole of it took about that long. A late move in it is no failure |
+| `every_promise_holds_through_every_kind_of_fault` | 8 of 8 | 63 to 73 | No. Its faults take 6 s of a server's allowance of 8, so a slow restart can put a sound run outside the promise |
+| `a_flipped_bit_in_any_file` | See below | 930 | No. It restarts a replica some 200 times while the state grows, so the slower the machine is, the more each step has to do |
+
+CI runs the two after all other tests, one at a time. A host that stops one process for long enough could still fail either, as it could the default tests.
+
+**`a_flipped_bit_in_any_file` could not pass.** Its last file was the empty one that marks a disk's birth, which the test's own restore deletes, so it panicked on reading that. Every flip before it had stopped the replica or done no harm.
+It now leaves out empty files, in which it never flipped a bit. It has not been run to its end since. An earlier run is void, since the program was rebuilt under it with another format.
+An independent review read that change, and found the test as strict. `rot` already passed over a file with no byte but zeros, and the sizes are taken from a stopped replica, so they are those of the copy that is restored. The same bits are flipped, and no assertion changed.
+
+Tests: tollgate `each_long_fault_test_that_ci_names_exists`, since a name that matches nothing would pass. `ci_runs_every_ignored_fault_test` is expected to fail, and lists the two.

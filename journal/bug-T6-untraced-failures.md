@@ -1,11 +1,13 @@
 # T6: failures that were never traced
 
-Open. These are the old failures that could have been lost data, a wrong answer or a hang. None left a history, so none can be traced now; each can only be repeated. None showed an acknowledged act that was lost.
+**Found by** the first survey's reading of the project's own records, which gathered them from earlier runs.
+
+Open. [Three kinds were repeated and traced](#more-repeats). These are the old failures that could have been lost data, a wrong answer or a hang. None left a history, so none can be traced now; each can only be repeated. None showed an acknowledged act that was lost.
 
 | Failure | Does a fixed bug explain it? | To repeat it |
 |---|---|---|
 | In six of 13 starved runs [a server forfeited right answers](fault-runs-with-mirrors.md#the-twelve-forfeits) | Probably [T2](bug-T2-unfinished-purchases.md). A starved run on the old driver reported such forfeits, and by its history they were lies. [T3](bug-T3-one-connection.md) also cost starved servers right answers. See the repeat below | `taskset -c 0,1 tollgate load workloads/peak-faults.json --history h.jsonl`, on a busy host |
-| Twelve forfeits of a starved watcher with 50 keys | No. It is outside the promise, which needs the floor speed for each key. [W13](bug-W13-two-keys.md) has the keys take turns only up to 16. With one key in each process, 8 starved runs had none, against 11 of 30. Not repeated since | The same workload, with the watchers' process held to 0.3 of a core by `SIGSTOP` and `SIGCONT` |
+| Twelve forfeits of a starved watcher with 50 keys | No. It is outside the promise, which needs the floor speed for each key. [W13](bug-W13-two-keys.md) has the keys take turns only up to 16. With one key in each process, 8 starved runs had none, against 11 of 30. [Repeated below](#more-repeats) | The same workload, with the watchers' process held to 0.3 of a core by `SIGSTOP` and `SIGCONT` |
 | Lies that became final in those runs | In part. The watchers could not check everything inside the window, which no fix changes. Restarts also repeated their checks, which was [W15](bug-W15-skipped-lies.md) | As above |
 | Simulated forfeits at seeds 910001283, 910004211 and 910012251 | Yes, [W13](bug-W13-two-keys.md), for the last: it fails with that fix taken out. The other two had the same watcher with two keys, and other changes have since altered their runs | `tollgate sim --seed 910012251 --runs 1` |
 | [The clock moved once](bonded-parties-first.md) in the test of too many parties | Unknown. Two causes were closed at the time. If it was real, deadlines ran against a party that was kept out | judge `of_too_many_parties`, many times on a starved machine |
@@ -22,4 +24,79 @@ All 8,000 contested answers had settled. None of the 40,971 right answers that h
 The other was an `output` lie, and became final. Its buyer had got the very tokens that were claimed. That is what happens when the false stream never arrives and [nothing is wrong](bug-T2-unfinished-purchases.md),
 but the run ended before the driver could show the claim to be right. Starved servers also failed to serve 551 purchases.
 
-There is no test, since none of these can be made to happen at will.
+## More repeats
+
+**The clock and too many parties.** `of_too_many_parties` passed 30 times of 30, at load averages of 105 to 190 on 20 cores. Some runs had a low priority too, and one took 302 s where the quickest took 29. The clock never moved out of turn.
+
+**`peak-faults.json` on two cores** ran twice at `551bab3`, with a limit of 900 s. The second run's purchases slowed to 2 a second after the first 40 s, so that it could end. Both failed, and in neither did a right answer fall.
+Both also broke the bound on a freeze, with 14.8 and 13.7 s. In the second, five starved replicas took 3.5 s to restart and elect a leader, which was then wiped. The next was cut off for 5 s
+while that replica and a restored one were still rejoining, so there was no majority. The bound counts a replica as back once it has been started. The first run's was not looked into.
+
+| | Purchases go on at 230 a second | They slow down |
+|---|---|---|
+| Ended | Not by its limit | With all 8,000 contested answers settled |
+| `output` lies that became final | 110 | 153 |
+| Other lies that became final | 0 | 0 |
+| Watchers' forfeits | 0 | 14 |
+
+**The 153 were harmless.** For each, the driver ran the order itself, and both the claim and what the buyer got had the right root. So the false stream was never delivered, as had been guessed of the one lie above.
+
+**The 110 were the buyer's overload.** None of those purchases had ended, so no user had wrong text. But for 88 the buyer held signed tokens that the claim lacked, and filed them after the window of 40 s had closed.
+`load` puts no limit on purchases under way, and over 100,000 were, in a process with a fifth of a core. A client has 1,024 queries out at once, and the rest wait in one line. About 150 a second were answered.
+A contradiction needs two reads, and both waited in that line. By reading, a purchase that waits there for 30 s gives up, and `load` starts it again at the back. That fits the settled answers standing at 3,659 for minutes while new purchases went through.
+A shipped gateway has 1,024 places for requests, or with many users one each and 512 more, and refuses the rest. **But a contradiction's reads did not go ahead of other reads there either.** That was reproduced, and fixed as [W32](bug-W32-evidence-waits-in-line.md).
+
+**The 14 forfeits were of the process with 50 keys.** Two keys each lost the same seven games, and those lies fell to the other keys. In the game that was followed, the process had the pick 42 s before those two sent it, since one key played it then.
+The other 49 owed it too, among thousands. The process sent about 2,000 picks a second in all, or 40 for each key, where a key is guaranteed 800. The judge answered those batches within 1.4 s.
+The keys sent that pick one after another over 11 s, and the last two were late. So the judge was right, and the run was [outside the promise](../docs/security.md), which is for at most 16 keys in a process that has the speed for each.
+
+## Newer failures
+
+### A server's memory
+
+In [`combined-attack`](eleventh-check.md) a server grew steadily from 72 to 288 MiB, with 264 steered answers pending. **A cache that is filling does that, and it levels off.**
+
+A server keeps one thing for each pending answer: its run and its transcript, in the cache of traces. That holds the steering three times, or twice once the run is shed, and each copy is charged.
+The cache has a sixteenth of the process's limit, unless `--cache-mib` says otherwise. The outside check gives 256 MiB to a server that has 1 GiB.
+
+Servers with that limit sold the scenario's steered answers, in a window of 30 minutes. They were release builds of `7467c958` on four cores, and each run was ended after five minutes or so, with no verdict.
+
+| Seed | Load | Cache, MiB | Full after | Sold in all | Resident MiB at the start, when full, and at most |
+|--:|--:|--:|--:|--:|---|
+| 724517 | 42 to 113 | 64, the default | 436 | 2,243 | 53, 128, 129 |
+| 724517 | The same | 256 | 1,524 | 2,275 | 54, 338, 367 |
+| 53418 | 93 to 162 | 256 | 1,430 | 2,424 | 53, 343, 354 |
+
+A sale is charged 0.17 MiB, and takes 0.19. The second server's memory crept up by 29 MiB while whole runs gave way to shed ones. Only the first sold enough to replace its cache several times.
+The figure of 0.8 MiB a sale counted only steered sales, and that server also had half of the ordinary trade. A fourth server with that mix grew from 53 to 173 MiB in 1,007 sales, of which 110 MiB were charged to its cache.
+The attack itself was not run again. Its `levels-off` will fail whenever this cache is still filling in the last third.
+
+advocate `answers_that_stay_pending_keep_to_the_budget_in_allocated_bytes` holds the charges against the allocator. They are short by 0.2% for the longest steering, and by 8% for answers of one token. It fails if a transcript's steering is not charged.
+
+### Overload
+
+`overload.json` once left five purchases unfinished at its limit, and once froze log time for 10.2 s, on a draft of [X7's fix](bug-X7-slow-start-in-a-flood.md).
+It ran again with `--history`. The judge and the parties shared four cores with builds, so every run was starved.
+
+| Build | Limit, s | Load | Longest freeze, s | |
+|---|--:|--:|--:|---|
+| `7467c958`, release | 240 | 111 to 136 | 3.5 | Held. Its last purchase took 222 s |
+| Before C23's fix, optimised debug | 240 | 140 to 173 | 4.6 | **Failed**: it was still selling at its limit, with 43,615 answers |
+| The same | 720 | 153 to 431 | 7.8 | **Failed**: nothing was sold in the last 500 s, and the freeze was over 5 s |
+| With the fix, optimised debug | 720 | 250 to 350 | 9.5 | All 60,114 purchases ended, the last after 540 s. **Failed** on the freeze alone |
+
+That last run still sold nothing for two spans of two minutes. They were not looked into. The runs with a limit of 720 s were for tracing, and the workload's own limit has not been tried with the fix.
+
+**There was a hang, which is fixed as [C23](bug-C23-reads-given-up-in-line.md).** It needs tens of thousands of purchases, so it does not by itself explain five. It does make a run late.
+And a purchase that is declined sleeps for half of its age, so one that is declined at 155 s may sleep past the limit of 240. That fits the five, but their run left no history.
+By reading, every other wait of a purchase is bounded, in real time or in log time, but for a disk that hangs.
+
+**The freezes are not traced.** They grew with the machine's load. In the runs with 7.8 and 9.5 s, the busiest replica had under a quarter of a core. There is no test, since no freeze can be made to happen at will.
+
+### The clock and a crowd in disputes
+
+door `log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_in_disputes` failed once at a load of 400: log time moved from 7312 to 7905. **By reading, the test is at fault.** That run was not repeated, and the test is unchanged.
+
+A crowd holds the clock for 12 s or more, and then lets it run for the rest of a round of 2.5 s. The test reads log time after each 500 ms on the meter `door_held_clock_ms`, and expects at most two spans in a row to see it move.
+But that meter also counts the holds of the leader's probe, which begin whenever a dial takes 300 ms. On a starved machine those fill span after span while the clock rightly runs between them. A gain of 593 ms is well within a round.
+A sound test would count only the crowd's holds.

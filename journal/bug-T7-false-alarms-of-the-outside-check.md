@@ -2,6 +2,8 @@
 
 Fixed, but for [one that was found later](#what-is-left). All were the faults of [the check](../promise-check/README.md), and none of the system. [The ninth check](ninth-check.md#the-last-runs) has the runs.
 
+**Found by** the outside check's own runs, when their alarms were traced.
+
 ## `money` left out lost seat bonds
 
 In `storm`, 26,905,226 credits were burned, which was 206,359 more than the check expected. Worked out again from the record, game by game, the ledger is right to the credit:

@@ -5,6 +5,8 @@
 - Connections *to* the leader were dropped, and those that it opened still worked. It kept the lead, log time ran, and 45 right answers fell by timeout.
 - All five replicas were cut off from the parties, and not from each other. Log time ran, and 20 and 25 right answers fell in two runs.
 
+**Found by** the first survey's outside check.
+
 ## Cause
 
 A tick needed only a commit, which uses connections that the leader opens. The leader's probe of its own port never leaves its machine.
@@ -119,3 +121,14 @@ The rest was read, and not run:
 - A crowd that gives up on an overloaded replica, and is killed before it gets in again, stays absent. If it outnumbers the rest, it holds the clock for the reserve, as one whose host lost power always has.
 - The argument above holds for every case, since cheaters may walk out at any moment. But its price differs in one: cheaters cannot cause a restart of all five. If that brings a wrong firewall which spares one caller, the clock runs.
   The judge sees the same when one machine with the replicas and most parties is restarted, and only some parties come back. Waiting there would stop that market for the whole reserve.
+
+## A fourth review
+
+It held, with real processes, in one run. Six bonded parties fell silent while their two followers were paused for 6 s. Log time gained 0.8 s after those resumed, and then none,
+while the leader was killed and started again, and then each of the two. It went on when the parties came back.
+
+By reading, a follower dates a silence by its own log time. So one whose state is over 3 s behind cannot begin a hold, even for a new silence. Parties leave a follower at 0.6 s of lag, so this touches only those that can reach no other replica, and they have their allowances.
+
+**That is now fixed.** It was not [W28's limit](bug-W28-only-followers.md#what-no-design-can-remove), since such a follower hears its leader. Each echo of a sounding now begins with the leader's log time, and a follower dates and forgets absences by that if its own is earlier.
+It is not enough for the leader to date them, as the follower would forget them once it had caught up. An echo is as large as before, and an older leader's says zero, which changes nothing.
+`a_follower_that_lags_begins_a_hold_for_a_new_silence` stalls a follower's rules for 6 s of log time before its parties fall silent. It failed without the fix.

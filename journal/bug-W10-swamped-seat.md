@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** the first survey's review of the rules, in simulated time.
+
 ## How it showed
 
 Audits wait while a model has no seat. With 12,500 of them waiting, each as dear as a typical `7b-shape` answer, the first seat was given all of them within 2 s.
@@ -47,3 +49,5 @@ It now offers the seat 50 audits of a day each, as it first did, and holds every
 The random test of the rules passed on 1,400 fresh seeds.
 
 A second review checked the change to `a_slow_seat_holds`. It holds audits and their games to the same week as before. Its old case, an audit behind 49 games with their own bonds, is the cost that is named above.
+
+A third review had a seat sit on its audits while it kept raising and lowering its speed, and leaving and asking for its seat. No audit was given over a week: `nor_do_they_if_it_keeps_changing_its_speed`.

@@ -2,6 +2,8 @@
 
 This is the second part of [W11](bug-W11-buyer-kept-out.md).
 
+**Found by** the first survey's reading of the project's own records.
+
 **How it showed.** A server streamed a lie and hung up. Once the buyer had been restarted, the server claimed the right answer, and was paid.
 
 **Cause.** The signed tokens, and the task that looked out for a late claim, were only in the buyer's memory.

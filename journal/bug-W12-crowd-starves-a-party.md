@@ -4,6 +4,8 @@
 
 Sixty to eighty keys sent the leader empty submissions. An honest party was served 662 to 995 dissections in a second of log time, where 800 are guaranteed, and the clock kept its full pace.
 
+**Found by** the first survey's review of what a stranger can reach, and its reading of the project's own records.
+
 ## Cause
 
 The clock waits only for batches that have been read. A busy party waited up to 250 ms for each turn of 1 ms in which to be read. And one poll of a stream of empty submissions made thousands of refusals, far beyond its turn.

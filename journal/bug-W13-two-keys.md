@@ -3,6 +3,8 @@
 **How it showed.** In `tollgate sim --seed 910012251`, a watcher with two keys and a core for each lost a game by timeout, and was never cut off.
 In `--kind siege --seed 710003680` it lost after three crashes, with 5,743 ms away of an allowance of 6,000.
 
+**Found by** the simulator. The first survey ran both seeds again, and they still failed.
+
 **Cause.** A key's deadlines count only its own moves. The scheduler took all keys' moves in the judge's one order, and left half of the workers to checks.
 
 **Fix.** With 2 to 16 keys, each has a line of its own, and the one that has had the least work done goes next. A move that several owe is still worked out once.

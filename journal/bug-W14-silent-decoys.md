@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** the first survey's review of the honest parties, and its reading of the project's own records.
+
 ## How it showed
 
 A lie of one token that was sold for nothing cost its server 96 credits, and locked about 1,050 of the watcher's. So 95 of them tied up a stake of 100,000, and the next lie became final.

@@ -7,6 +7,8 @@
 | An answer whose audit was taken away counted as checked | It counted once the audit was owed | It holds the bookmark until the audit is done, and is replayed if that never is | adversary `a_watcher_checks_an_answer_whose_audit_was_taken_from_it` |
 | With an audit share of 0, the end of a flood was never checked | The secret lot [had been deleted](auditors.md#what-became-of-the-triage) | The lot is back, whatever the share | watcher `no_place_in_a_flood_is_safe` |
 
+**Found by** the first survey's review of the honest parties, its reading of the project's own records, and its outside check.
+
 After the fix none of the ten lies stood, and a restart replayed 1 answer where it had replayed 201.
 
 **Cost.** An older bookmark is ignored once. A restart still reads the transcripts from the oldest lie in play. A watcher that is behind gives a third of its work to the lot, or half if nobody
@@ -38,7 +40,7 @@ Each test failed with its fix taken out. The scenario was then run once with eac
 | 612748 | 42, 0 | 853, 172 | 355, 0 |
 | 733019 | not run, 0 | not run, 389 | not run, 0 |
 
-With the first seed, 253 of the 260 came after the two restarts under a paused judge, where the challenges had not got through. Those are checked again on purpose, since the last process's weights may have been bad.
+With the first seed, 253 of the 260 came after the two restarts under a paused judge, where the challenges had not got through. Those were checked again on purpose, since the last process's weights may have been bad. Since [W40](bug-W40-finds-lost-in-restarts.md) they are challenged at once, unless that process had a reason to doubt itself.
 
 **Cost.** The judge has a new query, `overturned`, so replicas must be upgraded before watchers. It reads up to 512 answers beside each page of transcripts.
 The bookmark grows by about 25 bytes for each 64 answers of backlog. Saving it takes at most a twentieth of a core, so a very large one is saved less often.

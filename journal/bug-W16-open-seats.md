@@ -4,6 +4,8 @@
 
 Beside one honest seat, 63 accounts took seats for one draw and left again. They passed 195 of 200 lies whose audits had been ordered, and lost nothing.
 
+**Found by** the first survey's review of the rules, in simulated time.
+
 ## Cause
 
 `Terms::default()` opened 64 seats to any bonded key. Only `operator init` closed them. `tollgate up` used the default, and so did a cluster file that left `seat_ration` out.

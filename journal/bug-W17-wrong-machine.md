@@ -2,6 +2,8 @@
 
 **How it showed.** 64 bytes of the cached smollm2 were changed under a running process. A server sold three wrong answers in a row, and a watcher challenged every right one. Both said `ready`.
 
+**Found by** the first survey's review of the honest parties, its reading of the project's own records, and its outside check.
+
 **Cause.** The weights are a map of a file that was hashed only at the start, and a loss was only logged.
 
 **Fix.** A server, standby or watcher hashes its weights again after any loss. If they have changed it exits with an error, and the next start imports them anew and takes up its games.

@@ -1,5 +1,7 @@
 # W18: an old seat, a drained stake and a short deadline
 
+**Found by** the first survey's reviews of the honest parties and of the rules.
+
 Three small ways in which a party that did everything right lost something.
 
 | How it showed | Cause | Fix | Test |

@@ -4,6 +4,8 @@
 It makes every move from the judge's transcript. The answer stays pending, so `--retire` does not say that the server may stop, and a stop warns. Only a server that is away for a whole allowance loses.
 tollgate `a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_window` shows it with a server that is killed and wiped once the window has closed. It needed no fix.
 
+**Found by** the first survey's reading of the project's own records.
+
 **A claim that the check at the start misses.** Reproduced in effect: the judge took a claim on one model from a key whose running server has offered another, and nobody defended it.
 It needs a change of model while the last process's claim is still on its way. A server that was started with `--retire` had the same gap, and could say that it might be stopped.
 

@@ -3,6 +3,8 @@
 **How it showed.** Packets of over 1,280 bytes were lost on some links. One large batch blocked its connection, while pulses still arrived on it. In two runs 158 and 126 right
 answers fell, beside sound replicas. The client's side of W3 is the same fault: a follower whose disk had hung pulsed with a frozen time and no lag, and was never left.
 
+**Found by** the first survey's outside check.
+
 **Cause.** The client judged a replica by its pulses alone. Its one backstop sent the batch again, to the same replica.
 
 **Fix.**

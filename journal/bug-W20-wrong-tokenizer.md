@@ -4,6 +4,8 @@
 audit, since the claim was right for the tokens that had been ordered. And `operator register` took a second model under a name in use. Each gateway that
 restarted then bought the second model with the first one's tokenizer.
 
+**Found by** the first survey's review of the guides and model files.
+
 **Cause.** The gateway has no weights, so it cannot check a root. It took the last manifest of its name and compared only the size of the vocabulary. The rules
 refused a repeated root, and not a repeated name. `tollgate answer` decoded with whatever file had the name.
 

@@ -3,6 +3,8 @@
 **How it showed.** The only auditor challenged every right answer and refunded nothing. One audited request, sent three times as the SDKs do, had twelve answers
 claimed and 348 credits in escrow for an answer of 28. It got no text.
 
+**Found by** the first survey's reviews of the buyer's path and of the rules.
+
 **Cause.** The buyer took the auditor's challenge for a failed audit, and bought again. The 502 then ended the purchase, so each retry began a new one.
 
 **Fix.** An answer is given up only when the judge says that its price has come back, from a challenger or by the verdict. Until then the buyer waits, and its 504
@@ -29,3 +31,5 @@ A retry with no server gets 503 while there is such an order, or while an earlie
 **Test.** `a_retry_with_no_server_left_does_not_end_a_purchase_whose_second_order_stands` fails without the fix. It now also has the order claimed, and the next retry must find that answer.
 
 **Cost.** Each order of an audited purchase waits for a flush. `audit_failed` can come as much as an order's lifetime later, which is a minute for a short answer.
+
+**A second review** set three auditors and a watcher that refunds the price against one right answer, while eight buyers retried its purchase four times each through different servers. One answer was claimed.

@@ -3,6 +3,8 @@
 **How it showed.** A request got 402, and its server then claimed the order that it had declined: the balance fell by 988. A keyed retry got 503 or 400 once its
 server was unlisted, though the judge held its answer. A retry with no key paid twice after its gateway had restarted.
 
+**Found by** the first survey's review of the buyer's path, its reading of the project's own records, and its outside check.
+
 **Cause.** The gateway read the balance only after a server had complained, with the order already signed. It wanted a route before it asked the judge.
 And it kept unfinished purchases only in memory.
 
@@ -68,7 +70,7 @@ In each of these cases the gateway receives the same bytes at the same times fro
 | The second request goes to another gateway | Has the first response | Never got it. The second gateway has seen neither's first request |
 
 A gateway that always took the second request for a retry would give no client a second sample, which OpenAI's API promises. One that dies between its last write and the removal of the file cannot know
-whether it wrote. There it takes the side of one payment. A close that crosses the last write is a narrower case, which the kernel's count of unacknowledged bytes could tell. That was not tried.
+whether it wrote. There it takes the side of one payment. A close that crosses the last write is a narrower case, which the kernel's count of unacknowledged bytes can tell. [It is fixed](#a-close-that-crosses-the-last-write).
 An `Idempotency-Key` is the one bit that is missing. `a_retry_with_no_key_pays_once_though_the_response_was_lost_on_its_way` is marked as expected to fail.
 
 The promise check paid twice for three such purchases in `same-name` and `move-back`. Each was a stream whose client hung up, at a gateway that had no fault, and whose retry got a new id.
@@ -102,3 +104,65 @@ In both, a stall of the judge had just ended, and its claims came all at once.
 
 So each claim was in the log when its client left. The response was then in the socket, or crossed the close. The records do not say which, and cannot prove either.
 The check [means to pass over such purchases](bug-T7-false-alarms-of-the-outside-check.md#what-is-left), and counts some 55 in each whole set.
+
+## A close that crosses the last write
+
+**Fixed, on Linux.** A write succeeds though the client's close is on its way, so the gateway finished the purchase, and the retry paid again.
+A close acknowledges all that the client had received, and its kernel answers any later bytes with a reset. So when a connection ends, the listener asks how many bytes are unacknowledged.
+If some of the response still is, after a close and then a reset, the purchase is opened again and its file comes back (`listener::unreceived`).
+
+**Tests.** gateway `a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last_write` and listener `only_a_response_that_came_after_its_peers_close_counts_as_lost` failed without it.
+The second also has a client that closes only its own half, and one that reads everything and resets. Neither counts as a loss. Both tests use loopback, so no close has been tried that takes time to arrive.
+
+**Cost.** One `unsafe` call of `ioctl`. A connection whose last response is unacknowledged keeps its socket for up to two seconds.
+
+**What it leaves.** A client that has left earlier chunks unread ends with a reset and no close. If that crosses the last write, the gateway sees what it sees of a client that reads all and resets before it has acknowledged it:
+the kernel does not pass on what a reset acknowledges. That is the second case of the table.
+
+## The last two cases again
+
+**The first connection is still open.** Waiting for it does not help. One client sends both requests, and reads the second response first. Another has given up on the first, and leaves that socket alone until its retry is answered.
+They send the same bytes until the second has a response, however long the gateway waits. A wait would only catch closes that are merely late, and would make every client's parallel samples take turns.
+
+**Another gateway.** The table shows only that the second gateway cannot tell by itself. It could often ask the first, or a record that they shared. But take a first gateway that dies with its disk, just before its last write or just after it.
+All that survives is the same, and one client needs the old answer and the other a new one. So shared records would narrow this case and not close it. They were not built: gateways share nothing but the judge,
+and each delivery would be one more entry in its log. Promise 46 is of the same gateway.
+
+## An independent review of the crossing close
+
+**Broke, and fixed.** A socket that lingered kept one of its listener's files, and a full listener has only eight to spare. By reading, a buyer who acknowledged nothing could so keep a crowded gateway from accepting, for two seconds with each nine purchases.
+Such sockets now have at most 1,024 files of their own. Beyond those, only a loss that shows at once opens a purchase again. `a_peer_that_acknowledges_nothing_keeps_none_of_the_listeners_files` failed before that.
+
+**Held,** by reading. A purchase that is opened again goes only to the same user's request with the same body. A client that has read it all acknowledges that with its close.
+The test of a hand-over, which now takes its path from `finish`, is as strict as before.
+
+**The double payments that are left.** The promise check's `gateways` counted three with seed 90417. It was run again with that seed and a capture of its packets, and counted four among 1,257 purchases.
+In each, the client's kernel had acknowledged the whole response before the client hung up. None was a crossing, and none is a new case.
+
+| Purchase | It hung up after the last byte | By | Case of [the table](#what-has-no-cure) |
+|---|--:|---|---|
+| 168, a stream | 18 ms | A close. Its library had read it all | The first |
+| 44 | 7 ms | A reset, with the response unread | The second |
+| 912 | 85 ms | The same | The second |
+| 293 | 143 ms | The same | The second |
+
+Before that, 293 had given up four times on a paused gateway, and 912 had lost one to a kill. Neither paid for those.
+One more, in `nemesis` with seed 90418, was of the second case too.
+
+## Every double payment of three more runs
+
+The outside check's `gateways` ran with a capture of its packets, on four cores.
+
+| Build | Seed | Load | Purchases | Paid twice | The first case | The second | The gateway was wiped |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `7467c958`, release | 681006 | 22 | 1,493 | 70 | 1 | 5 | 64 |
+| With W34's fix, optimised debug | 681006 | 160 | 1,448 | 49 | 0 | 0 | 49 |
+| The same, with a kill in place of each wipe | 393142 | 171 | 1,092 | 2 | 1 | 1 | |
+
+In the first two cases the client's kernel had acknowledged the whole response before it hung up.
+
+**A gateway that has lost its cache is another gateway.** The scenario pauses the servers, wipes both gateways and resumes the servers, which then claim the old orders. The retries have made new ones by then. The third run shows that the kills cost nobody.
+A wiped gateway has only its flags and keys, which a second gateway may share. So it gets the same bytes from a retry as from a client that wants two samples, and has asked a living twin for the first.
+Nonces that followed from the body would give that client one sample twice. Records that outlive the disk would have saved most of these purchases, since their first responses were never written. They are [the shared records](#the-last-two-cases-again) that were not built.
+
+None of these runs had a case that the gateway could have told. Pausing it with more purchases under way showed one, which is fixed as [W34](bug-W34-retry-overtakes.md).

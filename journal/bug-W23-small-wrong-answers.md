@@ -12,6 +12,8 @@
 | A response named a server that had passed on another's receipt | A receipt names no server | The judge is asked if there may have been two orders | gateway `a_purchase_names_the_server_that_claimed_it` |
 | `echo` dropped control tokens, and `text_offset` counted bytes of a character | Both came from decoding each token | The prompt comes back as sent, and tokens are found in it | gateway `echo_gives_the_prompt_as_it_came` |
 
+**Found by** the first survey's review of the buyer's path.
+
 **Cost.** A purchase that has a key, or that has turned to a second server, makes one more query. Opening `smollm2` or `gemma3` hashes its file. An unknown field that is `{}` or `[]`
 is now a 400.
 

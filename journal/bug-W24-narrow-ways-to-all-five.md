@@ -5,6 +5,8 @@
 For 25 s, packets of over 1,280 bytes were lost from every party to all five replicas, as behind one router with a wrong MTU. The allowance was 10 s. Log time gained 22.6 s, and right answers fell by timeout.
 The same happened when the replicas' large packets were lost.
 
+**Found by** a run with real processes, during the review of [W1](bug-W1-deaf-leader.md)'s fix.
+
 ## Cause
 
 The judge [holds the clock for parties that fall silent](bug-W1-deaf-leader.md). A large batch blocks its connection, which does fall silent. But its party has other connections, and dials more, and their handshakes and pings are small. So it counted as present.

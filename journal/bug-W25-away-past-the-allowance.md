@@ -1,6 +1,8 @@
 # W25: a party that is away for longer than its allowance loses
 
-This is open. No fix is possible for the lost game itself.
+No fix is possible for the timeout itself. A watcher that is back in time now plays on.
+
+**Found by** the outside check, in its ninth round. The first survey had listed it as a limit.
 
 ## How it showed
 
@@ -22,10 +24,51 @@ So an operator can choose the allowance, which is 4 hours by default, but there 
 
 In both runs the watchers were back before the lie's window closed. In `crowd` the watcher found the lie again, some 10 s before that, and its challenge was refused: a key gets one game on an answer.
 It was also the only seat, so the answer's audit had nobody to go to, and the answer was still pending when the run ended 100 s after its window. By the rules it becomes final, unaudited, after 7 days.
-The argument above does not require either of these. No fix has been tried.
-A second game would need an act that cannot be replayed, and every record of games (the rules, mirrors, the archive) holds one for each key and answer.
+The argument above does not require either of these.
 
-## Test
+## The fix
 
-The scenario `long-absence` of the outside check shows it, and runs only if named. In rules, two tests are expected to fail:
-`a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game` and `a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie`.
+A new act, `Resume`, takes up a game that was lost by timeout, where it stood. It has the conditions of a challenge, so it buys no delay that a new key could not.
+A seat that has timed out on an answer can be drawn for it again, and may then resume after the window.
+
+A second `Challenge` would not do. Acts are public, so a cheater could send an absent watcher's old one again and again, and win a bond each time. `Resume` names a log time, and undoes only a loss before it.
+A fresh game would also have needed a second record for one key and answer in the rules, the archive and the explorer.
+
+When a watcher's game ends and the answer is still pending, it resumes. That needs no word of the timeout, which its feed may have skipped. A restarted watcher finds the lie again, and resumes when its challenge is refused.
+It waits while it is too slow, and gives up a game in which its proof was refused.
+
+**Cost.** One more act, and the rules' format is 33. A timeout is no longer a game's last word while its answer is pending: the loss stands, but the game's view moves it from `verdict` to a count, `resumptions`, and forgets its fees.
+The outside check's promise 2 has that exception. Its `money` does not know those losses, so it breaks in a run where a watcher has resumed, as `watchers-never-lose` does. A watcher that keeps timing out loses a bond each time, where it lost one.
+
+## Tests
+
+rules `a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie` was an expected failure. It now sends the new act, and plays the game out. The rest are the rules' `resumptions`, a second run of `bedlam`,
+dockets `a_watcher_that_has_timed_out_plays_on_however_it_comes_back`, and archive `it_follows_a_game_that_is_lost_and_resumed`.
+
+`a_seat_that_has_lost_its_game_on_an_answer_is_not_given_its_audit` lost its game by timeout, which pinned the bug. It now loses by a step. `tollgate check` lets a timeout be undone only where that challenger sent a resumption that was not refused, and the game counts one.
+
+The first runs depended on the machine's load, so the case was repeated at will: the only watcher was paused for 20 s, with an allowance of 4 s and a window of 60 s, on seed 612748 and four cores.
+At `551bab3` it timed out in 17 games, 11 of 188 lies became final, and 6 more never settled. With the fix it timed out in 15, and all 188 fell. Each ran once, at a load of 100 to 200.
+
+The scenario `long-absence` of the outside check shows what is left, and runs only if named. So does the expected failure `a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game`.
+
+## An independent review
+
+The rules' queues, deadlines and money held. 897 challengers, at every depth and many in one step's queue, timed out and resumed twice. A judge that kept nothing in memory gave the same results, each resumption within the 1 ms.
+The archive held when a timeout, its resumption and the game's end shared an entry. Five things broke, and each is mended.
+
+| What broke | Test |
+|---|---|
+| A restarted watcher skips the check of an answer on which it has a game, and its bookmark then passed that lie. If the game timed out in a later absence, no start resumed it. Real processes showed that, and with the fix the lie fell | tollgate `a_restarted_watchers_bookmark_does_not_pass` |
+| By reading, nor did one for a lie that an audit had found outside its share | tollgate `a_restart_checks_a_wrong_answer_that_still_stands`, of the bookmark alone |
+| `verify --challenge` was refused after a timeout. By reading, its advocate could also resume as the command ended, and leave that bond unplayed | tollgate `a_challenger_who_has_timed_out_resumes` |
+| A resumed game tied in rank with the next, so a later challenger with an older account took the reward. A dispute's row now counts resumptions | rules `a_game_that_starts_or_is_resumed_later` |
+| A docket with two keys dropped a resumed game when the feed told late of the first loss, and lost another bond | dockets `late_news_of_a_timeout` |
+
+**The fix had made other tests less strict, with no change to their text.** A watcher that forfeited, resumed and won ended with a winning verdict. So the dockets' and the parties' tests, the market's `verdict`, the simulator and `load`
+would have missed the forfeit, as would `right-stands` if no feed told of it. All now count resumptions, and the judge's JSON has that field. `moves-survive` also let a resumption excuse a read that came before it, and no longer does.
+
+The two changed tests of the rules, the dockets' `world.rs` and the check `collateral` are as strict, by reading.
+
+A later review found that the outside check's `moves-survive` had become less strict. It let any challenger's timeout be undone, though only its watchers ever ask for that.
+A record in which the false challenger's lost game showed a resumption passed. It now fails, and `--doctor` has that case. `watchers-never-lose` already fails on a watcher's resumption.

@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** whoever held [X5](bug-X5-documents-disagree.md#new-bugs)'s contradictions against the code.
+
 ## How it showed
 
 By reading, and then in the rules. One honest seat was given eleven days of audits, and worked at its declared speed without a break. A lie that was drawn behind them became final, unaudited.
@@ -31,5 +33,5 @@ An audit that is past its wait looks again every 100 minutes, by default.
 
 - **The fix let a seat hold every waiting answer for ever.** A draw served new claims first. So the only seat could come back just for a new audit, be swamped by it, and never be given an old one, which could no longer lapse.
   A draw now serves the audits that wait first. rules `a_seat_cannot_keep_an_audit_waiting_by_taking_only_newer_ones` fails without that.
-- A seat that has lost a game on an answer can still hold that one: [X9](bug-X9-held-for-ever.md).
+- A seat that has lost a game on an answer could still hold that one: [X9](bug-X9-held-for-ever.md).
 - A lie can still lapse beside an honest watcher that is swamped by games and not by audits: [W29](bug-W29-swamped-by-games.md).

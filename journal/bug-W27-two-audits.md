@@ -1,6 +1,8 @@
 # W27: an audited purchase pays for two audits
 
-Fixed for false challenges. Open for a lie that an accomplice passes.
+Fixed.
+
+**Found by** whoever held [X5](bug-X5-documents-disagree.md#new-bugs)'s contradictions against the code.
 
 **How it showed.** By reading, and then in the rules and at a gateway. A false challenger refunded the price of a right answer, whose audit the buyer had ordered. The gateway gave that answer up and bought another.
 The first audit was still passed, and the buyer paid for it: 30 credits for a purchase of 29, and half a price more at the default tariff. Promise 127 says that it pays once.
@@ -23,12 +25,22 @@ rules `a_refunded_answer_costs_its_user_nothing_though_its_audit_is_passed` was 
 
 **Cost.** An audit's row and its view have one more field. A lie that only a watcher has refunded holds its audited purchase until the auditor challenges or the answer falls.
 So it does if its auditor was drawn after challenging it, and was not the first to refund. An auditor's balance must cover the audit as well as the answer.
-An honest auditor that loses its seat in mid-game pays for the pass, if an accomplice is drawn in its place.
+An honest auditor that loses its seat in mid-game pays for the pass until the answer falls, if an accomplice is drawn in its place.
 
-## What is left
+## A lie that an accomplice passes
 
-An accomplice may pass a lie that a watcher then overturns. A pass is paid at once and never taken back, so the buyer has paid for that audit, and pays for the next answer's too. The cheater loses its collateral.
-The burned part of that collateral could pay the buyer back. That has not been tried. rules `a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it` is expected to fail.
+An accomplice may pass a lie that a watcher then overturns. A pass is paid at once and never taken back, so the buyer had paid for that audit, and paid for the next answer's too.
+
+**Fix.** When an answer falls, its collateral first repays whoever paid for its pass (`Court::repay_pass`). The auditor keeps its pay, so no server can frame it.
+The collateral has an audit's price for that, as it had for a drawn audit. So the burn and the reward are no smaller, even if the user and the auditor are both the cheater's.
+
+**Tests.** rules `a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it` was the expected failure. `the_cheater_pays_for_the_pass_of_a_lie_whoever_had_paid_and_however_it_falls` has the amounts.
+
+**Cost.** Where no audits are drawn, an audited order locks one more replay's price.
+The outside check as it was saved at `b373414` charges the user for such a pass, so its `money` breaks by that price when one occurs. That happened in one run, by one credit.
+The project's copy and the simulator now charge the server, to the credit.
+
+**What failed.** At first the audit's `refunded_by` was set to the server. The simulator found that in 9 runs of 500: an audit that has ended must never change.
 
 ## An independent review
 
@@ -42,3 +54,8 @@ It now reads the audit's `refunded_by`, and holds to the credit. `false-auditor`
 It now does so only while the answer is pending. `a_crowd_that_has_lost_does_not_withhold_a_final_answer` fails without that. It tests the condition alone: no such crowd was run.
 
 The changed tests are as strict, by reading. The simulator's checks are still exact for users, and the stranger's refund has moved to the gateway's tests.
+
+**The repaid pass** was reviewed later, by reading alone. The claim and the server's sale lock the same collateral, and the archive takes the new amount when the answer falls.
+
+The checks that changed with it are as strict, by another reading. The simulator's `check_user` keeps its bounds, and `check_refunder` now excuses less.
+`paid_for_audit` and the outside check's `money` move the pass of a fallen answer to its server, whose account they hold to the credit as before.

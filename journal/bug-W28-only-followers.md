@@ -1,6 +1,8 @@
 # W28: a party that reaches only followers had no guaranteed rate
 
-Fixed, within [a limit](#what-is-left) that lets any two followers be sick.
+Fixed, within [a limit that no design can remove](#what-no-design-can-remove).
+
+**Found by** the author of [X5](bug-X5-documents-disagree.md#new-bugs)'s fix, by reading the journal's lists of what is left.
 
 ## How it showed
 
@@ -20,7 +22,7 @@ A follower that owes some flow over 600 ms, or a fifth of a response window if t
 | Followers that are behind | The leader |
 |---|---|
 | Three or four | Holds the clock until they have caught up. Debts do not grow meanwhile, so no flood can keep that up |
-| One or two, which have served some flow in the last second | Holds it out of a reserve of 800 ms, which grows back nine times as fast as log time |
+| One or two, at which some flow's batch has got on in the last second | Holds it out of a reserve of 800 ms, which grows back nine times as fast as log time |
 | One or two, which are stuck | Does not wait |
 
 | Option | Why not |
@@ -43,17 +45,51 @@ while the followers were stopped for seven tenths of the time. Every promise hel
 - Three followers that are stuck with moves stop log time, though the leader could serve.
 - Soundings have two more fields.
 
-## What is left
+## What a follower has yet to read
 
-A follower that gives a party under a tenth of its rate in real time still gives it too little in log time, unless two more are behind. The leader hears just the same from one that is sick, and which its parties should leave.
-It cannot wait for that without bound, so a design can only choose the fraction. `log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is` is expected to fail, and marks this limit.
+The debts above begin when a batch has been read. Before that it may wait for its connection's turn, behind every stake that floods the follower, and [that took seconds](bug-X7-slow-start-in-a-flood.md#the-trace).
 
-The leader probes only its own port. So log time still does not wait for a party that a flood keeps outside the followers, or for a batch that they have yet to read (read, not run).
+Nobody can tell what is in unread bytes. So each port has a **stand-in**, which takes turns in the slowest line that a bonded party can be in (`judge::door::stand_in`). Each turn is charged a millisecond and pays for 100 ms of log time,
+since the guaranteed rate takes a hundredth of a thread. While the stand-in is owed over 600 ms the follower is behind, and the table above applies. A port whose threads have stopped says nothing, and is not waited for.
+
+`log_time_waits_for_what_the_followers_have_yet_to_read` fails without it. The cost is that a flood of queries by many stakes now slows the clock, whether or not a move is waiting, and so does a follower that is starved of its processor.
+One or two followers can still slow it only to a tenth. Each replica wakes some twenty more times a second.
+
+A follower whose port a party cannot enter at all is not waited for. To that party it is down.
+
+## What no design can remove
+
+Take a follower F that passes on one batch every T seconds, and two histories.
+
+1. A party can reach only F, and owes more moves than F passes on.
+2. F is sick, or its key is stolen, and it sends the leader just the same messages. Every honest party reaches the other four.
+
+The other four replicas hear the same in both, since in neither does that party reach them. So they run the clock alike. In the first, the guarantee allows only what one batch pays for, which is at most a quarter of a response window, in every T.
+T has no bound, so to keep the guarantee for every T is to have no least pace. In the second, one replica could then bring the clock as near to a stop as it liked, and for as long. That is what C4 and C7 forbid.
+A finite reserve for such holds only puts the choice off. So a design can choose the fraction and no more, and this one chose a tenth.
+
+`log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is` is expected to fail, and marks the limit. `one_follower_slows_log_time_to_a_tenth_at_most` runs the very same history, and demands the opposite.
+
+Past that limit the party is cut off, in part, and has its allowance for it. The shipped client does no worse there than in a cut:
+
+- `a_shipped_party_behind_so_slow_a_follower_merges_its_moves_and_keeps_up`. With the follower of those two tests, it puts what is waiting into one batch. None of 200 moves took half a response window.
+- `behind_one_that_is_stuck_it_moves_as_soon_as_any_other_way_opens_as_after_a_cut`. After a minute behind a stuck follower, its move is in within 2 s of the leader or another follower coming into reach.
+
+Both describe what the client already did.
 
 ## An independent review
 
 **Held.** Fifty strangers, a buyer and a bonded party flooded all four followers, each of which checked 200 batches a second. The clock kept its pace, and no hold fired.
 That is `strangers_a_buyer_and_a_party_that_flood`, which fails if a buyer's service pays for nothing. Batches that mix a move with upkeep, past its quota, fired none either.
 
-**Broke, and open.** A batch that is withdrawn counts as served. So a buyer that hangs up twice a second makes a stuck follower seem busy, and if a move waits there too, 2.9 s of log time passed in 20 s.
-That stays within the tenth, but it takes no stake. `a_buyer_that_keeps_hanging_up` is expected to fail. Counting only forwarded batches might cure it, and was not tried.
+**Broke, and fixed.** A batch that was withdrawn counted as served. So a buyer that hung up twice a second made a stuck follower seem busy, and if a move waited there too, 2.9 s of log time passed in 20 s.
+Now a follower is busy only if it has forwarded a batch, or has checked one's signatures while none waited to be forwarded. `a_buyer_that_keeps_hanging_up` failed before, and passes.
+
+## A review of the stand-in, and of the limit
+
+The argument holds, but it speaks only of the clock. A design might instead lengthen the deadlines of just that party. That fails by a third history: the party is a cheater, which could reach the others and chooses to send only by way of F.
+The four hear the same again, and it could stall its games without end, against promise 21.
+
+By reading, one sick follower cannot stop the clock by its stand-in, since it draws on the same reserve as for batches. And every wait of a stand-in ends, since each key that goes ahead of it is charged.
+But the stand-in uses little, and so keeps its savings in the rota. A party that has had 64 ms more than it can wait behind newcomers for up to 64 of the stand-in's turns, which is 6.4 s of log time.
+That needs a line that never empties, and touches only a party that cannot reach the leader. It was not staged.

@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** the reviewer of [W26](bug-W26-buried-audits.md#an-independent-review)'s fix.
+
 **How it showed.** In the rules, on a model as dear as `7b-shape`. The only auditor catches 1,200 lies with bonds of their own, which is eleven days of work at its speed. It leaves its seat, as `tollgate watcher` does past half a week,
 and is refused one until it is under that load. A lie that is drawn meanwhile becomes final after 7 days, unaudited. The cheater loses the collateral of all 1,200.
 
@@ -15,6 +17,7 @@ To let a swamped party sit for one audit was not built. A dishonest seat could t
 **Tests.** In rules, `no_flood_of_lies_buries_a_drawn_one` and `a_swamped_auditor_is_awaited_for_an_allowance` fail without the fix.
 
 **Cost.** A seat's row has one more field. A former seat that pays for over half a week of games holds its model's audits meanwhile, if there is no other seat. The operator can bar it.
+It could also hold them for ever and for nothing, which was [X10](bug-X10-swamped-for-ever.md).
 
 **An independent review,** by reading, broke the first fix in three ways. Each is mended, and has a test that failed before.
 

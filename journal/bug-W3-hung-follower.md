@@ -4,6 +4,8 @@
 
 One follower's `fsync` never returned, from the moment that it began a new log file. Its pulses went on naming the leader, with no lag, and `/readyz` was 200. Its parties stayed, and 2 to 6 right answers of 16 fell.
 
+**Found by** the first survey's review of durability, by hanging a disk.
+
 ## Cause
 
 On two cores Raft's runtime has one thread, and that thread hung. The pings and the watch on who leads run there, and the pulses do not. Lag was zero whenever no ping was open.

@@ -3,6 +3,8 @@
 **How it showed.** 300 keys with the least stake kept every follower's reads waiting for over 10 s. A restarted server could not read its transcript, and forfeited a right answer
 while log time ran. With no attacker, a server on a link of 1 Mbit/s completed none of 32 pages, and lost 1,280.
 
+**Found by** the first survey's review of the honest parties.
+
 **Cause.** The client's fixed timeout, its return to the same follower, and one first-come line for all bonded parties' reads.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** On an overloaded judge, a shipped server's 120 even answers were challenged, and then 30 odd ones. With no fault, 44 of the 150 right answers timed out.
 
+**Found by** the first survey's review of the guaranteed rate.
+
 **Cause.** An advocate shared answers out among shards by their numbers. Each shard sent in its own order of deadlines, and kept 1,024 acts in the client's first-come
 queue. So busy shards shared the key's guaranteed rate equally, but a deadline allows only for the moves that were demanded before it.
 

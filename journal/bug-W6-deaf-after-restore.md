@@ -2,6 +2,8 @@
 
 **How it showed.** After a restore, a server that had stayed up lost four right answers of four by timeout. A watcher that had stayed up let a lie become final.
 
+**Found by** the first survey's reviews of the operator's tools and of the honest parties, and its reading of the project's own records.
+
 **Cause.** The feed's cursor and the client's clock were ahead of the restored log, and nothing looked at the epoch. A watcher's bookmark also outlived the numbers that it counted.
 
 **Fix.** A client belongs to one epoch (`client::epoch`). A replica in another is of no use to it, and its time is ignored. Once two replicas name a leader in a later epoch, or three in an

@@ -3,6 +3,8 @@
 **How it showed.** A standby that was paused or killed for 9 s of a 20 s allowance lost 20 of 20 right answers, if that was between its lodging and the end of the games.
 One standby for four besieged servers lost over 300 of 400 on an overloaded judge.
 
+**Found by** the first survey's review of the guaranteed rate.
+
 **Cause.** A takeover spent the answer's whole allowance, so later moves had only a response window. And each server's deadlines count on the whole guaranteed rate,
 which a standby has only once.
 
@@ -65,3 +67,20 @@ Another standby with the key finds the pledge, and refuses to start or stops. Th
 
 The older guards were each seen to fail with their fix taken out: `a_standby_refuses_to_start_for_two_servers`, the test of `StandbyDefending`, `an_answer_is_given_the_standbys_allowance_only_once`
 and `an_accomplices_takeover_gives_a_cheater_no_more`.
+
+## A review of the grace
+
+**A replaced standby's lie took the grace from its successor.** Whatever was lodged counted at the server's deadline, though the new standby had been told that it had longer. So a right answer could fall while an honest standby was away for under half an allowance.
+Now only the present standby's dissection ends a move at its deadline. An earlier one's counts at the end of the grace, in place of the forfeit. rules `what_an_old_standby_has_lodged_does_not_take_the_grace` failed without that.
+
+**Random play held.** In `a_standby_is_never_late_however_its_server_has_spent`, a server is late at random and then lost, while three challengers scatter over up to 99 answers. The standby takes any move that the advocate's scheduler would allow.
+No answer fell in 1,500 seeds, of which CI runs 100. With the standby away half as long again, 88 of 600 seeds lose one. It does not notice an order that ignores the grace.
+
+**`check` had become weaker than it need be.** It took the judge's word for a grace of any length, and let a dissection be lodged in one. It now holds a grace to half an allowance, and lodging to the deadline.
+Its test has both cases, which failed before. That test now also gives its history an allowance to match its grace.
+
+**The model `Relief` is as strict.** Its order is the standby's own, and its speed, its absence and its assertions did not change.
+
+player `a_move_with_a_grace_waits` and check `a_dissection_may_be_accepted_after_its_deadline` were each seen to fail with their fix taken out.
+
+A second review read the change for a replaced standby, and found no fault. A grace is added only once, and what the old standby has lodged still takes the place of a forfeit.

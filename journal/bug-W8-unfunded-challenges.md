@@ -3,6 +3,8 @@
 **How it showed.** With 10,000 lies that it could not afford and a round trip of 80 ms, a watcher never sent the challenge of a failed audit, and so lost its seat.
 It also sent the judge refused challenges as fast as it could.
 
+**Found by** the first survey's review of the honest parties.
+
 **Cause.** Each refused challenge went again after 625 ms, oldest first, in the one queue of challenges. Once they could not all go in that time, nothing newer left.
 
 **Fix.** An auditor's challenge goes first, in the judge's order, even if a check had found the same lie and been refused. Refused challenges are parked. Every 625 ms the

@@ -2,6 +2,8 @@
 
 **How it showed.** On `tiny`, a pick on a wrong first token whose cheater then states the true roots ran at 0.2 of the measured speed. Long dissections ran at 0.36 to 0.42. Half could be declared.
 
+**Found by** the first survey's review of the honest parties, and its reading of the project's own records.
+
 **Cause.** Such a pick decodes, and compared its cuts again after every token, which rebuilds the tree of rows. And the trial of a machine is a short plain move.
 
 **Fix.** A pick compares only when it has reached a new cut. A party declares at most a third of what it measures.
@@ -36,3 +38,28 @@ A watcher on a GPU gets a processor's deadlines, and checks as fast as before. A
 
 By reading only. A server declares its GPU's speed once it names a standby, and cannot tell whether that runs. If it does not, and the GPU fails too, the processor is held to the GPU's deadlines. The guide now says so.
 The parties of `gpu-siege` and `gpu-storm` still declare their GPU's speed, which no shipped watcher does. The benchmarks now say that too.
+
+## A failed GPU and a dead standby
+
+**This breaks no promise, and no rule of the judge can cure it.** That is reasoned, and was not run.
+
+A server that names a standby and declares its GPU's speed has two machines that can keep its deadlines. Promises 16 and 17 hold while it keeps that speed, or falls behind by no more than its allowance. Promise 17a holds while its standby is away for no more than half of one.
+To forfeit, it must lose both, have more answers challenged than its processor can defend in time, and stay so for its whole allowance, which is four hours by default. `DeviceFailed` fires at the start of that, and the server stops selling.
+
+Take that server, and a cheater who says that its own GPU and standby have failed, and moves at the same pace. The judge hears the same from both. If it gave them more time, the cheater would outlast the horizon, which bounds every deadline.
+So this is [an absence for longer than the allowance](../docs/security.md#limits-that-no-design-can-remove).
+
+Nor would it help for the server to check on its standby. Both can fail after the sale, and a declared speed cannot be taken back while answers are pending.
+The only safe course is to sell no more than the processor could defend. A server with no standby does that, so an operator who will not rely on a second machine names none.
+
+## A standby that is given up
+
+**A GPU server that was restarted without its standby went on selling at the GPU's speed.** Its old declaration stayed while anything was pending, and it kept selling, so something always was. One failed GPU then left it deadlines that it could not keep.
+This was found by reading. The emulated GPU is slower than a processor, so it cannot show the case.
+
+A party with no standby now counts its processor's speed as what it has. If it is held to more, it takes on nothing new, as one that was moved to a slower machine does.
+`a_party_with_no_standby_declares_no_more` had pinned the GPU's speed there. It now expects the processor's, and fails without the fix.
+
+**Cost.** Such a server sells nothing until its pending answers are settled, or it names a standby again. The speed that such a party logs at its start is its processor's.
+
+A later review read this change, and found no fault. Its test now expects the processor's speed as `measured`, which is stricter. A GPU watcher is held to that too, so by reading it leaves its seat if it has declared more.

@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** the first survey's review of the rules.
+
 ## How it showed
 
 By the work meter, a check passed 1 ms with 54,140 challengers who scatter on one answer, or 12,024 at arity 2. No verdict changed.

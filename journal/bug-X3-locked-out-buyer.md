@@ -2,6 +2,8 @@
 
 **How it showed.** After faults of the judge on a busy machine, 3,624 purchases of the busiest user failed with "too many of this user's orders are unpaid". No claim had been refused.
 
+**Found by** the first survey, in a run of `tollgate load`.
+
 **Cause.** An order whose nonce is spent counted as 512 unpaid tokens for ten minutes, even if the nonce was spent on that very order. A buyer sends an order again when it has not heard that it was claimed.
 That this is what happened in the failed run is inferred. The test shows the mechanism.
 

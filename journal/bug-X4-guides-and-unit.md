@@ -7,6 +7,8 @@
 | The unit hid the GPU (found by reading) | `PrivateDevices=yes` | A closed device policy that allows NVIDIA's devices | None. It has not been run under systemd |
 | Two guides named commands that their readers cannot run, and one had an old figure | | Corrected | None |
 
+**Found by** the first survey's review of the guides and model files, which followed the guides as written.
+
 **Cost.** The archive's `-wal` file stays after a stop, and may hold its last rows, so a copy of the archive needs it too.
 
 ## An independent review

@@ -3,6 +3,8 @@
 Fixed. A reading of all the documents at `b373414` found twenty-five such places. Each has now been held against the present code and texts, by reading unless a test is named.
 Where the code could keep a promise, the promise stands. Four rows led to [new bugs](#new-bugs). The README's known issues say which of the other bugs are still open.
 
+**Found by** the first survey's reading of the project's own records.
+
 Numbers after # are those of [promises.md](../docs/promises.md). *A limit* is one of [those that no design can remove](../docs/security.md#limits-that-no-design-can-remove), where its argument is.
 
 | | What disagreed | Outcome | Why, or how |
@@ -50,3 +52,4 @@ Numbers after # are those of [promises.md](../docs/promises.md). *A limit* is on
 
 No verdict sees these, and they have no id. Attention scores [can wrap unnoticed](refusing-models.md#what-this-does-not-catch).
 Qwen's tokenizer differs from its owner's on 104 code points, seven templates render otherwise than in `transformers`, and [a control token that is spelt out](tokenizers.md#what-is-left) becomes that token.
+The last has since been fixed, as [W31](bug-W31-spelt-out-control-tokens.md), which also says why the others stay.

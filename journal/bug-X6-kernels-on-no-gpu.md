@@ -1,8 +1,17 @@
-# X6: the present kernels have never run on a GPU
+# X6: the present kernels had never run on a GPU
 
-Open. They last ran on an H200 at `8170d3f`, and have changed twice since. No GPU could be had on 5 January 2027, though it was tried again.
+Fixed. They had last run on an H200 at `8170d3f`, and changed twice since. No GPU could be had on 5 January 2027.
 
-**Test.** cuda `the_kernels_are_those_that_last_passed_on_a_real_gpu` is expected to fail, until `bench/gpu.sh` has passed and the kernels' digest is noted there.
+**Found by** the first survey's reading of the project's own records.
+
+**On 6 January 2027 they ran on an NVIDIA H200,** once, at `7467c958`, and needed no change.
+
+- The `cuda` tests passed with `TOLLGATE_TEST_GPU=1`, in 8.3 s, in a test build. Eleven of the 14 use a real GPU. They cover every kind of node, each size of head, windows and steered runs.
+- `gpu-siege.json` kept every promise, in a release build with `--shipped`. Four right `7b-shape` answers were challenged, and cleared in 10.8 s at most.
+
+The rest of `bench/gpu.sh` was not run, so the speeds in docs/benchmarks.md are still those of the older kernels.
+
+**Test.** cuda `the_kernels_are_those_that_last_passed_on_a_real_gpu` holds the kernels' digest, and fails when they change.
 
 ## Fuzzing
 

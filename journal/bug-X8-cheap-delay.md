@@ -1,15 +1,28 @@
 # X8: a seat buys delay below its price
 
-Open. No fix has been tried.
+Open. Two fixes were built and failed. None can keep promises 20 and 130 with a seat's bond as it is.
+
+**Found by** whoever held [X5](bug-X5-documents-disagree.md#new-bugs)'s contradictions against the code, by reading.
 
 **How it showed.** Promise 43 says that delay is paid for, at a credit for each millisecond that a challenge adds to a server's deadlines. An accomplice in a seat challenges all its server's answers, and loses one seat bond.
 On `tiny` that is 41,500 credits for up to two hours. A challenger [past its own cap](declared-speed.md#a-challenge-past-the-cap) also pays less than the time is worth. No verdict changes; lies fall later.
 
 **Cause.** A seat's games pay no fees, so that stalled lies cannot drain an honest auditor. Its bond does not grow with the games that it opens.
 
-**To try.** A seat's bond could be at least the price of a horizon. On `tiny` that is 170 times as much, which few honest watchers may have.
+**Tests.** In rules, `delay_costs_a_seat_what_it_costs_any_other_challenger` and `so_it_does_a_seat_that_has_no_other_stake` are expected to fail. Each buys 120,460 ms for 82,900 credits.
+`an_honest_seat_that_has_no_other_stake_challenges_all_the_lies` is what a fix must keep.
 
-**Test.** rules `delay_costs_a_seat_what_it_costs_any_other_challenger` is expected to fail.
+**Why the seat cannot be made to pay.** Take two seats that have nothing but their bonds. One challenges 20,000 lies, and the other 20,000 right answers. Until a game ends, the judge sees the same acts.
+Promise 130 has it accept the first seat's challenges, and promise 20 has it give the second's server time for them all, in deadlines that never change. The second seat then has only its bond to lose.
+So a fix must refuse or put off an honest auditor, raise every seat's bond, or charge somebody else.
 
-**Why no small fix was found.** The time is given when a game starts. The judge cannot then tell an honest seat that has caught 20,000 lies from an accomplice that has challenged 20,000 right answers, and can later take only what is locked.
-So a price for each game must be locked in both cases, which lets stalled lies drain an honest seat again. To charge the server would let a dishonest seat rob an honest one. That leaves the larger bond.
+| Design | Outcome |
+|---|---|
+| The bond grows by a fee for each open game, or the challenge is refused | Built. The first test passes. The honest seat is refused its 10,363rd lie, and would lose its seat for missing that audit |
+| It grows only as far as the free stake goes | Built. The first test passes, and the second does not: a cheater unstakes first |
+| Challenges wait until the bond covers them | Not built. A cheater then stalls each lot of a poor honest seat's games for an allowance, which is longer than the delay that it buys now |
+| A seat is drawn no more once its bond is used up | Not built. Some hundreds of audits on `tiny` would steer draws from a poor honest seat to accomplices, which changes verdicts |
+| The bond is at least the price of a horizon | Not built. On `tiny` an honest seat would risk 7,200,000 to earn 16 a pass, and one bond would still buy that time in each round and for each server. An operator can have it with `--bond-replays` |
+
+**To try.** The server could pay for that time, but only if one of its answers falls. An honest server then pays nothing. The collateral of its right answers would have to stay locked for as long as any game is open on another,
+and a dishonest seat could add to what one outage costs it.

@@ -62,7 +62,7 @@ a search bit by bit would not fit. A position of `tiny` has 25 nodes in place of
 The time for one batch that any deadline allows grows by 96 steered tokens, which is 2 ms on `tiny`.
 
 A steered draw with top-p took 430 to 614 us on smollm2, against 294 us plain, and 2.6 to 3.6 ms against 1.6 on gemma3. That was before the passes that are turned off were skipped, and is at most 8 ns more for each token of the
-vocabulary, and the floor allows 70. A GPU hands the logits of steered slots to the host, one slot at a time. That has run only on the emulator, and will be slow for large batches.
+vocabulary, and the floor allows 70. A GPU hands the logits of steered slots to the host, one slot at a time. That has not been timed on a GPU, and will be slow for large batches.
 
 ## On a running market
 

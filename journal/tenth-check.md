@@ -146,3 +146,10 @@ At `cbd7973` the seed was 205024. At `48dd764` it was 661995, but 306001 for the
 | `replicas` | | | 84 | Held |
 | `mirror` | | | 78 | Held |
 | `chaos` | | | 78 | Held |
+
+## Two more runs of the same 28
+
+| Commit | Seed | Load | Held | |
+|---|--:|--:|--:|---|
+| `3d1ec05` | 123017 | 41 to 125 | 28 | |
+| `551bab3` | 871063 | 28 to 67 | 28 | It was started by an author of the code. [The eleventh check](eleventh-check.md) repeats it independently |

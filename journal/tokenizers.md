@@ -88,7 +88,7 @@ Those results and the templates' are kept as hashes, so the tests need neither `
 ## What is left
 
 - The gateway does not accept tools yet. It must read them as `Json`, since `serde_json::Value` sorts keys.
-- A control token that is spelt out in a message becomes that token, as in llama.cpp and by default in `transformers`. Mistral's own program does not allow that.
+- A control token that is spelt out in a message becomes that token, as in llama.cpp and by default in `transformers`. Mistral's own program does not allow that. That has since been fixed, as [W31](bug-W31-spelt-out-control-tokens.md).
 - Each of 129,024 code points was tried in a short text with a combining mark. With tekken none differed from `tokenizers` 0.23. With Qwen 104 did, and the first are marks that Unicode added late, so I take it that its NFC tables are older.
 - For the same reason, gateways of two releases could tokenise a new character differently. A retry then gets a 422, and never pays twice.
 - A template still has no limit on memory.
