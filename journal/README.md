@@ -239,7 +239,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
 | [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
-| [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | [Yes](../README.md#known-issues) |
+| [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

@@ -167,9 +167,8 @@ fn every_promise_holds_in_thousands_of_runs() {
     }
 }
 
-/// Known issue X18.
+/// X18. One of the three needed a snapshot, and each leader first waited out the two that were cut off.
 #[test]
-#[should_panic(expected = "log time has gained under a second")]
 fn log_time_keeps_its_pace_through_two_elections_among_three_replicas() {
     let threads = NonZeroUsize::MIN;
     let campaign = Campaign { seed: 640_100_428, runs: 1, kind: None, threads, stops_early: true };

@@ -11,7 +11,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{pending, ready};
+use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -24,6 +26,8 @@ use crate::{Position, ReplicaId};
 
 /// A log that has not moved for this long is taken to be waiting for the snapshot.
 const STANDSTILL: Duration = Duration::from_secs(2);
+/// How long after the first witness the others may answer, while the log stands still.
+const HASTE: Duration = Duration::from_millis(100);
 /// How long a moving log has for the entry at which all hash their rows, and for the checkpoint there.
 const HASH_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -39,20 +43,21 @@ pub struct Chooser {
 }
 
 impl Chooser {
-    pub async fn rows_for(&self, follower: ReplicaId) -> io::Result<Chosen> {
+    /// `is_retry` if the last snapshot for `follower` was sent in vain.
+    pub async fn rows_for(&self, follower: ReplicaId, is_retry: bool) -> io::Result<Chosen> {
         // Every replica will read its whole state, so one that is down must not ask that of them.
         let receiver = self.peers.footing(follower).await?;
         if !receiver.admits_leader {
             return Err(io::Error::other("it is rejoining"));
         }
         let purged = self.log.state().purged;
-        let mut footings = self.footings(follower).await;
+        let mut footings = self.footings(follower, is_retry).await;
         let can_store = |it: &&Footing| it.admits_leader && it.last >= purged;
         if 1 + footings.iter().filter(can_store).count() >= QUORUM {
             if let Some(export) = self.hashed_rows().await {
                 return Ok(export.into());
             }
-            footings = self.footings(follower).await;
+            footings = self.footings(follower, is_retry).await;
         }
         // These entries are committed, and every replica can run its log up to the latest.
         let theirs = footings.iter().chain([&receiver]).map(|it| it.earliest);
@@ -82,22 +87,32 @@ impl Chooser {
         }
     }
 
-    async fn footings(&self, follower: ReplicaId) -> Vec<Footing> {
+    /// A log that stands still may be waiting for `follower`, which will wait out the silent witnesses
+    /// for itself. So once one has answered, and makes a quorum with these two, the rest are hurried.
+    /// To miss a slow one costs a refusal, and the retry waits for all.
+    async fn footings(&self, follower: ReplicaId, is_retry: bool) -> Vec<Footing> {
         let witnesses = others(self.id).filter(|&peer| peer != follower);
-        let answers = join_all(witnesses.map(|peer| self.peers.footing(peer))).await;
-        answers.into_iter().flatten().collect()
+        let asking = FuturesUnordered::from_iter(witnesses.map(|peer| self.peers.footing(peer)));
+        let mut answers = asking.filter_map(|answer| ready(answer.ok()));
+        let mut footings = Vec::from_iter(answers.next().await);
+        let haste = async { if is_retry { pending().await } else { self.standstill(HASTE).await } };
+        footings.extend(answers.take_until(haste).collect::<Vec<_>>().await);
+        footings
+    }
+
+    /// Ends once nothing has been applied for `span`.
+    async fn standstill(&self, span: Duration) {
+        let mut progress = self.machine.progress();
+        while let Ok(Ok(())) = timeout(span, progress.changed()).await {}
     }
 
     async fn hashed_rows(&self) -> Option<Export> {
         let rows = self.machine.next_hashed_rows();
         self.hash_wanted.notify_one();
-        let mut progress = self.machine.progress();
-        let standstill =
-            async { while let Ok(Ok(())) = timeout(STANDSTILL, progress.changed()).await {} };
         tokio::select! {
             biased;
             rows = rows => rows.ok().map(|(_, export)| export),
-            _ = timeout(HASH_PATIENCE, standstill) => None,
+            _ = timeout(HASH_PATIENCE, self.standstill(STANDSTILL)) => None,
         }
     }
 }

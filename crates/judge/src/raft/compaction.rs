@@ -107,6 +107,11 @@ impl Transfers {
         *rest
     }
 
+    /// Whether the last snapshot for `follower` was sent in vain.
+    pub fn has_failed(&self, follower: ReplicaId) -> bool {
+        !self.rests.lock()[follower as usize].is_zero()
+    }
+
     pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
         self.install_times.lock()[follower as usize] = took;
     }

@@ -208,7 +208,7 @@ impl NetSnapshot<Types> for Connection {
         let Connector { chooser, transfers, .. } = &self.via;
         let sending = async {
             let mut kept = transfers.keep(index);
-            let chosen = chooser.rows_for(self.peer).await?;
+            let chosen = chooser.rows_for(self.peer, transfers.has_failed(self.peer)).await?;
             if chosen.export.position.index < index {
                 kept = transfers.keep(chosen.export.position.index);
             }

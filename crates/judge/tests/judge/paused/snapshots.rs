@@ -368,6 +368,42 @@ async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas(
     }
 }
 
+/// X18. Nothing is committed meanwhile, and each new leader begins again.
+#[tokio::test(start_paused = true)]
+async fn only_the_laggard_waits_out_two_silent_replicas_while_the_log_waits_for_it() {
+    let (bench, [leader, _, silent, also_silent, laggard]) = Bench::with_laggards(1).await;
+    let silent = [silent, also_silent].map(|id| id as ReplicaId);
+    bench.lose(move |it| silent.contains(&it.from) || silent.contains(&it.to));
+    bench.replug(laggard);
+    let last = bench.nodes[leader].log.state().last.index;
+    sleep(SECOND + 2 * MOMENT).await;
+    assert!(bench.nodes[leader].replica.status().applied > last, "the leader waited for them too");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_laggard_gets_its_snapshot_though_the_only_witness_is_slow_to_answer() {
+    let (bench, [leader, witness, down, also_down, laggard]) = Bench::with_laggards(1).await;
+    [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+    bench.delays.lock()[witness] = MOMENT / 5;
+    bench.replug(laggard);
+    sleep(3 * MOMENT).await;
+    assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
+    bench.spread(Duration::ZERO);
+    bench.assert_recovered([leader, witness, laggard]).await;
+}
+
+/// The other laggard answers first, so the leader at first offers its anchor's rows.
+#[tokio::test(start_paused = true)]
+async fn two_laggards_get_their_snapshots_though_the_leader_misses_a_slow_witness() {
+    let (bench, [leader, witness, down, laggards @ ..]) = Bench::with_laggards(2).await;
+    bench.unplug(down as ReplicaId);
+    bench.delays.lock()[witness] = MOMENT / 2;
+    laggards.iter().for_each(|&id| bench.replug(id));
+    sleep(3 * SECOND).await;
+    assert_eq!(laggards.map(|id| bench.nodes[id].reading("snapshots_installed")), [1, 1]);
+    bench.assert_recovered([leader, laggards[0], laggards[1]]).await;
+}
+
 /// Or it would be one of the three whole disks without which the judge waits for the operator.
 #[tokio::test(start_paused = true)]
 async fn an_empty_disk_is_not_whole_until_its_snapshot_is_installed() {
