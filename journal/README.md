@@ -247,6 +247,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](../README.md#known-issues) |
 | [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../README.md#known-issues) |
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
+| [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
 
 ## Decisions without a file of their own
 

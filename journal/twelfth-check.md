@@ -32,4 +32,4 @@ It is as strict as before only together with `combined-attack-full-cache`, in wh
 - A gateway vanished once in 280 pauses and restarts under load, with no word in its log and no exit status on record. A stray kill was not ruled out.
 - Once a new cluster did not serve within 60 s, at a load of 160.
 - On cores with some 35 threads waiting for each, gateway `a_servers_word_for_what_the_judge_said_is_never_taken` and `a_contradiction_does_not_wait_behind` each failed once.
-  `an_order_that_does_not_fit_is_declined_until` hung once, after 50 elections. Its last order seems to have been declined, and it then waits for a run for ever.
+  `an_order_that_does_not_fit_is_declined_until` hung once, after 50 elections. Its last order seems to have been declined, and it then waits for a run for ever. All three have since been [traced](bug-T9-gateway-tests-on-a-starved-machine.md).

@@ -83,15 +83,7 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     let (stream, _tokens) = mpsc::unbounded_channel();
     let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar.await]) };
 
-    let (free_at, asked) = (Mutex::new(Instant::now()), Arc::new(AtomicUsize::new(0)));
-    let counted = asked.clone();
-    let in_turn = move || {
-        counted.fetch_add(1, Relaxed);
-        let mut free_at = free_at.lock().unwrap();
-        *free_at = Instant::now().max(*free_at) + Duration::from_millis(8);
-        sleep_until(*free_at).boxed()
-    };
-    let buyer = square.slowed_buyer(Arc::new(in_turn)).await;
+    let (buyer, asked) = buyer_in_line(&square, 8).await;
     let retry = |_| {
         let (buyer, user) = (buyer.clone(), user.clone());
         async move {
@@ -217,9 +209,9 @@ async fn dripping_liar(square: &Square, place: u32, count: usize) -> Listing {
     Listing { endpoint: square.list("drip", &new_identity(), drip).endpoint, ..liar }
 }
 
-/// A buyer whose reads take 12 ms of log time each, one after another, and how many it has sent. One that is
+/// A buyer whose reads take `read_ms` of log time each, one after another, and how many it has sent. One that is
 /// given up leaves the line, as at a replica. Otherwise an election, at which all are sent again, would double it.
-async fn buyer_in_line(square: &Square) -> (Buyer, Arc<AtomicUsize>) {
+async fn buyer_in_line(square: &Square, read_ms: u64) -> (Buyer, Arc<AtomicUsize>) {
     let free_at = Arc::new(tokio::sync::Mutex::new(LogTime(0)));
     let asked = Arc::new(AtomicUsize::new(0));
     let (counted, client) = (asked.clone(), square.client.clone());
@@ -228,7 +220,7 @@ async fn buyer_in_line(square: &Square) -> (Buyer, Arc<AtomicUsize>) {
         let (free_at, client, came_at) = (free_at.clone(), client.clone(), client.now());
         async move {
             let mut free_at = free_at.lock().await;
-            *free_at = came_at.max(*free_at).after(12);
+            *free_at = came_at.max(*free_at).after(read_ms);
             until_log_time(client, *free_at).await;
         }
         .boxed()
@@ -245,7 +237,7 @@ async fn drip_to_a_full_gateway(place: u32, count: usize) -> Option<Status> {
     let (stream, _tokens) = mpsc::unbounded_channel();
     let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar]) };
 
-    let (buyer, asked) = buyer_in_line(&square).await;
+    let (buyer, asked) = buyer_in_line(&square, 12).await;
     let retry = |_| {
         let (buyer, user) = (buyer.clone(), user.clone());
         async move {

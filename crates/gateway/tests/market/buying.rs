@@ -236,7 +236,7 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
         square.buyer.buy(purchase(&user, &[&slanderer.await])).await,
         Err(Failure::Unserved)
     );
-    let servers = [&forger.await, &spoiler.await, &square.server("honest", |_| {}).await];
+    let servers = [&forger.await, &spoiler.await, &square.plain_server("honest").await];
     assert_eq!(
         square.buyer.buy(purchase(&user, &servers)).await.unwrap().server,
         servers[2].server

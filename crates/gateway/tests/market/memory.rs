@@ -1,13 +1,14 @@
 //! The runs on sale share a budget of memory.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tollgate_advocate::{Advocate, Setup};
 use tollgate_gateway::buyer::Listing;
 use tollgate_protocol::{Decline, Delivery, Identity, Token};
-use tollgate_server::{Config, Progress};
+use tollgate_server::{Config, Job, Progress};
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Seller;
 
@@ -15,6 +16,9 @@ use crate::selling::{Runs, bytes_in};
 use crate::square::{PLENTY, Square, eventually};
 
 type Sale = BoxStream<'static, Delivery>;
+
+/// The shortest wait after which a server gives an order up.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A server with the least memory that there can be, which is one context's.
 struct Stall {
@@ -48,8 +52,24 @@ impl Stall {
         self.server.sell(order, prompt)
     }
 
-    async fn complete(&mut self, sale: Sale) {
-        let job = self.runs.next().await;
+    /// An order that must be run. A server also declines one that the judge has kept waiting, as in an
+    /// election. Only such an order is made again: one that does not fit is declined with no wait.
+    async fn start(&mut self, user: &Identity, prompt_len: u32, max_tokens: u32) -> (Sale, Job) {
+        for _ in 0..40 {
+            let ordered_at = Instant::now();
+            let mut sale = self.order(user, prompt_len, max_tokens);
+            let word = tokio::select! {
+                job = self.runs.next() => return (sale, job),
+                word = sale.next() => word,
+            };
+            let is_busy = matches!(word, Some(Delivery::Declined(Decline::Busy { .. })));
+            assert!(is_busy && ordered_at.elapsed() >= LEAST_PATIENCE, "{word:?}");
+        }
+        panic!("every order was declined");
+    }
+
+    async fn complete(&mut self, user: &Identity, prompt_len: u32, max_tokens: u32) {
+        let (sale, job) = self.start(user, prompt_len, max_tokens).await;
         self.runs.release(job);
         expect_receipt(sale).await;
     }
@@ -64,8 +84,7 @@ async fn expect_receipt(sale: Sale) {
 async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_receipt() {
     let mut stall = Stall::open().await;
     let (user, half) = (stall.square.party(PLENTY).await, stall.context / 2);
-    let first = stall.order(&user, half, 1);
-    let job = stall.runs.next().await;
+    let (first, job) = stall.start(&user, half, 1).await;
     assert!(matches!(stall.runs.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
 
     (0..5).for_each(|replica| stall.square.judge.stop(replica));
@@ -76,7 +95,7 @@ async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_
 
     (0..5).for_each(|replica| stall.square.judge.restart(replica).unwrap());
     expect_receipt(first).await;
-    stall.complete(stall.order(&user, half, 1)).await;
+    stall.complete(&user, half, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,12 +103,10 @@ async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits
     let mut stall = Stall::open().await;
     let (user, other) = (stall.square.party(PLENTY).await, stall.square.party(PLENTY).await);
     let (half, rest) = (stall.context / 2, stall.context - 1);
-    let neighbour = stall.order(&other, half, 1);
-    let neighbours_job = stall.runs.next().await;
+    let (neighbour, neighbours_job) = stall.start(&other, half, 1).await;
 
     // A length limit alone takes no room, or few chats could be served at once.
-    let chat = stall.order(&user, 1, rest);
-    let job = stall.runs.next().await;
+    let (chat, job) = stall.start(&user, 1, rest).await;
     job.progress.send(Progress::Tokens(vec![1; half as usize])).unwrap();
     eventually("the run is stopped", async || job.progress.is_closed()).await;
     assert!(matches!(stall.runs.decline(chat).await, Decline::Busy { .. }));
@@ -100,5 +117,5 @@ async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits
 
     stall.runs.release(neighbours_job);
     expect_receipt(neighbour).await;
-    stall.complete(stall.order(&other, 1, rest)).await;
+    stall.complete(&other, 1, rest).await;
 }

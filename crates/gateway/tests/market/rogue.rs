@@ -47,6 +47,15 @@ impl Square {
         party.offer(Some(offer)).await.unwrap();
         self.list(&name, &identity, Rogue { party, model: self.model.clone(), script })
     }
+
+    /// Lists an honest server that never declines. A real one does, whenever the judge is slow.
+    pub async fn plain_server(&self, name: &str) -> Listing {
+        self.rogue(name, async |deal| {
+            let sent = [deal.says(&deal.truth)].into_iter();
+            sent.chain(deal.claim(&deal.truth).await.map(Delivery::Receipt)).collect()
+        })
+        .await
+    }
 }
 
 impl<F, Sent> Seller for Rogue<F>
