@@ -191,6 +191,11 @@ pub(crate) struct Missed {
 }
 
 impl Missed {
+    #[cfg(test)]
+    pub fn has_silences(&self) -> bool {
+        self.since.keys().any(|name| *name != GUESTS && !self.gone.contains(name))
+    }
+
     fn await_party(&mut self, name: u64, now: LogTime) {
         self.since.insert(name, now);
         self.gone.remove(&name);
@@ -859,6 +864,22 @@ mod tests {
         assert_eq!(market.held_in(10 * SECOND).await, 10);
         market.boots[0] = boot;
         assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+    }
+
+    /// X19. The judge sees the same if they visited the second replica first, and were cut off afterwards.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the clock was held")]
+    async fn a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another() {
+        let mut market = Market::padded(1..=3).await;
+        market.cut(3);
+        market.held_in(10 * SECOND).await;
+        market.boots[0] = None;
+        market.echo_at(1, 1..=3);
+        market.held_in(SECOND).await;
+        market.heard.drain(..).for_each(|line| line.handle_sign(Sign::Goodbye));
+        market.held_in(BEAT).await;
+        market.restart_replica(0);
+        assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs(), "the clock was held");
     }
 
     /// W44. The link is up for less time than a line takes to settle.

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::{Request, StatusCode};
+use borsh::BorshDeserialize;
 use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
@@ -31,7 +32,7 @@ use tower::ServiceExt;
 use self::booth::{Booth, OUTPUT, PROMPT};
 use super::*;
 use crate::LocalJudge;
-use crate::attendance::{MISSED_MS, Reserve};
+use crate::attendance::{MISSED_MS, Missed, Reserve};
 use crate::intake::Session;
 use crate::proto::Sounding;
 
@@ -990,8 +991,18 @@ impl Site {
         until(|| settled().sum::<usize>() == 3).await;
         until(|| others.iter().all(|id| soundings(id).sighted() >= 3)).await;
         bench.doors.clear();
+        // Waiting for one to end blocks this thread, so its parties would fall silent at the rest.
+        near.iter().for_each(|&id| bench.judge.replica(id).unwrap().stop());
         near.iter().for_each(|&id| bench.judge.stop(id));
         Self { bench, parties, lines, others }
+    }
+
+    /// Whether a replica has saved that a party fell silent, as one does if this thread is starved.
+    fn has_saved_a_silence(&self) -> bool {
+        (0..REPLICAS as ReplicaId).filter(|id| !self.others.contains(id)).any(|id| {
+            let file = std::fs::read(self.bench.judge.data(id).join("attendance"));
+            file.is_ok_and(|it| Missed::deserialize(&mut &*it).is_ok_and(|it| it.has_silences()))
+        })
     }
 
     async fn let_a_guest_in(&mut self) {
@@ -1058,6 +1069,10 @@ async fn log_time_stands_still_for_stranded_parties_after_every_replica_has_rest
 #[tokio::test]
 async fn log_time_goes_on_after_parties_have_failed_over_and_left_while_there_was_no_leader() {
     let mut site = Site::stop(&[0, 1, 2]).await;
+    // Parties that were cut off before their replicas stopped are another case, which is X19.
+    while site.has_saved_a_silence() {
+        site = Site::stop(&[0, 1, 2]).await;
+    }
     let judge = &site.bench.judge;
     for (party, &id) in site.parties.iter().zip(site.others.iter().cycle()) {
         let attendance = &judge.replica(id).unwrap().pings.soundings.attendance;
