@@ -72,7 +72,7 @@ impl Peers {
         let mut clocks_s = futures::future::try_join_all(peers.map(ask)).await?;
         clocks_s.extend(own_s);
         clocks_s.sort_unstable();
-        Ok(clocks_s[REPLICAS / 2])
+        Ok(clocks_s[clocks_s.len() / 2])
     }
 
     /// Has every replica hash its state at one index, and returns that index.

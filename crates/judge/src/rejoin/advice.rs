@@ -1,6 +1,6 @@
 //! What a replica that cannot rejoin tells the operator. No advice here can lose data unannounced.
 
-use super::gate::{Gate, everyone, has_whole_majority, needs_salvage};
+use super::gate::{Gate, everyone, has_whole_majority, is_newly_restored, needs_salvage};
 use crate::peer::{Disk, Report, others};
 use crate::{Position, ReplicaId};
 
@@ -58,12 +58,19 @@ pub fn describe(
 
 /// Why the operator's word is not enough. Nobody can vouch for a disk that is known to be lost.
 pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'static str> {
+    let unrestored =
+        everyone(own, peers).filter(|it| it.disk >= Disk::Whole && !is_newly_restored(it));
     if own.disk < Disk::Whole {
         Some(
             "this replica began on an empty disk, a copy or an outdated one, and has yet to catch up",
         )
     } else if !has_whole_majority(own, peers) {
         Some("fewer than three replicas answer with whole disks")
+    } else if is_newly_restored(own) || unrestored.count() <= peers.len() / 2 {
+        Some(
+            "a restore takes its epoch only once all five replicas have met; start a stand-in on an \
+             empty disk for each one that is gone",
+        )
     } else {
         None
     }

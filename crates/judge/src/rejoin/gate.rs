@@ -197,7 +197,7 @@ pub fn needs_salvage(own: &Report, peers: &[Option<Report>]) -> bool {
     witnesses.count() <= replicas / 2 && !sources().any(is_newly_restored)
 }
 
-fn is_newly_restored(report: &Report) -> bool {
+pub fn is_newly_restored(report: &Report) -> bool {
     report.disk == Disk::Source && report.excused.is_none()
 }
 

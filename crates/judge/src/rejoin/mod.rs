@@ -161,7 +161,13 @@ impl Rejoin {
             true => report.term / TERMS_PER_EPOCH + 2,
             false => report.last.epoch() + 1,
         };
-        let epoch = everyone(&own, &peers).map(next).max().unwrap_or_default();
+        let mut epoch = everyone(&own, &peers).map(next).max().unwrap_or_default();
+        if vouch.body.accepts_loss {
+            // With an old image among these, none need know of the epoch that the silent peers are in.
+            let answering = others(self.id).zip(&peers).filter_map(|(peer, it)| it.map(|_| peer));
+            epoch =
+                epoch.max(self.peers.middle_clock_s(answering, Some(self.unix_time_s())).await?);
+        }
         self.begin_epoch(epoch.saturating_mul(TERMS_PER_EPOCH)).await?;
         let (mut gate, own) = (self.gate(), self.report().await?);
         gate.handle_vouch(&own, &peers);

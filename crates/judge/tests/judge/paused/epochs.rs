@@ -98,6 +98,78 @@ async fn a_backup_that_is_restored_on_three_hosts_takes_the_clocks_epoch() {
     assert!(hosts.epoch(all[0]) >= NOON_S, "the epoch is the backup's next");
 }
 
+/// L22. The other two disks may be of any epoch.
+#[tokio::test(start_paused = true)]
+async fn nobody_can_vouch_for_restored_disks_that_have_yet_to_take_their_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+    all.iter().for_each(|&process| drop(hosts.kill(process)));
+    for (id, process) in all.iter_mut().enumerate() {
+        let start = Start { started_us: NOON_S * 1_000_000, ..Start::default() };
+        if id < 3 {
+            restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
+        }
+        *process = hosts.start(id, start).await;
+    }
+    hosts.connect(&all[..3]);
+    sleep(SECOND).await;
+    for accepts_loss in [false, true] {
+        assert!(hosts.vouch(all[0], accepts_loss).await.is_err(), "it was vouched for");
+    }
+    assert!(hosts.obstacle(all[0]).contains("start a stand-in"));
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert!(hosts.epoch(all[0]) >= NOON_S);
+}
+
+/// Three are vouched for. Then one of them goes back to an image, and is vouched for with the other two.
+async fn vouch_twice(accepts_loss: bool) {
+    let (mut hosts, all) = Hosts::founded().await;
+    let at = |clock_s, disk| Start { started_us: clock_s * 1_000_000, ..disk };
+    let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
+    let [a, b, c, d, e] = all.map(|process| (hosts[process].id as usize, hosts.kill(process)));
+    let mut go_on = async |disks: [(usize, Start); 3], clock_s, accepts_loss, balance| {
+        let mut three = vec![];
+        for (id, disk) in disks {
+            three.push(hosts.start(id, at(clock_s, disk)).await);
+        }
+        hosts.connect(&three);
+        sleep(SECOND).await;
+        for &process in &three {
+            hosts.vouch(process, accepts_loss).await.unwrap();
+        }
+        assert!(hosts.issue(&three, balance).await);
+        sleep(SECOND).await;
+        let epoch = hosts.epoch(three[0]);
+        (epoch, Vec::from_iter(three.iter().map(|&it| (hosts[it].id as usize, hosts.kill(it)))))
+    };
+    let image = (a.0, image);
+    let (first, mut given_up) = go_on([a, b, c], NOON_S, true, 5000).await;
+    let (second, kept) = go_on([image, d, e], NOON_S + HOUR_S, accepts_loss, 300).await;
+    assert!(second > first, "the epoch has not risen");
+
+    let mut all = vec![];
+    for (id, disk) in kept.into_iter().chain(given_up.split_off(1)) {
+        all.push(hosts.start(id, at(NOON_S + 2 * HOUR_S, disk)).await);
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all[..3], 300).await;
+}
+
+/// L23.
+#[tokio::test(start_paused = true)]
+async fn a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
+    vouch_twice(true).await;
+}
+
+/// The operator has given a false word, that no disk is an image.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has not risen")]
+async fn a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
+    vouch_twice(false).await;
+}
+
 /// The three had gone on alone for a while, so they have heads with the numbers that come next.
 #[tokio::test(start_paused = true)]
 async fn three_disks_that_a_salvage_gave_up_do_not_outvote_the_replicas_that_went_on() {

@@ -129,6 +129,7 @@ async fn nobody_can_vouch_for_an_empty_disk() {
 #[tokio::test(start_paused = true)]
 async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is_unsure() {
     for accepts_loss in [false, true] {
+        let began = tokio::time::Instant::now();
         let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
         let client = hosts.client(&Switch::default(), &[a, b]);
         let restarted = client.keep_to_epoch();
@@ -138,12 +139,14 @@ async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is
         let c = hosts.restart(c).await;
         hosts.connect(&[a, b, c]);
         hosts.assert_silent(&[c]).await;
+        // The hosts' clocks began at zero.
+        let epoch = if accepts_loss { began.elapsed().as_secs() } else { 1 };
         hosts.vouch(c, accepts_loss).await.unwrap();
         hosts.assert_balance(&[a, b, c], 5000).await;
         let d = hosts.restart(d).await;
         hosts.connect(&[a, b, c, d, e]);
         hosts.assert_balance(&[d, e], 5000).await;
-        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [1 + u64::from(accepts_loss); 5]);
+        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [epoch; 5]);
         assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), accepts_loss);
         let party = client.party(identity(0));
         assert_eq!(timeout(A_WHILE, party.act(issue(8, 2))).await.is_err(), accepts_loss);
