@@ -22,7 +22,7 @@ A command fails, and says that the credits may have moved, in three cases:
 
 - A command whose credits had moved, and whose report then timed out, said only that the judge did not answer. It now says not to repeat it.
 - `verify --challenge` put the stake back as it was before the game, which undid a `stake` or an `unstake` made meanwhile. It now leaves those alone.
-- Amendments, permits, offers, speeds, seats and standbys name the version after the one that they read, and read again after `Repeated`. They needed no change.
+- Amendments, permits, offers, speeds, seats and standbys name the version after the one that they read, and read again after `Repeated`. They were left as they were, which [was wrong](bug-L24-amended-twice.md) for amendments and permits.
 - A server's and a watcher's first stake aim at a level. With a raise beside them, the result is that of one order or the other.
 
 **Tests.** `overlapping_commands_each_issue_stake_or_unstake_their_whole_amount` runs real commands. The rules have `raises.rs` and a third `bedlam`. The client has

@@ -1,20 +1,30 @@
 //! Opening and closing lines as the [`Plan`] says.
+//!
+//! Open connections may work when no new one can be made, as when names do not resolve. So one that has
+//! fallen silent is kept until the client has a better, and is used again if it speaks.
+//! A call that is slow is kept in the same way, while others are tried: on a slow link they all are.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture, poll_fn};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_protocol::Settings;
-use tollgate_wire::{Dial, ReplicaId, Unavailable};
+use tollgate_wire::{Dial, Judge, Pace, ReplicaId, Unavailable};
 
-use crate::listening::listen;
+use crate::listening::{Ending, listen};
 use crate::plan::Plan;
 use crate::routes::Router;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How much longer a call goes on in the background. A replica allows a handshake no more.
+const LATE_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A new connection is preferred to one that has been silent, if it can be had so soon.
+const REDIAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A replica is reported once for each outage, and not if it is only slow to start.
 const FAILURES_TO_REPORT: u32 = 3;
 
@@ -24,6 +34,28 @@ struct Slot {
     /// It is here until its task has ended, so a line is gone before the next is dialled.
     task: Option<AbortHandle>,
     failures: u32,
+    /// The connection that has fallen silent, until it speaks or breaks.
+    silent: Option<Awaited>,
+    /// The oldest call that is still unanswered.
+    late: Option<Awaited>,
+    /// What either has given, until the next line begins.
+    woken: Option<Connection>,
+}
+
+type Awaited = BoxFuture<'static, Option<Connection>>;
+
+struct Connection {
+    judge: Arc<dyn Judge>,
+    /// How long it took to make. A first pulse may be as slow.
+    dial_time: Duration,
+}
+
+/// How a line has ended.
+enum Ended {
+    Closed,
+    Silent(Connection),
+    Refused(Unavailable),
+    Unanswered(Awaited),
 }
 
 /// Keeps the lines that `router` needs, for ever.
@@ -38,12 +70,21 @@ pub(crate) async fn keep_lines(
     let mut lines = JoinSet::new();
     loop {
         let ((looks, needs), now) = (router.look(), Instant::now());
+        let is_served = looks.iter().flatten().any(|look| look.is_good && !look.is_in_doubt);
+        for ((replica, slot), look) in (0..).zip(&mut slots).zip(&looks) {
+            if is_served || look.is_some() {
+                (slot.silent, slot.late, slot.woken) = (None, None, None);
+            } else if slot.woken.is_some() && slot.task.is_none() {
+                plan.open(replica, now);
+            }
+        }
         let again_at = plan.update(&looks, needs, now);
         router.is_spreading.store(plan.is_busy(now), Relaxed);
         for (replica, slot) in (0..).zip(&mut slots) {
             match (&slot.task, plan.is_open(replica)) {
                 (None, true) => {
-                    let line = line(replica, network.clone(), router.clone(), settings);
+                    let line =
+                        line(replica, slot.woken.take(), network.clone(), router.clone(), settings);
                     slot.task = Some(lines.spawn(line));
                 }
                 (Some(task), false) => task.abort(),
@@ -54,6 +95,7 @@ pub(crate) async fn keep_lines(
             biased;
             Some(ended) = lines.join_next_with_id() => ended,
             () = router.changed.notified() => continue,
+            () = poll_fn(|context| poll_awaited(&mut slots, context)) => continue,
             Some(()) = OptionFuture::from(again_at.map(sleep_until)) => continue,
         };
         let id = ended.as_ref().map_or_else(|error| error.id(), |(id, _)| *id);
@@ -61,29 +103,72 @@ pub(crate) async fn keep_lines(
             |(_, slot): &(_, &mut Slot)| slot.task.as_ref().is_some_and(|it| it.id() == id);
         let (replica, slot) = (0..).zip(&mut slots).find(is_its).expect("every line has a slot");
         plan.handle_failure(replica, Instant::now());
-        slot.handle_end(replica, ended.map_or(Ok(()), |(_, dialled)| dialled));
+        slot.handle_end(replica, ended.map_or(Ended::Closed, |(_, ended)| ended));
     }
 }
 
+/// Is ready when a silent connection or a late call has come to something, or to nothing.
+fn poll_awaited(slots: &mut [Slot], context: &mut Context) -> Poll<()> {
+    for Slot { silent, late, woken, .. } in slots {
+        for awaited in [silent, late] {
+            if let Some(Poll::Ready(connection)) = awaited.as_mut().map(|it| it.poll_unpin(context))
+            {
+                *awaited = None;
+                *woken = connection.or(woken.take());
+                return Poll::Ready(());
+            }
+        }
+    }
+    Poll::Pending
+}
+
 impl Slot {
-    fn handle_end(&mut self, replica: ReplicaId, dialled: Result<(), Unavailable>) {
+    fn handle_end(&mut self, replica: ReplicaId, ended: Ended) {
         self.task = None;
-        self.failures = if dialled.is_ok() { 0 } else { self.failures.saturating_add(1) };
-        if let (Err(error), FAILURES_TO_REPORT) = (dialled, self.failures) {
+        let error = match ended {
+            Ended::Closed => None,
+            Ended::Silent(connection) => {
+                let mut pulses = connection.judge.pulses(Pace::Resting);
+                self.silent = Some(async move { pulses.next().await.map(|_| connection) }.boxed());
+                None
+            }
+            Ended::Refused(error) => Some(error),
+            Ended::Unanswered(call) => {
+                self.late.get_or_insert(call);
+                Some(Unavailable("it does not answer".into()))
+            }
+        };
+        self.failures = if error.is_none() { 0 } else { self.failures.saturating_add(1) };
+        if let (Some(error), FAILURES_TO_REPORT) = (error, self.failures) {
             tracing::warn!(replica, %error, "a judge replica is out of reach; still trying");
         }
     }
 }
 
-/// The whole life of one connection. It fails if there was none.
+/// The whole life of one line, on a new connection or else on the `woken` one.
 async fn line(
     replica: ReplicaId,
+    woken: Option<Connection>,
     network: Arc<dyn Dial>,
     router: Arc<Router>,
     settings: Settings,
-) -> Result<(), Unavailable> {
-    let dialled = timeout(DIAL_TIMEOUT, network.dial(replica)).await;
-    let judge = dialled.map_err(|_| Unavailable("it does not answer".into()))??;
-    listen(replica, judge, &router, &settings).await;
-    Ok(())
+) -> Ended {
+    let patience = if woken.is_some() { REDIAL_TIMEOUT } else { DIAL_TIMEOUT };
+    let dialled_at = Instant::now();
+    let connect = move |judge| Connection { judge, dial_time: dialled_at.elapsed() };
+    let mut call = network.dial(replica).map_ok(connect);
+    let connection = match (timeout(patience, &mut call).await, woken) {
+        (Ok(Ok(connection)), _) | (_, Some(connection)) => connection,
+        (Ok(Err(error)), None) => return Ended::Refused(error),
+        (Err(_), None) => {
+            let late = timeout(LATE_DIAL_TIMEOUT, call);
+            return Ended::Unanswered(late.map(|it| it.ok()?.ok()).boxed());
+        }
+    };
+    drop(call);
+    let Connection { judge, dial_time } = &connection;
+    match listen(replica, judge.clone(), *dial_time, &router, &settings).await {
+        Ending::Broken => Ended::Closed,
+        Ending::Silent => Ended::Silent(connection),
+    }
 }

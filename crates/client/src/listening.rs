@@ -53,13 +53,19 @@ impl Drop for Open<'_> {
     }
 }
 
-/// Returns when the connection has broken or fallen silent.
+pub(crate) enum Ending {
+    Broken,
+    Silent,
+}
+
+/// Returns when the connection has broken or fallen silent. Its first pulse may be as late as its `dial_time` was long.
 pub(crate) async fn listen(
     replica: ReplicaId,
     judge: Arc<dyn Judge>,
+    dial_time: Duration,
     router: &Router,
     settings: &Settings,
-) {
+) -> Ending {
     let (submissions, outgoing) = mpsc::unbounded();
     let mut acks = judge.submit(outgoing.boxed());
     let Open { line, .. } = &Open { line: Line::new(replica, judge, submissions).into(), router };
@@ -67,24 +73,26 @@ pub(crate) async fn listen(
     let mut resting = line.judge.pulses(Pace::Resting);
     let mut quick: Option<BoxStream<Pulse>> = None;
     let mut timer = pin!(sleep_until(vigil.due_at));
-    while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= SILENCE {
+    let mut patience = SILENCE.max(dial_time);
+    while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= patience {
         tokio::select! {
             biased;
             pulse = resting.next() => {
-                let Some(pulse) = pulse else { return };
+                let Some(pulse) = pulse else { return Ending::Broken };
+                patience = SILENCE;
                 vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
                 vigil.handle_pulse(pulse, router);
                 line.forget_neglected(pulse.now, settings.response_window_ms);
             }
             Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
-                let Some(pulse) = pulse else { return };
+                let Some(pulse) = pulse else { return Ending::Broken };
                 // Only the stream that is as old as the line shows that its other streams live.
                 if Instant::now() < vigil.pulse_due_at {
                     vigil.handle_pulse(pulse, router);
                 }
             }
             ack = acks.next() => {
-                let Some(ack) = ack else { return };
+                let Some(ack) = ack else { return Ending::Broken };
                 // Being turned away at once is no more use than waiting.
                 if matches!(ack.response, Response::Elsewhere { .. }) {
                     vigil.quick_pulses = QUICK_PULSES;
@@ -108,6 +116,7 @@ pub(crate) async fn listen(
             Pace::Resting => None,
         };
     }
+    Ending::Silent
 }
 
 /// When word from a line is due.

@@ -130,6 +130,11 @@ impl Plan {
         self.slots[replica as usize].dialled_at.is_some()
     }
 
+    /// There is reason to try `replica` out of its turn.
+    pub fn open(&mut self, replica: ReplicaId, now: Instant) {
+        self.slots[replica as usize].dialled_at = Some(now);
+    }
+
     pub fn is_busy(&self, now: Instant) -> bool {
         now < self.busy_until
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Root, Signed,
-    Speed, Terms, Token, Total,
+    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Permit, Receipt, Refusal, Root,
+    Signed, Speed, Terms, Token, Total,
 };
 
 use tollgate_wire::random;
@@ -138,16 +138,49 @@ impl Party {
         self.ensure(Act::Register(Box::new(manifest))).await
     }
 
-    /// As the operator, sees that the terms are ones that `change` leaves as they are.
+    /// As the operator, makes `change` to the terms, [once at most](Self::revise).
     pub async fn amend(&self, change: impl Fn(Terms) -> Terms) -> Result<(), Refusal> {
-        loop {
+        self.revise(|| async {
             let overview = self.client().overview().await;
-            let terms = Box::new(change(overview.terms));
-            if *terms == overview.terms {
-                return Ok(());
+            let (version, terms) = (overview.terms_version + 1, Box::new(change(overview.terms)));
+            (*terms != overview.terms).then_some((version, Act::Amend { version, terms }))
+        })
+        .await
+    }
+
+    /// As the operator, grants `to` a permit or denies it one, [once at most](Self::revise).
+    pub async fn permit(&self, to: PartyKey, is_granted: bool) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let last = self.client().account(to).await.and_then(|it| it.permit);
+            let version = last.map_or(0, |last| last.version) + 1;
+            let act = Act::Permit { to, permit: Permit { version, is_granted } };
+            last.is_none_or(|last| last.is_granted != is_granted).then_some((version, act))
+        })
+        .await
+    }
+
+    /// Changes something that has versions. `next` reads it, and gives the next version and the act that
+    /// makes it, unless none is needed.
+    ///
+    /// A change that was made twice would undo whatever came between. So this fails with
+    /// [`Refusal::Repeated`] if a copy of its act may have taken a version that has since been replaced.
+    pub async fn revise<F: Future<Output = Option<(u64, Act)>>>(
+        &self,
+        next: impl Fn() -> F,
+    ) -> Result<(), Refusal> {
+        let (batches, mut perhaps_own) = (|| self.client().stats().batches, None);
+        while let Some((version, act)) = next().await {
+            if perhaps_own.is_some_and(|own| version > own + 1) {
+                return Err(Refusal::Repeated);
             }
-            self.ensure(Act::Amend { version: overview.terms_version + 1, terms }).await?;
+            let batches_before = batches();
+            match self.act(act).await {
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(drop),
+            }
+            perhaps_own = (batches() - batches_before > 1).then_some(version);
         }
+        Ok(())
     }
 
     /// Sees that the party's listing is `offer`, and gives that a whole lifetime from now.

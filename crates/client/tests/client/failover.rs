@@ -117,6 +117,74 @@ async fn a_raise_is_called_refused_only_if_no_copy_of_it_can_take_effect() {
     }
 }
 
+/// W47. The replica hears that connection, so it holds the clock for nobody.
+#[tokio::test(start_paused = true)]
+async fn a_line_that_speaks_again_is_used_again_if_no_other_can_be_made() {
+    for (is_refused, pause_s) in [(true, 4), (false, 4), (true, 600), (false, 600)] {
+        let (stage, party) = Stage::open().await;
+        let mut feed = party.client().feed(Topics::default());
+        stage.edit(|script| script.refuses_calls = Some(is_refused));
+        for _ in 0..3 {
+            stage.edit(|script| script.frozen = (0..5).collect());
+            sleep(Duration::from_secs(pause_s)).await;
+            while feed.try_next().is_some() {}
+            stage.edit(|script| script.frozen.clear());
+            let served = async { tokio::join!(party.act(pick(0)), feed.next()).0 };
+            let outcome = tokio::time::timeout(Duration::from_secs(3), served).await;
+            assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+        }
+    }
+}
+
+/// W50.
+#[tokio::test(start_paused = true)]
+async fn a_party_on_a_slow_link_connects() {
+    for trip in [1100, 3000].map(Duration::from_millis) {
+        let stage = Stage::default();
+        stage.edit(|script| script.slow_trip = trip);
+        let (stage, party) = tokio::time::timeout(8 * trip, stage.begin()).await.unwrap();
+        let outcome = tokio::time::timeout(8 * trip, party.act(pick(0))).await;
+        assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+        assert!(!stage.open_lines().is_empty());
+    }
+}
+
+/// L24. A rival has always just put back what this party wants changed.
+#[tokio::test(start_paused = true)]
+async fn a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect() {
+    let repeated = Err(Refusal::Repeated);
+    for (first, is_sent_twice, next_version, versions_sent, expected) in [
+        (Ok(Done::Accepted), false, 3, &[1][..], Ok(())),
+        (repeated.clone(), true, 3, &[1], Err(Refusal::Repeated)),
+        (repeated.clone(), true, 2, &[1, 2], Ok(())),
+        (repeated, false, 3, &[1, 3], Ok(())),
+    ] {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| {
+            (script.repeating, script.repeat) = ((0..5).collect(), Some(first));
+            script.frozen = if is_sent_twice { vec![0, 1] } else { vec![] };
+        });
+        let election = async {
+            sleep(Duration::from_millis(700)).await;
+            stage.edit(|script| (script.term, script.leader) = (1, 4));
+        };
+        let amendment = |version| Act::Amend { version, terms: Box::default() };
+        let versions = std::cell::RefCell::new([1, next_version].into_iter());
+        let next = || async {
+            let version = versions.borrow_mut().next()?;
+            if version > 1 {
+                stage.edit(|script| script.repeating.clear());
+            }
+            Some((version, amendment(version)))
+        };
+        assert_eq!(tokio::join!(party.revise(next), election).0, expected);
+        let batches = &stage.seen.lock().unwrap().batches;
+        let mut sent = Vec::from_iter(batches.iter().flat_map(|batch| batch.1.clone()));
+        sent.dedup();
+        assert_eq!(sent, Vec::from_iter(versions_sent.iter().copied().map(amendment)));
+    }
+}
+
 async fn next_tick(feed: &mut Feed) -> Option<u64> {
     match feed.next().await {
         News::Events { now, .. } => Some(now.0 / TICK_MS),

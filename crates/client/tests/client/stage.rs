@@ -48,6 +48,10 @@ pub struct Script {
     pub repeating: Vec<ReplicaId>,
     /// What they say in place of that.
     pub repeat: Option<Outcome>,
+    /// No new connection can be made: calls are refused at once if this is true, and otherwise never answered.
+    pub refuses_calls: Option<bool>,
+    /// A new connection takes this twice, and a new stream of pulses once.
+    pub slow_trip: Duration,
     pub query_delay: Duration,
     /// A reply's bytes arrive all through its delay, and no pulse passes them.
     pub replies_block: bool,
@@ -84,7 +88,12 @@ impl Stage {
     /// A stage on which log time runs unless the leader is frozen, and a party that has found its
     /// home there. It tries the replicas in the order of their numbers.
     pub async fn open() -> (Self, Party) {
-        let stage = Self::default();
+        Self::default().begin().await
+    }
+
+    /// The same, for a script that has been edited.
+    pub async fn begin(self) -> (Self, Party) {
+        let stage = self;
         let ticker = stage.clone();
         tokio::spawn(async move {
             loop {
@@ -138,9 +147,17 @@ impl Dial for Stage {
     }
 
     fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        match self.script.borrow().refuses_calls {
+            Some(true) => return ready(Err(Unavailable("no such name".to_owned()))).boxed(),
+            Some(false) => return std::future::pending().boxed(),
+            None => {}
+        }
         let replica = Arc::new(Replica { id, stage: self.clone(), blocked: Arc::default() });
         self.seen.lock().unwrap().lines.push((id, Arc::downgrade(&replica)));
-        ready(Ok(replica as _)).boxed()
+        match self.script.borrow().slow_trip {
+            Duration::ZERO => ready(Ok(replica as _)).boxed(),
+            trip => sleep(2 * trip).map(|()| Ok(replica as _)).boxed(),
+        }
     }
 }
 
@@ -200,8 +217,11 @@ impl Judge for Replica {
     fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         self.stage.seen.lock().unwrap().paces.push(pace);
         let period = pace.period(&self.stage.script.borrow().settings);
-        let boots = self.stage.script.borrow().boots;
+        let Script { boots, slow_trip, .. } = *self.stage.script.borrow();
         let pulse = move |(replica, told): (Self, Option<Pulse>)| async move {
+            if told.is_none() && !slow_trip.is_zero() {
+                sleep(slow_trip).await;
+            }
             let is_news = |it: &Script| told.is_none_or(|told| told.term != it.term);
             let _ = tokio::time::timeout(period, replica.when(is_news)).await;
             let Script { term, leader, ticks, lagging, stopped, .. } = replica

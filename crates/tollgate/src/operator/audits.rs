@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use tollgate_protocol::{Act, Credits, MILLION, Overview, Refusal, Terms};
+use tollgate_protocol::{Credits, MILLION, Overview, Refusal, Terms};
 
 use super::Office;
 use crate::output::{Output, span};
@@ -72,22 +72,21 @@ impl Args {
     }
 }
 
+/// The outcome of a [revision](tollgate_client::Party::revise), as a command gives it.
+pub(super) fn confirm(outcome: Result<(), Refusal>) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        outcome != Err(Refusal::Repeated),
+        "another command has changed this meanwhile, perhaps after this one did; run it again if \
+         it should be the last"
+    );
+    Ok(outcome?)
+}
+
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.party()?;
     let client = operator.client();
-    let Overview { terms, counts, .. } = loop {
-        let overview = patiently(client.overview()).await?;
-        let terms = Box::new(args.applied_to(overview.terms));
-        if *terms == overview.terms {
-            break overview;
-        }
-        let amend = Act::Amend { version: overview.terms_version + 1, terms };
-        // The version may have gone to another amendment, so the terms are read again.
-        match patiently(operator.act(amend)).await? {
-            Ok(_) | Err(Refusal::Repeated) => {}
-            Err(refusal) => return Err(refusal.into()),
-        }
-    };
+    confirm(patiently(operator.amend(|terms| args.applied_to(terms))).await?)?;
+    let Overview { terms, counts, .. } = patiently(client.overview()).await?;
     let staffing = patiently(client.staffing()).await?;
     let manifests = patiently(client.models()).await?;
     let models = staffing.into_iter().zip(manifests).map(|(staffing, manifest)| Model {

@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use tollgate_protocol::{Act, PartyKey, Permit, Refusal};
+use tollgate_protocol::PartyKey;
 
 use super::Office;
+use super::audits::confirm;
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -33,18 +34,8 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.party()?;
-    let is_granted = !deny;
-    loop {
-        let last = patiently(operator.client().account(to)).await?.and_then(|it| it.permit);
-        if last.is_some_and(|last| last.is_granted == is_granted) {
-            return output.print(&Report { to, granted: is_granted });
-        }
-        let permit = Permit { version: last.map_or(0, |last| last.version) + 1, is_granted };
-        match patiently(operator.act(Act::Permit { to, permit })).await? {
-            Ok(_) | Err(Refusal::Repeated) => {}
-            Err(refusal) => return Err(refusal.into()),
-        }
-    }
+    confirm(patiently(operator.permit(to, !deny)).await?)?;
+    output.print(&Report { to, granted: !deny })
 }
 
 impl fmt::Display for Report {

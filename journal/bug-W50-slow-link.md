@@ -1,0 +1,16 @@
+# W50: a party with a round trip over a second could never connect
+
+**Fixed.**
+
+**Found by** a tester of the core.
+
+**How it showed.** A server's round trip to the replicas was 1.1 s. It won every game on its open connection. After one restart, of its follower or of itself, it never got in again, and 18 to 21 right answers fell in each of three runs.
+
+**Cause.** A call takes two round trips, and each was given up after 2 s.
+
+**Fix.** The oldest such call to each replica goes on in the background for 10 s more, and is used if no quicker one succeeds. A line's first pulse may be as late as its call was slow.
+A longer limit on every call would have slowed the return after a cut, since TCP waits ever longer between its tries.
+
+**Test.** client `a_party_on_a_slow_link_connects` has round trips of 1.1 and 3 s, and fails without the fix.
+
+**Cost.** A party with no sound line may have two calls to a replica under way, in place of one. A replica allows a handshake 10 s, so a round trip must still be under about 5 s.
