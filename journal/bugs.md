@@ -264,7 +264,7 @@ Test: judge `a_filter_that_has_left_the_first_level`.
 
 **`verify --challenge` could hang in silence, and a challenger who gave up on it could lose its bond.** It waited for the judge for ever. Run again after the window had closed, it would not
 play the game that was still open. A challenge that was refused also left the credits staked. It now tells each round, and gives up once the judge has been away for a whole allowance:
-any sooner, and a short outage would make a forfeit of a game that nobody was watching. Test: tollgate `a_challenger_who_loses_the_judge`.
+any sooner, and a short outage would make a forfeit of a game that nobody was watching. [It no longer gives up at all](bug-W48-challenger-gives-up.md). Test: tollgate `a_challenger_who_loses_the_judge`.
 
 **A server could hold a purchase for hours, and so fill a gateway.** Only silence was timed, so one token every nine seconds kept a buyer waiting long after the order had expired. A server that asks
 nothing is tried first, and each such purchase holds one of the gateway's 1,024 places even if its client has gone. The buyer now leaves when the order expires, since no claim can follow.

@@ -3,7 +3,7 @@
 //! The judge alone knows how far it has got, so a command that was cut short can be run again.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_advocate::{Advocate, Setup, check_fitness};
@@ -23,8 +23,8 @@ use crate::raise::raise;
 
 const POLL: Duration = Duration::from_millis(200);
 
-const MAY_BE_OPEN: &str = "the game may be open, and a challenger who stays away loses its bond; \
-    run this again with --challenge as soon as the judge is back";
+const MAY_BE_OPEN: &str = "The game may be open, and a challenger who stays away loses its bond. \
+    If you stop now, run this again with --challenge as soon as the judge is back.";
 const STILL_STAKED: &str = "no game is open, but credits may be staked; see `tollgate unstake`";
 
 /// Challenges a wrong answer, unless `party` has done so, and says where it stands after the game.
@@ -37,7 +37,7 @@ pub async fn challenge(
     let (client, answer) = (party.client(), transcript.answer);
     let terms = patiently(client.overview()).await?.terms;
     let mut before = Outset { funds: funds(party).await?, own: Credits::ZERO };
-    if duty(party, answer).await?.is_none() {
+    if patiently(duty(party, answer)).await?.is_none() {
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
         let server = patiently(client.account(transcript.server)).await?;
@@ -56,7 +56,7 @@ pub async fn challenge(
         };
         before = Outset { funds, own: staked };
         eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
-        match begin(party, answer).await.context(MAY_BE_OPEN)? {
+        match begin(party, answer).await {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => {}
             Err(refusal) => {
                 take_back(party, before, terms.min_stake).await?;
@@ -67,20 +67,35 @@ pub async fn challenge(
     // It asks the judge which games are open, and plays them until it is dropped.
     let setup = Setup::new(manifest, Arc::new(OneBond(Honest(engine))));
     let _advocate = Advocate::prosecute(client, vec![party.clone()], setup);
-    follow(party, answer).await.context(MAY_BE_OPEN)?;
+    follow(party, answer).await;
     take_back(party, before, terms.min_stake).await?;
     let view = patiently(client.answer(AnswerRef::No(answer))).await?;
     Ok(view.context("the judge has lost the answer")?.status)
 }
 
 /// Starts a game, or resumes one that an earlier command has let time out.
-async fn begin(party: &Party, answer: AnswerNo) -> anyhow::Result<Outcome> {
-    let outcome = patiently(party.act(Act::challenge(answer))).await?;
+async fn begin(party: &Party, answer: AnswerNo) -> Outcome {
+    let outcome = however_long(party.act(Act::challenge(answer))).await;
     if outcome != Err(Refusal::GameOver) {
-        return Ok(outcome);
+        return outcome;
     }
-    let at = patiently(party.client().overview()).await?.now;
-    patiently(party.act(Act::Resume { answer, refunds: false, at })).await
+    let at = however_long(party.client().overview()).await.now;
+    however_long(party.act(Act::Resume { answer, refunds: false, at })).await
+}
+
+/// The judge's reply, once a game may be open.
+///
+/// Whoever started it may have walked away, and would forfeit if an outage ended the command. No
+/// outage is too long: log time may be standing still.
+async fn however_long<T>(request: impl Future<Output = T>) -> T {
+    let mut request = std::pin::pin!(request);
+    match patiently(&mut request).await {
+        Ok(reply) => reply,
+        Err(silence) => {
+            eprintln!("Still waiting: {silence}. {MAY_BE_OPEN}");
+            request.await
+        }
+    }
 }
 
 /// The command ends with its game, so nobody would play one that was resumed behind its back.
@@ -97,24 +112,13 @@ impl Strategy for OneBond {
 }
 
 /// Tells how the game goes, until it ends.
-///
-/// Whoever started it may have walked away, and would forfeit if a short outage ended the command.
-/// So it holds on for as long as a challenger may be cut off.
-async fn follow(party: &Party, answer: AnswerNo) -> anyhow::Result<()> {
+async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
     eprintln!("A server that falls silent loses, but only after {allowance} or more.");
-    let (mut heard_at, mut told) = (Instant::now(), String::new());
-    loop {
-        let news = match duty(party, answer).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(Duty { round, turn, .. })) => {
-                heard_at = Instant::now();
-                let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
-                format!("Round {round}: {mover} is to move.")
-            }
-            Err(silence) if heard_at.elapsed() > *allowance => return Err(silence),
-            Err(silence) => format!("Waiting for up to {allowance}: {silence}."),
-        };
+    let mut told = String::new();
+    while let Some(Duty { round, turn, .. }) = however_long(duty(party, answer)).await {
+        let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
+        let news = format!("Round {round}: {mover} is to move.");
         if news != told {
             eprintln!("{news}");
             told = news;
@@ -156,9 +160,9 @@ impl Outset {
 }
 
 /// None unless the party has a game open on `answer`.
-async fn duty(party: &Party, answer: AnswerNo) -> anyhow::Result<Option<Duty>> {
-    let duties = patiently(party.client().duties(party.key(), Scope::Only(vec![answer]))).await?;
-    Ok(duties.into_iter().find(|duty| duty.turn != Turn::Dissect))
+async fn duty(party: &Party, answer: AnswerNo) -> Option<Duty> {
+    let duties = party.client().duties(party.key(), Scope::Only(vec![answer])).await;
+    duties.into_iter().find(|duty| duty.turn != Turn::Dissect)
 }
 
 async fn funds(party: &Party) -> anyhow::Result<Funds> {

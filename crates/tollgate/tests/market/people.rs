@@ -63,10 +63,10 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
     let mut said = BufReader::new(first.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(said.any(|line| line == "Round 0: the server is to move."));
     judges(Signal::STOP);
-    let last_words = said.last();
-    judges(Signal::CONT);
+    assert!(said.any(|line| line.contains("run this again with --challenge")));
+    first.kill().unwrap();
     assert!(!first.wait().unwrap().success());
-    assert!(last_words.unwrap().contains("run this again with --challenge"));
+    judges(Signal::CONT);
 
     eventually("the window has closed", || {
         let answer = local.json(&format!("answer {id}"));
@@ -84,6 +84,30 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
         assert_eq!(local.json(&verify)["status"], "overturned");
     });
     assert!(local.json("balance")["balance"].as_u64() > funds["balance"].as_u64());
+}
+
+/// W48. The stall is longer than a command's patience, and than the allowance.
+#[test]
+fn a_challenger_plays_on_after_any_stall_of_the_judge() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--challenge-window 1h --response-window 2m --allowance 1s";
+    let local = Local::up(dir.path(), &format!("--watchers 0 {clocks}"));
+    let game = Hand::join(&local).cheat(&local);
+    let (id, verify) = (game.id, format!("verify {} --challenge", game.id));
+    let judges = |what| (0..5).for_each(|n| signal(local.node(&format!("judge-{n}")).pid, what));
+
+    let mut command = tollgate(local.dir, &verify);
+    let mut command = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(command.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line == "Round 0: the server is to move."));
+    judges(Signal::STOP);
+    let complaint = said.find(|line| line.contains("the judge does not answer"));
+    judges(Signal::CONT);
+    assert!(complaint.unwrap().starts_with("Still waiting"), "it has given up");
+    game.play_out();
+    said.for_each(drop);
+    command.wait().unwrap();
+    assert_eq!(local.json(&format!("answer {id}"))["status"], "overturned");
 }
 
 #[test]
