@@ -200,9 +200,17 @@ pub struct Game {
 }
 
 impl Game {
-    /// How it has ended, given the `status` of its answer. None while it is open.
-    pub fn verdict(&self, status: Status) -> Option<Verdict> {
-        match (self.lost_by, status) {
+    /// Whether it may have ended in a [`Gap`], and was pruned before its `answer` could be copied.
+    /// One that had timed out before may have been resumed since.
+    pub fn is_outcome_unknown(&self, answer: &Answer) -> bool {
+        let was_open = matches!(self.lost_by, None | Some(By::Timeout));
+        was_open && answer.was_pruned && answer.settled_at.is_none()
+    }
+
+    /// How it has ended. None while it is open, or if that is [unknown](Self::is_outcome_unknown).
+    pub fn verdict(&self, answer: &Answer) -> Option<Verdict> {
+        match (self.lost_by, answer.status) {
+            _ if self.is_outcome_unknown(answer) => None,
             (Some(by), _) => Some(Verdict { winner: Side::Server, by }),
             (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
             (None, Status::Pending | Status::Final) => None,

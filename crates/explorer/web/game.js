@@ -17,7 +17,7 @@ export function gamePage(main, answer, challenger) {
     game = latest;
     document.title = `A game on answer #${game.answer.number} · Tollgate`;
     draw();
-    return game.winner !== null && !game.answer.is_uncopied;
+    return (game.winner !== null || game.is_outcome_unknown) && !game.answer.is_uncopied;
   };
   const onText = (latest) => {
     text = latest;
@@ -158,7 +158,10 @@ function moves({ story, started_at }) {
   return card("Moves", ["challenged ", when(started_at)], h("div.moves", rounds));
 }
 
-function verdict({ winner, by, ruling, answer }) {
+function verdict({ winner, by, ruling, answer, is_outcome_unknown }) {
+  if (is_outcome_unknown) {
+    return h("p.banner.pending", "The game is over. The judge had pruned it when this mirror came back.");
+  }
   if (!winner) return h("p.banner.pending", "The game is in play.");
   if (winner === "server") {
     const why =

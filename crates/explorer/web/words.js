@@ -87,7 +87,8 @@ export function auditPill({ audit }, prefix = "") {
   return pill(tone, audit.status === "unaudited" ? name : prefix + name);
 }
 
-export function outcome({ winner, by }) {
+export function outcome({ winner, by, is_outcome_unknown }) {
+  if (is_outcome_unknown) return pill("pending", "outcome pruned");
   if (!winner) return pill("disputed", "in play");
   return pill(winner === "server" ? "final" : "overturned", `${winner} won by ${by}`);
 }

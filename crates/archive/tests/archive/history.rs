@@ -110,6 +110,27 @@ fn it_keeps_the_games_that_are_pruned_and_says_if_they_were_gone_before_it_came(
 }
 
 #[test]
+fn a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner() {
+    let script = Script::with_pruning();
+    let (mut games, end) = (0, script.entries.len());
+    for gap in 0..end {
+        let mut mirror = Mirror::new(&script);
+        mirror.run_to(gap);
+        let before = mirror.archive().answer(AnswerRef::No(CAUGHT)).unwrap();
+        let archive = mirror.restart(end).finish();
+        let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
+        let Some(story) = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap() else {
+            continue;
+        };
+        let was_open = before.is_some_and(|it| it.status == Status::Pending);
+        assert_eq!(story.game.verdict(&answer).is_none(), was_open, "a gap from entry {gap}");
+        assert_eq!(story.game.is_outcome_unknown(&answer), was_open);
+        games += usize::from(was_open);
+    }
+    assert!(games > 0);
+}
+
+#[test]
 fn the_wall_clock_goes_on_while_log_time_stands_still() {
     let script = Script::new();
     let mut mirror = Mirror::new(&script);

@@ -297,7 +297,7 @@ impl<'a> Mirror<'a> {
                 let Reply::Story(Some(told)) = self.rules.query(&query) else { panic!() };
                 let story =
                     archive.story(&answer, &TOY.manifest, game.challenger).unwrap().unwrap();
-                assert_eq!(story.game.verdict(answer.status), game.verdict);
+                assert_eq!(story.game.verdict(&answer), game.verdict);
                 assert_eq!(story.game.resumptions, game.resumptions);
                 assert_eq!(story.proof.as_deref(), told.proof.as_deref());
                 assert_eq!(story.rounds.len(), told.rounds.len());

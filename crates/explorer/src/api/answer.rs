@@ -99,7 +99,7 @@ impl View {
         let mut picks = game.picks.iter();
         let interval = picks
             .try_fold(course.whole(answer.lengths), |at, pick| course.segment(at, pick.segment));
-        let verdict = game.verdict(answer.status);
+        let verdict = game.verdict(answer);
         Ok(json!({
             "challenger": self.party(&game.challenger),
             "started_at": self.time(game.started_at)?,
@@ -108,6 +108,7 @@ impl View {
             "place": interval.map(|interval| Legend::new(manifest).describe(interval)),
             "winner": verdict.map(|verdict| verdict.winner.to_string()),
             "by": verdict.map(|verdict| verdict.by.to_string()),
+            "is_outcome_unknown": game.is_outcome_unknown(answer),
         }))
     }
 }
