@@ -152,6 +152,9 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [L19](bug-L19-outvoted-by-given-up-disks.md) | Three disks that a salvage gave up could condemn right replicas | No |
 | [L20](bug-L20-whole-before-installed.md) | An empty disk was marked whole before its snapshot was installed | No |
 | [L21](bug-L21-stalled-backup.md) | A stalled backup replaced a later one | No |
+| [L22](bug-L22-vouch-for-a-restore.md) | A `vouch` for restored disks took the epoch back | No |
+| [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](../README.md#known-issues) |
+| [L24](bug-L24-amended-twice.md) | A paused `operator audits` amended twice, and undid a later command | No |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
@@ -192,11 +195,15 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [W37](bug-W37-lost-with-their-replica.md) | The clock ran when parties were lost together with their replicas | No |
 | [W38](bug-W38-stop-with-a-control-token.md) | A stop string with a control token and other text was ignored | No |
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
-| [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
 | [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](../README.md#known-issues) |
+| [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
 | [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | No |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
+| [W47](bug-W47-given-up-line.md) | A line that its party had given up still answered the roll | No |
+| [W48](bug-W48-challenger-gives-up.md) | `verify --challenge` quit during a stall of the judge | No |
+| [W49](bug-W49-pruned-winner.md) | After a gap and a pruning, the explorer named a game's loser as its winner | No |
+| [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -240,6 +247,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
 | [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
+| [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
@@ -247,6 +255,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](../README.md#known-issues) |
 | [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../README.md#known-issues) |
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
+| [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
 
 ## Decisions without a file of their own
