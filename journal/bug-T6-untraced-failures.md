@@ -85,13 +85,39 @@ It ran again with `--history`. The judge and the parties shared four cores with 
 | The same | 720 | 153 to 431 | 7.8 | **Failed**: nothing was sold in the last 500 s, and the freeze was over 5 s |
 | With the fix, optimised debug | 720 | 250 to 350 | 9.5 | All 60,114 purchases ended, the last after 540 s. **Failed** on the freeze alone |
 
-That last run still sold nothing for two spans of two minutes. They were not looked into. The runs with a limit of 720 s were for tracing, and the workload's own limit has not been tried with the fix.
+That last run still sold nothing for two spans of two minutes, which [later runs explain](#three-more-runs-of-the-overload). The runs with a limit of 720 s were for tracing, and the workload's own limit has not been tried with the fix.
 
 **There was a hang, which is fixed as [C23](bug-C23-reads-given-up-in-line.md).** It needs tens of thousands of purchases, so it does not by itself explain five. It does make a run late.
 And a purchase that is declined sleeps for half of its age, so one that is declined at 155 s may sleep past the limit of 240. That fits the five, but their run left no history.
 By reading, every other wait of a purchase is bounded, in real time or in log time, but for a disk that hangs.
 
-**The freezes are not traced.** They grew with the machine's load. In the runs with 7.8 and 9.5 s, the busiest replica had under a quarter of a core. There is no test, since no freeze can be made to happen at will.
+The freezes grew with the machine's load. In the runs with 7.8 and 9.5 s, the busiest replica had under a quarter of a core.
+
+### Three more runs of the overload
+
+These were optimised debug builds with [X18's fix](bug-X18-slow-after-a-split.md), on four cores that builds were using too, with `--judge-cores 1`. Each replica's status was read twice a second.
+All three overturned every lie and no right answer, and all **failed** on the limit of 240 s.
+
+| | Load | Longest freeze, s | Purchases unfinished |
+|---|--:|--:|--:|
+| First | 133 to 242 | 4.97 | 29,526 |
+| Second | About 225 | 9.9, **failed** | 47,933 |
+| Third, with the change to the client below | 102 to 270 | 11.1, **failed** | 47,997 |
+
+**The freeze is a crawl, and is not X18.** No run had an election after the first, or a snapshot, and the leader never held the clock for its door, for absences, for followers or for want of calls.
+In the worst 10 s of the last two runs the leader had a tenth of a core, and applied 10 to 13 entries a second. Log time rose all along, by 40 ms about every 400 ms.
+That is the tick rule: on a slow judge one tick is in flight at a time, and it adds at most 40 ms. So the bound of 5 s breaks once ticks are over 200 ms apart.
+
+No fix was built. Longer or overlapping ticks would charge parties for the judge's slowness, which `ticks_go_singly_while_the_rules_are_slow` forbids, and could cost a verdict where this costs time.
+judge `log_time_gains_a_second_in_five_though_every_commit_takes_a_quarter_of_one` is expected to fail.
+
+**The minutes without a sale are the buyer's.** Log time kept pace in them. For the first minute or so it examined claims that it owed a look, and it makes no order while many of those are late.
+After that, in the third run, it made about 900 reads a second with some 40 under way, and hardly a purchase ended. The rest is by reading.
+Each open purchase looks for a claim every few seconds, so with tens of thousands some look is always late. Other reads then go 16 at a time, and each purchase needs two from that line before it orders again.
+A shipped gateway's places keep that line short.
+
+In the second run's profile, much of the buyer's time went on waking every waiting purchase whenever a look became late or ended. The third run woke them only when their wait was over.
+That took the waking out of the profile and did not end the stall, so it was not kept.
 
 ### The clock and a crowd in disputes
 
