@@ -125,8 +125,8 @@ the kernel does not pass on what a reset acknowledges. That is the second case o
 They send the same bytes until the second has a response, however long the gateway waits. A wait would only catch closes that are merely late, and would make every client's parallel samples take turns.
 
 **Another gateway.** The table shows only that the second gateway cannot tell by itself. It could often ask the first, or a record that they shared. But take a first gateway that dies with its disk, just before its last write or just after it.
-All that survives is the same, and one client needs the old answer and the other a new one. So shared records would narrow this case and not close it. They were not built: gateways share nothing but the judge,
-and each delivery would be one more entry in its log. Promise 46 is of the same gateway.
+All that survives is the same, and one client needs the old answer and the other a new one. So shared records would narrow this case and not close it. They were [built later](#gateways-that-share-a-cache), for gateways with one cache.
+At the judge, each delivery would be one more entry in its log. Promise 46 is of the same gateway.
 
 ## An independent review of the crossing close
 
@@ -163,6 +163,61 @@ In the first two cases the client's kernel had acknowledged the whole response b
 
 **A gateway that has lost its cache is another gateway.** The scenario pauses the servers, wipes both gateways and resumes the servers, which then claim the old orders. The retries have made new ones by then. The third run shows that the kills cost nobody.
 A wiped gateway has only its flags and keys, which a second gateway may share. So it gets the same bytes from a retry as from a client that wants two samples, and has asked a living twin for the first.
-Nonces that followed from the body would give that client one sample twice. Records that outlive the disk would have saved most of these purchases, since their first responses were never written. They are [the shared records](#the-last-two-cases-again) that were not built.
+Nonces that followed from the body would give that client one sample twice. Records that outlive the disk would have saved most of these purchases, since their first responses were never written. [Two designs](#a-gateway-that-has-lost-its-cache) have since been tried.
 
 None of these runs had a case that the gateway could have told. Pausing it with more purchases under way showed one, which is fixed as [W34](bug-W34-retry-overtakes.md).
+
+## Gateways that share a cache
+
+**Fixed.** Each gateway has a folder of its own in the cache. A request with no key, for which its gateway remembers nothing, now looks in the folders beside that (`openai::sharing`).
+It takes a purchase of the same user and body if no request can still get that answer from its owner:
+
+- The owner has *offered* it, by renaming its file, because the request failed or was given up. A gateway that starts alone offers all that it finds.
+- Or no gateway runs in that folder. Each holds a lock on a file beside its folder, which the kernel frees when it dies.
+
+Taking a file is one rename, and so is withdrawing an offer, so one request wins. A purchase that is under way at a living gateway is never taken, so two samples at once are still two answers.
+
+**Tests.** gateway `a_retry_with_no_key_pays_once_at_another_gateway_that_shares_the_cache` and `another_gateway_takes_a_purchase_that_is_under_way_only_once_its_own_has_died` fail without it.
+`gateways_that_share_a_cache_never_give_two_requests_one_purchase` fails if the lock is ignored, or a lost withdrawal is. It also failed 7 runs of 20 on the first draft, in which a purchase that went away and came back
+could be given out twice. `a_purchase_that_is_remembered_twice_goes_to_one_request` pins that, and both then passed 100 runs of 100.
+
+**On real processes.** A copy of the outside check's `gateways` gave both gateways one cache, which no fault wiped, and sent each retry to either. Six more clients asked for samples of one body, and gave up at random.
+That was one run each, with seed 681006, on the first draft. Both broke `pays-once` on those samples' claims, which the check does not know.
+
+| | Load | Purchases | Paid twice | Samples delivered | Delivered twice |
+|---|--:|--:|--:|--:|--:|
+| Without it | 85 | 1,598 | 72 | 153 | 0 |
+| With it | 103 | 1,521 | 2 | 204 | 0 |
+
+The two were of clients that hung up, and were not traced.
+
+**Cost.** A new request with no key lists the cache's `gateways/`, and every other gateway's folder in it. A failure and its retry make two renames. That was not timed.
+A file on offer ends in `.free`, which an older release does not read, so a downgrade forgets those purchases. Delete the `.lock` files then, or a newer gateway beside it would take it for dead.
+
+**Limits.** A gateway that is paused, or has not yet seen its client's close, keeps the purchase: it may be about to deliver. So does one that has just opened a purchase again after a crossing close, or that started while the last was still stopping.
+A retry prefers its own gateway's purchases, and of others takes the newest, whether or not that is paid for. A file that a kill left of a delivered answer may now be given out by any of the gateways, for 90 minutes.
+Only a local disk was tried. Gateways on several hosts must not share a file system whose locks are local to each.
+
+## A gateway that has lost its cache
+
+**Tried, and not kept.** Two designs were built.
+
+1. *The nonce follows from the body.* It is a secret hash of the body and a count. A request takes the lowest count that its gateway has not used and the judge does not show as spent. So a retry repeats an order that has not been claimed yet.
+2. *The same, and a new gateway adopts recent claims.* It also takes a spent count if that was claimed after its own start, or in the five seconds before.
+
+A copy of `gateways` paused the judge and wiped both gateways, three times. These are one run each, side by side, with seed 681006, at a load of 397.
+
+| | Purchases with no key across a wipe | Of those, paid twice | Two gateways, asked for one sample each |
+|---|--:|--:|---|
+| Neither | 89 | 12 | Two answers |
+| The first | 91 | 2 | **One answer, twice** |
+| The second | 94 | 0 | **One answer, twice** |
+
+With the servers paused, as the scenario itself does, eight runs told the designs apart too little, at loads of 100 to 360. The whole scenario paid twice for 6 purchases without either, and for 8 with the first, of which one was across a wipe.
+Wipes in quick succession gave 8 and 8. Wipes eight seconds apart gave no such purchase in two runs without, one with the first, and none with the second. The earlier 49 to 64 did not recur, and why is not known.
+
+**Why both fail.** They cure the retry by making two gateways with the same keys choose the same nonce. But two such gateways behind one balancer are plain use, and a client that asks each for a sample then gets one answer twice.
+`two_samples_from_gateways_that_share_nothing_are_two_purchases` failed with each design. Both also add two reads of the judge to every request with no key.
+
+No third design can do better. That test and `a_retry_with_no_key_pays_once_though_its_gateway_has_lost_its_disk`, which is expected to fail, give the second gateway the same flags, keys, log and request, and need opposite things of it.
+A name in the nonce does not help. An address or a host's name may be a twin's too, as `127.0.0.1:8400` is, and a name that is surely unique must be kept somewhere, which is then a disk that was not lost. The cache can be put there.

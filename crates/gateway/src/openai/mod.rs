@@ -12,6 +12,7 @@ mod prospect;
 mod reply;
 mod request;
 mod saved;
+mod sharing;
 mod stop;
 mod turns;
 
@@ -120,7 +121,7 @@ impl Gateway {
     }
 
     /// Keeps those in `folder` from now on, and takes up any that an earlier gateway left there.
-    /// No other running gateway may have the same folder.
+    /// No other running gateway may have the same folder. Those whose folders are beside it share their retries.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
         self.buyer.remember_in(folder.clone(), self.users.values().cloned())?;
         self.nonces.remember_in(folder)
@@ -129,6 +130,7 @@ impl Gateway {
     /// Begins no more purchases that have no key. It must be told before another gateway can take its folder.
     pub fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::SeqCst);
+        self.nonces.wind_down();
     }
 
     /// The API, under `/v1`.
@@ -247,7 +249,7 @@ async fn complete(
         tokio::time::timeout(JUDGE_PATIENCE, asking).await.map_err(is_away)?;
     }
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    let ticket = gateway.nonces.ticket(&user, key, &body);
+    let ticket = gateway.nonces.take(&user, key, &body).await;
     let dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
     let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);
     Ok(dispatch.send(start.await?.respond().await.into_response()))

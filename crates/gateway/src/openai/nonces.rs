@@ -5,18 +5,21 @@
 //! whose result never reached their client, and gives each to the next request that is the same.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{Identity, PartyKey, encode};
 
 use super::prospect::{Prospect, UnderWay};
 use super::saved;
+use super::sharing::Presence;
+use crate::disk;
 
 /// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
 /// oldest, so that one user's failures cannot make another pay twice.
@@ -44,6 +47,9 @@ struct State {
     counts: BTreeMap<PartyKey, usize>,
     /// Where those are [`saved`], and the ones under way.
     folder: Option<PathBuf>,
+    /// Without this, no purchase passes to or from another folder.
+    presence: Option<Arc<Presence>>,
+    is_stopping: bool,
 }
 
 #[derive(Debug)]
@@ -59,6 +65,11 @@ struct Unfinished {
 }
 
 impl State {
+    /// A gateway that is stopping moves no files, since the next one may have read its folder.
+    fn sharing(&self) -> Option<Arc<Presence>> {
+        self.presence.clone().filter(|_| !self.is_stopping)
+    }
+
     fn remember(&mut self, purchase: Unfinished) {
         *self.counts.entry(purchase.user).or_default() += 1;
         self.unfinished.push_back(purchase);
@@ -102,7 +113,9 @@ impl State {
         same.sort_by_cached_key(|it| it.prospect.rank());
         let best = same.into_iter().rfind(|it| !is_delivered(it))?;
         let (nonce, prospect) = (best.nonce, best.prospect.clone());
-        self.take(|it| it.nonce == nonce).map(|_| (nonce, prospect))
+        prospect.custody.take_up();
+        // A purchase that went to another gateway and came back may be here twice.
+        self.take(|it| Arc::ptr_eq(&it.prospect, &prospect)).map(|_| (nonce, prospect))
     }
 
     /// Takes out the oldest purchase that is `wanted`.
@@ -141,7 +154,15 @@ impl Nonces {
     pub fn new(seed: [u8; 32]) -> Self {
         let fresh = blake3::Hasher::new_keyed(&seed).finalize_xof();
         let (unfinished, counts) = Default::default();
-        Self(Arc::new(Mutex::new(State { fresh, ran_for_s: 0, unfinished, counts, folder: None })))
+        Self(Arc::new(Mutex::new(State {
+            fresh,
+            ran_for_s: 0,
+            unfinished,
+            counts,
+            folder: None,
+            presence: None,
+            is_stopping: false,
+        })))
     }
 
     /// Ages the unfinished purchases, for as long as there can be any.
@@ -158,22 +179,36 @@ impl Nonces {
 
     /// Their time starts again, since no retry could reach a gateway that was away.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
+        disk::make_folder(&folder)?;
+        let entered = Presence::enter(&folder).inspect_err(|error| {
+            tracing::warn!(%error, "cannot lock the cache; a retry at another gateway pays again");
+        });
+        let is_alone = entered.as_ref().is_ok_and(|it| it.1);
         let records = saved::read(&folder)?;
         let mut state = self.0.lock();
-        state.folder = Some(folder);
+        state.presence = entered.ok().map(|it| Arc::new(it.0));
+        state.folder = Some(folder.clone());
         let left_at_s = state.ran_for_s;
-        for (user, fingerprint, nonce) in records {
-            let prospect = Arc::default();
+        for (record @ (user, fingerprint, nonce), was_offered) in records {
+            let path = saved::path(&folder, &record);
+            let is_offered =
+                was_offered || is_alone && fs::rename(&path, saved::offered(&path)).is_ok();
+            let prospect = if is_offered { Prospect::offered().into() } else { Arc::default() };
+            let is_inherited = !is_offered;
             state.remember(Unfinished {
                 user,
                 fingerprint,
                 nonce,
                 prospect,
                 left_at_s,
-                is_inherited: true,
+                is_inherited,
             });
         }
         Ok(())
+    }
+
+    pub fn wind_down(&self) {
+        self.0.lock().is_stopping = true;
     }
 
     pub fn unfinished(&self) -> usize {
@@ -208,7 +243,42 @@ impl Nonces {
         }
     }
 
-    pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
+    /// A [`ticket`](Self::ticket) for a purchase that no other gateway has taken, or one for another's.
+    pub async fn take(
+        &self,
+        user: &Identity,
+        idempotency_key: Option<&[u8]>,
+        body: &[u8],
+    ) -> Ticket {
+        loop {
+            let mut ticket = self.ticket(user, idempotency_key, body);
+            let Some(path) = ticket.path() else { return ticket };
+            if !ticket.is_retry {
+                let Some(taken) = self.take_anothers(user, body).await else { return ticket };
+                ticket.finish();
+                return taken;
+            }
+            if ticket.prospect.custody.clone().withdraw(path).await {
+                return ticket;
+            }
+            ticket.finish();
+        }
+    }
+
+    /// The ticket is made on the disk's thread, so that it is remembered even if the request has gone.
+    async fn take_anothers(&self, user: &Identity, body: &[u8]) -> Option<Ticket> {
+        let (presence, state) = (self.0.lock().sharing()?, self.0.clone());
+        let (user, fingerprint) = (user.key(), fingerprint(user, body));
+        let take = move || {
+            let (_, _, nonce) = presence.take(user, fingerprint)?;
+            let unfinished = Some((user, fingerprint, state));
+            Some(Ticket { nonce, is_retry: true, prospect: Arc::default(), unfinished })
+        };
+        spawn_blocking(take).await.ok()?
+    }
+
+    /// What this gateway's memory has for a request.
+    fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
         if let Some(key) = idempotency_key {
             let nonce = keyed_nonce(user, key);
             return Ticket { nonce, is_retry: true, prospect: Arc::default(), unfinished: None };
@@ -262,12 +332,15 @@ impl Ticket {
             path => (None, path.map(|path| (saved::remove(path.clone()), path))),
         };
         Some(move || {
-            drop(Self { nonce, is_retry: true, prospect, unfinished: Some(unfinished) });
+            let custody = prospect.custody.clone();
+            let mut ticket = Self { nonce, is_retry: true, prospect, unfinished: Some(unfinished) };
+            // A file that is on its way out and back is not offered.
+            ticket.leave(kept.is_some());
             kept.into_iter().for_each(saved::Removal::call_off);
             if let Some((removal, path)) = file {
                 tokio::spawn(async {
                     removal.await;
-                    saved::write(path).await;
+                    custody.save(path).await;
                 });
             }
         })
@@ -276,8 +349,28 @@ impl Ticket {
     /// Lets a retry take the purchase up even if the gateway restarts.
     pub async fn save(&self) {
         if let Some(path) = self.path() {
-            saved::write(path).await;
+            self.prospect.custody.clone().save(path).await;
         }
+    }
+
+    /// Frees an unfinished purchase for a retry here, and elsewhere too if it `may_offer`.
+    fn leave(&mut self, may_offer: bool) {
+        let path = self.path();
+        let Some((user, fingerprint, state)) = self.unfinished.take() else { return };
+        let mut state = state.lock();
+        if let Some(path) = path.filter(|_| may_offer && state.sharing().is_some()) {
+            self.prospect.custody.clone().offer(path);
+        }
+        let (nonce, left_at_s) = (self.nonce, state.ran_for_s);
+        let prospect = self.prospect.clone();
+        state.remember(Unfinished {
+            user,
+            fingerprint,
+            nonce,
+            prospect,
+            left_at_s,
+            is_inherited: false,
+        });
     }
 
     fn path(&self) -> Option<PathBuf> {
@@ -288,14 +381,7 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        if let Some((user, fingerprint, state)) = self.unfinished.take() {
-            let mut state = state.lock();
-            let (nonce, left_at_s) = (self.nonce, state.ran_for_s);
-            let prospect = self.prospect.clone();
-            let purchase =
-                Unfinished { user, fingerprint, nonce, prospect, left_at_s, is_inherited: false };
-            state.remember(purchase);
-        }
+        self.leave(true);
     }
 }
 
@@ -319,6 +405,8 @@ fn secret_hash<const N: usize>(user: &Identity, purpose: &str, bytes: &[u8]) -> 
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -452,6 +540,110 @@ mod tests {
         failed.begin().end_unserved().await;
         next.remember_in(folder.path().into()).unwrap();
         assert_eq!(next.ticket(&ann, None, b"hi").nonce, under_way.nonce);
+    }
+
+    fn beside(cache: &std::path::Path, seed: u8) -> Nonces {
+        let nonces = Nonces::new([seed; 32]);
+        nonces.remember_in(cache.join(format!("127.0.0.1:{}", seed % 10))).unwrap();
+        nonces
+    }
+
+    /// Ends a gateway as a kill would, which lets go of its lock and of nothing else.
+    fn kill(gateway: &Nonces) {
+        gateway.0.lock().presence = None;
+    }
+
+    /// W22.
+    #[tokio::test]
+    async fn another_gateway_takes_a_purchase_that_is_under_way_only_once_its_own_has_died() {
+        let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
+        for is_restarted in [false, true] {
+            let cache = tempfile::tempdir().unwrap();
+            let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+            let cut_short = first.take(&ann, None, b"hi").await;
+            cut_short.save().await;
+            let second_sample = other.take(&ann, None, b"hi").await;
+            assert!(!second_sample.is_retry);
+
+            kill(&first);
+            let next = is_restarted.then(|| beside(cache.path(), 11));
+            assert!(!other.take(&bob, None, b"hi").await.is_retry);
+            assert!(!other.take(&ann, None, b"ho").await.is_retry);
+            let retry = other.take(&ann, None, b"hi").await;
+            assert_eq!((retry.nonce, retry.is_retry), (cut_short.nonce, true));
+            let next = next.unwrap_or_else(|| beside(cache.path(), 11));
+            assert!(!next.take(&ann, None, b"hi").await.is_retry, "two requests have one answer");
+        }
+    }
+
+    /// W22.
+    #[tokio::test]
+    async fn a_purchase_that_a_stopping_gateway_may_yet_finish_goes_to_no_other() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [last, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        let under_way = last.take(&ann, None, b"hi").await;
+        under_way.save().await;
+        last.wind_down();
+        let _next = beside(cache.path(), 11);
+        assert!(!other.take(&ann, None, b"hi").await.is_retry);
+    }
+
+    #[tokio::test]
+    async fn a_retry_takes_up_its_purchase_though_the_cache_was_wiped_under_its_gateway() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let last = beside(cache.path(), 1);
+        let cut_short = last.take(&ann, None, b"hi").await;
+        cut_short.save().await;
+        kill(&last);
+        let next = beside(cache.path(), 11);
+        drop(cache);
+        assert_eq!(next.take(&ann, None, b"hi").await.nonce, cut_short.nonce);
+    }
+
+    /// W22. It went to another gateway, and has come back before this one has noticed that it had gone.
+    #[tokio::test]
+    async fn a_purchase_that_is_remembered_twice_goes_to_one_request() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let last = beside(cache.path(), 1);
+        let cut_short = last.take(&ann, None, b"hi").await;
+        cut_short.save().await;
+        kill(&last);
+        let [next, other] = [11, 2].map(|seed| beside(cache.path(), seed));
+        let _elsewhere = other.take(&ann, None, b"hi").await;
+        kill(&other);
+        let mut back = next.take_anothers(&ann, b"hi").await.unwrap();
+        back.leave(false);
+        let retry = next.take(&ann, None, b"hi").await;
+        assert_eq!(retry.nonce, cut_short.nonce);
+        assert!(!next.take(&ann, None, b"hi").await.is_retry, "two requests have one answer");
+    }
+
+    /// W22. Requests with one body come to three gateways, and most fail or are given up at some step.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn gateways_that_share_a_cache_never_give_two_requests_one_purchase() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let gateways = Arc::new([1, 2, 3].map(|seed| beside(cache.path(), seed)));
+        let held_or_delivered = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let client = |no: usize| {
+            let (ann, gateways, used) = (ann.clone(), gateways.clone(), held_or_delivered.clone());
+            async move {
+                for step in no..no + 40 {
+                    let gateway = &gateways[step % 3];
+                    drop(gateway.take(&ann, None, b"hi").now_or_never());
+                    let mut ticket = gateway.take(&ann, None, b"hi").await;
+                    assert!(used.lock().insert(ticket.nonce), "two requests have one answer");
+                    match step % 4 {
+                        0 => drop(ticket.save().now_or_never()),
+                        _ => ticket.save().await,
+                    }
+                    match step % 5 {
+                        0 => drop(ticket.finish_for_now(step % 2 == 0)),
+                        _ => drop(used.lock().remove(&ticket.nonce)),
+                    }
+                }
+            }
+        };
+        tokio::task::JoinSet::from_iter((0..8).map(client)).join_all().await;
     }
 
     #[test]

@@ -13,6 +13,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::saved;
+use super::sharing::Custody;
 
 /// For so long the judge's word that a purchase has no claim is good enough, so that a crowd of retries shares its reads.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -24,12 +25,18 @@ pub struct Prospect {
     tries_under_way: AtomicUsize,
     /// When the judge was last asked.
     asked_at: Mutex<Option<Instant>>,
+    pub custody: Arc<Custody>,
 }
 
 /// One try at a purchase, which goes on though its client has left, and the purchase's file.
 pub struct UnderWay(Arc<Prospect>, Option<PathBuf>);
 
 impl Prospect {
+    /// Of a purchase whose file is found on offer.
+    pub fn offered() -> Self {
+        Self { custody: Custody::offered().into(), ..Self::default() }
+    }
+
     /// A retry takes the highest.
     pub fn rank(&self) -> (bool, bool) {
         // In this order, a try that succeeds between the two shows in one of them.
