@@ -197,9 +197,10 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
 | [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](../README.md#known-issues) |
 | [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
-| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | No |
+| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](../README.md#known-issues) |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
+| [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | [Yes](../README.md#known-issues) |
 | [W47](bug-W47-given-up-line.md) | A line that its party had given up still answered the roll | No |
 | [W48](bug-W48-challenger-gives-up.md) | `verify --challenge` quit during a stall of the judge | No |
 | [W49](bug-W49-pruned-winner.md) | After a gap and a pruning, the explorer named a game's loser as its winner | No |

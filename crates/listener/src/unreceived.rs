@@ -134,12 +134,13 @@ mod tests {
     use std::io::Read;
     use std::sync::Arc;
 
+    use axum::{Extension, Router};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpSocket};
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::{Owner, Room};
+    use crate::{Listener, Owner, Room, Tab};
 
     const RESPONSE: [u8; 100] = [1; _];
 
@@ -176,6 +177,30 @@ mod tests {
         connection.tab().if_unreceived(|| {});
         drop(connection);
         assert_eq!(files.available_permits(), 1);
+    }
+
+    /// W42. The peer reads one byte, so the rest stays unacknowledged for as long as its socket lingers.
+    #[tokio::test]
+    async fn a_listener_that_stops_waits_for_the_fate_of_its_last_responses() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_send_buffer_size(1 << 20).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let in_doubt = Arc::new(());
+        let doubt = Arc::downgrade(&in_doubt);
+        let respond = async move |Extension(tab): Extension<Tab>| {
+            let doubt = doubt.upgrade();
+            tab.if_unreceived(|| drop(doubt));
+            vec![0u8; 32 << 10]
+        };
+        let peer = TcpSocket::new_v4().unwrap();
+        peer.set_recv_buffer_size(1).unwrap();
+        let listener = Listener::for_few(socket.listen(1).unwrap());
+        let mut peer = peer.connect(address).await.unwrap();
+        peer.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let stop = async { drop(peer.read_u8().await) };
+        crate::http::serve(listener, Router::new().fallback(respond), stop).await;
+        assert_eq!(Arc::strong_count(&in_doubt), 1, "the process would end with that in doubt");
     }
 
     fn read(peer: &mut Option<TcpStream>) {

@@ -14,11 +14,11 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, GameView, Identity, Page, Status,
-    Topics, encode,
+    AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, GameView, Identity, Page,
+    PartyKey, Status, Topics, encode,
 };
 
-use super::buying::Buying;
+use super::buying::{Buying, JUDGE_PATIENCE};
 use super::{Bought, Buyer, Failure, Purchase, Route};
 
 /// The most answers that one purchase buys in search of a right one.
@@ -108,6 +108,13 @@ impl Buyer {
                     }
                 }
                 Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
+                Err(Failure::Spent { by }) if by == self.id(&purchase) => {
+                    let (lie, server) = self.pruned_lie(by).await?;
+                    if matches!(lie, Failure::Challenged { .. }) {
+                        has_servers = purchase.servers.shun(server);
+                    }
+                    lie
+                }
                 Err(Failure::Unserved) if may_end => break,
                 Err(failure) => return Err(failure),
             };
@@ -118,6 +125,19 @@ impl Buyer {
             last_lie = Some(lie);
         }
         Err(last_lie.unwrap_or(Failure::Unserved))
+    }
+
+    /// Why an answer whose tokens are gone was given up, and its server. The chain goes on past it as it did
+    /// before, since the next answer may be paid for. Any other such answer has used its purchase up.
+    async fn pruned_lie(&self, id: AnswerId) -> Result<(Failure, PartyKey), Failure> {
+        let view = self.client.agreed_answer(AnswerRef::Id(id));
+        match self.client.patiently(JUDGE_PATIENCE, view).await.ok_or(Failure::JudgeAway)? {
+            Some(view) if matches!(view.status, Status::Overturned(_)) => {
+                Ok((Failure::Overturned, view.server))
+            }
+            Some(view) if costs_nothing(&view) => Ok((Failure::Challenged { id }, view.server)),
+            _ => Err(Failure::Spent { by: id }),
+        }
     }
 
     async fn await_audit(&self, bought: Bought, feed: &Following) -> Result<Bought, Failure> {

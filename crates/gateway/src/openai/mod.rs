@@ -46,7 +46,7 @@ pub use self::nonces::keyed_nonce;
 use self::places::Places;
 use self::request::{Endpoint, Request};
 use self::turns::Turns;
-use crate::buyer::{Bought, Buyer, Failure, JUDGE_PATIENCE};
+use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
 
 /// Room for the longest context in text.
@@ -246,7 +246,7 @@ async fn complete(
         let is_claimed = |nonce| gateway.buyer.is_spent(user.key(), nonce);
         let asking = gateway.nonces.ask_about_claims(&user, &body, is_claimed);
         let is_away = |_| ApiError::unavailable("unserved", Failure::JudgeAway);
-        tokio::time::timeout(JUDGE_PATIENCE, asking).await.map_err(is_away)?;
+        asking.await.map_err(is_away)?;
     }
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
     let ticket = gateway.nonces.take(&user, key, &body).await;

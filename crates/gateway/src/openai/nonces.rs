@@ -13,12 +13,14 @@ use std::{fs, io};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Identity, PartyKey, encode};
 
 use super::prospect::{Prospect, UnderWay};
 use super::saved;
 use super::sharing::Presence;
+use crate::buyer::JUDGE_PATIENCE;
 use crate::disk;
 
 /// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
@@ -216,12 +218,13 @@ impl Nonces {
     }
 
     /// If a request with no key could be a retry of several purchases, finds out which of them have been claimed.
+    /// It gives up on a judge that is silent, and not on one that is working through many of them.
     pub async fn ask_about_claims<F: Future<Output = bool>>(
         &self,
         user: &Identity,
         body: &[u8],
         is_claimed: impl Fn(Nonce) -> F,
-    ) {
+    ) -> Result<(), Elapsed> {
         let (fingerprint, since) = (secret_hash(user, "request", body), Instant::now());
         let same = {
             let mut state = self.0.lock();
@@ -239,8 +242,16 @@ impl Nonces {
                 let is_claimed = is_claimed(nonce);
                 async move { prospect.refresh(since, is_claimed).await }
             };
-            stream::iter(same).for_each_concurrent(ASKED_AT_ONCE, refresh).await;
+            let mut answers = stream::iter(same).map(refresh).buffer_unordered(ASKED_AT_ONCE);
+            let mut renewed_at = since;
+            while timeout(JUDGE_PATIENCE, answers.next()).await?.is_some() {
+                if renewed_at.elapsed() > JUDGE_PATIENCE {
+                    self.0.lock().renew(fingerprint);
+                    renewed_at = Instant::now();
+                }
+            }
         }
+        Ok(())
     }
 
     /// A [`ticket`](Self::ticket) for a purchase that no other gateway has taken, or one for another's.
@@ -463,11 +474,29 @@ mod tests {
         drop([(); 2].map(|()| nonces.ticket(&ann, None, b"hi")));
         for _ in 0..20 {
             let asking = nonces.ask_about_claims(&ann, b"hi", |_| std::future::pending());
-            assert!(tokio::time::timeout(Duration::from_secs(30), asking).await.is_err());
+            assert!(asking.await.is_err());
         }
         sleep(Duration::from_secs(285)).await;
         let retries = [(); 2].map(|()| nonces.ticket(&ann, None, b"hi"));
         assert!(retries.iter().all(|it| it.is_retry));
+    }
+
+    /// W35. The reads take over ten minutes in all.
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_judge_is_asked_about_every_one_of_a_thousand_purchases() {
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        tokio::spawn(nonces.count_seconds());
+        let tickets = Vec::from_iter((0..1000).map(|_| nonces.ticket(&ann, None, b"hi")));
+        let paid = tickets[990].nonce;
+        drop(tickets);
+        let is_claimed = |nonce| sleep(Duration::from_secs(10)).map(move |()| nonce == paid);
+        let another_request = async {
+            sleep(Duration::from_secs(600)).await;
+            nonces.ticket(&ann, None, b"ho")
+        };
+        let asking = nonces.ask_about_claims(&ann, b"hi", is_claimed);
+        assert!(tokio::join!(asking, another_request).0.is_ok(), "the retry is refused");
+        assert_eq!(nonces.ticket(&ann, None, b"hi").nonce, paid);
     }
 
     /// W39.

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use futures::future::Shared;
 use futures::stream::{self, BoxStream};
@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
-use tollgate_protocol::{By, Delivery, PlacedOrder, Status, Token};
+use tollgate_protocol::{By, Credits, Delivery, PlacedOrder, Status, Token};
 use tollgate_wire::market::Seller;
 
 use crate::hostile::{gateway, observed_gateway, post};
@@ -196,10 +196,14 @@ struct Served {
 
 /// It has one thread, so that no request is read while a connection is only half gone.
 async fn serve(gateway: Arc<Gateway>) -> Served {
+    serve_with_buffer(gateway, 1).await
+}
+
+async fn serve_with_buffer(gateway: Arc<Gateway>, send_bytes: u32) -> Served {
     let (report, served) = oneshot::channel();
-    let serving = async {
+    let serving = async move {
         let socket = TcpSocket::new_v4().unwrap();
-        socket.set_send_buffer_size(1).unwrap();
+        socket.set_send_buffer_size(send_bytes).unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap();
         let listener = Listener::for_many(socket.listen(8).unwrap(), 64 << 20);
@@ -311,6 +315,53 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
             assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(answers));
         }
     }
+}
+
+/// W42. The whole response is in the first gateway's socket, and most of it is unacknowledged, as when its
+/// client's close is on its way. That gateway does no more. Gives what the retry pays at the next.
+async fn retry_after_an_unacknowledged_response(is_stopping: bool) -> Credits {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let (user, other) = (square.party(PLENTY).await, square.party(PLENTY).await);
+    let start = async |observer| {
+        let gateway = observed_gateway(&square, &[("sk", &user), ("sk-2", &other)], observer).await;
+        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
+        eventually("the server answers", async || gateway.servers() == 1).await;
+        gateway
+    };
+    let to_stop = Arc::new(OnceLock::<Weak<Gateway>>::new());
+    let stopped = to_stop.clone();
+    let stop =
+        move |_: &_| stopped.get().and_then(Weak::upgrade).iter().for_each(|it| it.wind_down());
+    let first = start(Box::new(stop)).await;
+    if is_stopping {
+        to_stop.set(Arc::downgrade(&first)).unwrap();
+    }
+    let served = serve_with_buffer(first, 1 << 20).await;
+    let _client = ask(served.address, false, "HTTP/1.1 200").await;
+    // Another request's turns at that gateway's thread and disk come after those of the response.
+    let body = json!({"model": "tiny", "prompt": PROMPT}).to_string();
+    let mut later = TcpStream::connect(served.address).unwrap();
+    let head = "POST /v1/completions HTTP/1.1\r\nauthorization: Bearer sk-2";
+    write!(later, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    spawn_blocking(move || later.read_exact(&mut [0])).await.unwrap().unwrap();
+
+    let balance = square.funds(&user).await.balance;
+    let next = serve(start(Box::new(|_| {})).await).await;
+    ask(next.address, false, "\"length\"").await;
+    balance - square.funds(&user).await.balance
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_stopping_keeps_a_purchase_until_its_response_is_known_to_have_arrived() {
+    assert_eq!(retry_after_an_unacknowledged_response(true).await, Credits::ZERO);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retry has paid again")]
+async fn a_retry_with_no_key_pays_once_though_its_gateway_was_killed_as_a_close_crossed() {
+    let paid = retry_after_an_unacknowledged_response(false).await;
+    assert_eq!(paid, Credits::ZERO, "the retry has paid again");
 }
 
 /// A connection is not read while it has the start of another request. So its task does not see the close,
