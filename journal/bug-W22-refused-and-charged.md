@@ -182,14 +182,15 @@ Taking a file is one rename, and so is withdrawing an offer, so one request wins
 could be given out twice. `a_purchase_that_is_remembered_twice_goes_to_one_request` pins that, and both then passed 100 runs of 100.
 
 **On real processes.** A copy of the outside check's `gateways` gave both gateways one cache, which no fault wiped, and sent each retry to either. Six more clients asked for samples of one body, and gave up at random.
-That was one run each, with seed 681006, on the first draft. Both broke `pays-once` on those samples' claims, which the check does not know.
+That was one run each, with seed 681006. Each broke `pays-once` on those samples' claims, which the check does not know.
 
 | | Load | Purchases | Paid twice | Samples delivered | Delivered twice |
 |---|--:|--:|--:|--:|--:|
 | Without it | 85 | 1,598 | 72 | 153 | 0 |
-| With it | 103 | 1,521 | 2 | 204 | 0 |
+| With the first draft | 103 | 1,521 | 2 | 204 | 0 |
+| With it | 194 | 1,488 | 6 | 296 | 0 |
 
-The two were of clients that hung up, and were not traced.
+Those eight were of clients that hung up, and were not traced.
 
 **Cost.** A new request with no key lists the cache's `gateways/`, and every other gateway's folder in it. A failure and its retry make two renames. That was not timed.
 A file on offer ends in `.free`, which an older release does not read, so a downgrade forgets those purchases. Delete the `.lock` files then, or a newer gateway beside it would take it for dead.
