@@ -7,7 +7,7 @@ use std::fs::{self, File, TryLockError};
 use std::future::ready;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -94,25 +94,67 @@ async fn write(
 /// A backup may stall for any length of time, and another may be confirmed meanwhile.
 pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
     File::open(draft)?.sync_all()?;
-    let directory = File::open(std::path::absolute(file)?.parent().unwrap_or(file))?;
-    // Some network file systems lock no directory. There the look and the renaming are two steps.
-    // So they are if the lock is held for long, as by `flock` around this very command.
+    let file = &std::path::absolute(file)?;
+    let directory = File::open(file.parent().unwrap_or(file))?;
+    // The lock only keeps two backups from making each other fail. Some network file systems have none,
+    // and it may be held for long, as by `flock` around this very command.
     let is_held = || matches!(directory.try_lock(), Err(TryLockError::WouldBlock));
     (0..500)
         .take_while(|_| is_held())
         .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
-    let (cluster, position) = read_start(draft)?;
-    let found = match file.is_file().then(|| read_start(file)) {
-        Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => None,
-        found => found.transpose()?,
-    };
-    if let Some((_, later)) = found.filter(|found| found.0 == cluster && found.1 > position) {
-        return Err(io::Error::other(format!(
-            "it holds a backup of {later}, and this one is only of {position}; use another name"
-        )));
-    }
-    fs::rename(draft, file)?;
+    Successor::look(draft, file)?.replace(file)?;
     directory.sync_all()
+}
+
+/// A whole backup that is about to replace a file, under a name by which its rivals find it.
+///
+/// Each takes such a name, removes its rivals, and only then looks at the file. So one that stalls
+/// after its look has nothing left to rename by the time that another has replaced the file.
+struct Successor(PathBuf);
+
+impl Successor {
+    fn look(draft: &Path, file: &Path) -> io::Result<Self> {
+        let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
+        let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
+        let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
+        let ((cluster, position), successor) =
+            (read_start(draft)?, Self(file.with_file_name(&own)));
+        fs::rename(draft, &successor.0)?;
+        for entry in fs::read_dir(file.parent().unwrap_or(file))? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(|it| it.starts_with(&prefix) && it != own) {
+                match fs::remove_file(entry.path()) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removal => removal?,
+                }
+            }
+        }
+        let found = match file.is_file().then(|| read_start(file)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => None,
+            found => found.transpose()?,
+        };
+        match found.filter(|found| found.0 == cluster && found.1 > position) {
+            Some((_, later)) => Err(io::Error::other(format!(
+                "it holds a backup of {later}, and this one is only of {position}; use another name"
+            ))),
+            None => Ok(successor),
+        }
+    }
+
+    fn replace(self, file: &Path) -> io::Result<()> {
+        fs::rename(&self.0, file).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => {
+                io::Error::other("another backup to that name has overtaken this one; try again")
+            }
+            _ => error,
+        })
+    }
+}
+
+impl Drop for Successor {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.0);
+    }
 }
 
 /// Whose backup `file` is, and of which entry.
@@ -385,6 +427,24 @@ mod tests {
         assert_eq!(index_after(&other, 2), 2);
         fs::write(&file, "not a backup").unwrap();
         assert_eq!(index_after(&other, 1), 1);
+    }
+
+    /// L21.
+    #[test]
+    fn nor_does_one_that_stalls_after_its_last_look() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
+        let [draft, file, other] = ["draft", "backup", "other"].map(|name| root.path().join(name));
+        let stall = |file| {
+            save_at(&draft, FORMAT, &ours, 3);
+            Successor::look(&draft, file).unwrap()
+        };
+        let (stalled, unrelated) = (stall(&file), stall(&other));
+        save_at(&draft, FORMAT, &ours, 38);
+        keep_backup(&draft, &file).unwrap();
+        let is_confirmed = stalled.replace(&file).is_ok();
+        assert_eq!((is_confirmed, read_start(&file).unwrap().1.index), (false, 38));
+        unrelated.replace(&other).unwrap();
+        assert_eq!(fs::read_dir(&root).unwrap().count(), 2);
     }
 
     /// Starts a restore from a pipe, which stalls before the last byte of `file`. What is returned
