@@ -40,7 +40,7 @@ pub(crate) struct Epochs {
     owed: Vec<Position>,
     /// In which each replica names a leader now.
     named: Vec<Option<Named>>,
-    /// Since when a later epoch has been named, and the current one has not.
+    /// Since when another epoch has been named, and the current one has not.
     deserted_since: Option<Instant>,
     /// After so long, one witness is enough.
     patience: Duration,
@@ -123,7 +123,7 @@ impl Epochs {
         let goes_on = pulse.history.is_some_and(|it| self.goes_on(it, epoch));
         let named = pulse.leader.filter(|_| has_begun).map(|_| log);
         self.named[replica as usize] = named.map(|log| Named { log, goes_on });
-        if named > own && self.witnesses(own).count() == 0 {
+        if named.is_some() && named != own && self.witnesses(own).count() == 0 {
             self.deserted_since.get_or_insert_with(Instant::now);
         } else if named == own {
             self.deserted_since = None;
@@ -136,9 +136,9 @@ impl Epochs {
             return Age::Current;
         }
         let needed = match self.deserted_since {
+            Some(since) if since.elapsed() >= self.patience => 1,
             _ if Some(log) < own => self.named.len() / 2 + 1,
             _ if has_gone_back && log.is_undone => 1,
-            Some(since) if since.elapsed() >= self.patience => 1,
             _ => WITNESSES,
         };
         if named.is_none() || self.witnesses(named).count() < needed {

@@ -94,7 +94,7 @@ pub use os::{OUR_FORMAT, describe_footprint};
 pub use peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
-pub use rejoin::needs_salvage;
+pub use rejoin::{epoch_from, needs_salvage, refusal_to_salvage};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
 pub use state::{STRETCH_BYTES, TABLES};

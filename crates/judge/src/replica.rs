@@ -124,7 +124,8 @@ impl Replica {
     /// Opens the state and starts to rejoin. Parties are served on the calling runtime.
     pub async fn start(config: Config, mut host: Host) -> Result<Self, Stopped> {
         let (id, halt) = (config.id, Halt::default());
-        let roster = Roster::open(&config, &host, &halt)?;
+        let (leading, leadership) = watch::channel(Leadership::default());
+        let roster = Roster::open(&config, &host, &halt, leadership.clone())?;
         host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
         let ceiling = Ceiling::put_over(&mut host);
         let peers = Peers::new(host.network.clone());
@@ -138,7 +139,6 @@ impl Replica {
             raft::start(id, &host, machine.clone(), transfers.clone(), muffler.clone(), &halt)
                 .await?;
 
-        let (leading, leadership) = watch::channel(Leadership::default());
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
         let contradictions = Contradictions {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tollgate_client::News;
-use tollgate_protocol::{LogTime, Root, Topics};
+use tollgate_protocol::{LogTime, Root, TERMS_PER_EPOCH, Topics};
 
 use crate::stage::{Stage, claim, pick};
 
@@ -59,6 +59,21 @@ async fn a_client_that_reaches_only_one_replica_learns_of_a_restore_too() {
         sleep(MINUTE).await;
         stage.restore();
         timeout(2 * WINDOW, restored).await.unwrap();
+    }
+}
+
+/// L17.
+#[tokio::test(start_paused = true)]
+async fn a_client_learns_of_a_restore_into_a_lower_epoch_however_few_replicas_it_reaches() {
+    for reached in (1..=5).rev() {
+        let (stage, party) = Stage::open().await;
+        stage.restore();
+        sleep(MINUTE).await;
+        let restored = party.client().keep_to_epoch();
+        stage.edit(|script| script.frozen = (reached..5).collect());
+        sleep(MINUTE).await;
+        stage.edit(|script| script.term -= TERMS_PER_EPOCH);
+        assert!(timeout(2 * WINDOW, restored).await.is_ok(), "it reaches {reached}");
     }
 }
 

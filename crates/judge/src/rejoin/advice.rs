@@ -75,3 +75,21 @@ pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'stat
         None
     }
 }
+
+/// Why nobody can tell which of the five `reports` has the log to go on from. Wrong clocks can give a
+/// later epoch a lower number, so logs of different epochs have no order.
+pub fn refusal_to_salvage(reports: &[(ReplicaId, Report)]) -> Option<String> {
+    let logs = reports.iter().map(|(replica, report)| (replica, report.last));
+    let logs = Vec::from_iter(logs.filter(|(_, last)| *last != Position::default()));
+    logs.iter().find(|(_, last)| last.epoch() != logs[0].1.epoch())?;
+    let describe = |(replica, last): &(_, Position)| {
+        format!("replica {replica} at entry {} in epoch {}", last.index, last.epoch())
+    };
+    Some(format!(
+        "the logs end in different epochs: {}. The highest is the latest only if the hosts' clocks \
+         were right at each restore and salvage. Find out which epoch the judge last served in. Stop \
+         the replicas of every other, move their directories aside and keep them, and start them on \
+         empty ones",
+        Vec::from_iter(logs.iter().map(describe)).join(", ")
+    ))
+}

@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{REPLICAS, Signable, Signed, TERMS_PER_EPOCH};
 
+pub use self::advice::refusal_to_salvage;
 use self::advice::{SUPERSEDED, describe, refusal_to_vouch};
 pub use self::gate::needs_salvage;
 use self::gate::{
@@ -186,6 +187,11 @@ impl Rejoin {
                 "the replicas are not as the operator found them; look again",
             ));
         };
+        let ids = others(self.id).chain([self.id]);
+        let reports = Vec::from_iter(ids.zip(everyone(&own, &peers).copied()));
+        if let Some(why) = refusal_to_salvage(&reports) {
+            return Err(io::Error::other(why));
+        }
         self.begin_epoch(order.body.term).await?;
         tracing::warn!("the operator gives up the lost disks; a new epoch begins at {}", own.last);
         self.roster.make_source(disks)?;
@@ -332,12 +338,13 @@ impl Rejoin {
         self.halt.check()?;
         if (own.disk, own.excused) == (Disk::Source, None)
             && let Some(disks) = all_disks(&own, &peers)
-            && let Ok(epoch) =
+            && let Ok(clock_s) =
                 self.peers.middle_clock_s(others(self.id), Some(self.unix_time_s())).await
         {
             // With a floor it has found a judge that needs no restore, and may be following its leader.
             if self.gate().floor().is_none() {
-                own.restored = own.restored.max(epoch.saturating_mul(TERMS_PER_EPOCH));
+                let epoch = epoch_from(own.restored / TERMS_PER_EPOCH, clock_s);
+                own.restored = epoch.saturating_mul(TERMS_PER_EPOCH);
                 self.raise_term(own.restored).await?;
                 self.roster.mark(Disk::Source, own.restored)?;
             }
@@ -386,6 +393,20 @@ impl Rejoin {
                 sleep(PAUSE).await;
             }
         }
+    }
+}
+
+/// The epoch of a restore or a salvage, which must be `least` or higher, when the hosts' clocks say `clock_s`.
+///
+/// Clocks that are far behind `least` would give every restore of one backup that same epoch, and nobody
+/// could tell those apart. So their seconds move it on, by no more than right clocks soon make up for.
+pub fn epoch_from(least: u64, clock_s: u64) -> u64 {
+    const FAR_BEHIND_S: u64 = 60;
+    /// A prime, so that clocks which are whole hours apart differ.
+    const SPREAD: u64 = 4093;
+    match least > clock_s.saturating_add(FAR_BEHIND_S) {
+        true => least + clock_s % SPREAD,
+        false => least.max(clock_s),
     }
 }
 

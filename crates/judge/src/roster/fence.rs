@@ -1,10 +1,12 @@
 //! The roster, applied to every message of every call, in both directions.
 //!
 //! A call's first message each way carries the sender's roster, and so does the first after each
-//! change. A call ends as soon as either side knows that either process has been superseded.
+//! change. A call ends as soon as either side knows that either process has been superseded, or
+//! takes the other for a [stray](super::strays).
 
 use std::future::ready;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -29,16 +31,26 @@ struct Call {
     other: OnceLock<(ReplicaId, Incarnation)>,
     /// The version of the roster that it was last sent.
     told: Mutex<Option<u64>>,
+    /// The epoch of this replica's last entry, as the call began.
+    epoch: u64,
+    is_with_stray: AtomicBool,
 }
 
 impl Call {
     fn new(roster: &Arc<Roster>) -> Arc<Self> {
         let own = roster.known.borrow().own;
-        Arc::new(Self { roster: roster.clone(), own, other: OnceLock::new(), told: None.into() })
+        Arc::new(Self {
+            roster: roster.clone(),
+            own,
+            other: OnceLock::new(),
+            told: None.into(),
+            epoch: roster.last_epoch(),
+            is_with_stray: false.into(),
+        })
     }
 
     /// Reads a message's stamp, if it has one. News in it is taken up only if `is_heeded`.
-    fn hear(&self, stamp: &[u8], is_heeded: bool) -> io::Result<Option<Stamp>> {
+    fn hear(&self, stamp: &[u8], epoch: u64, is_heeded: bool) -> io::Result<Option<Stamp>> {
         if stamp.is_empty() {
             return Ok(None);
         }
@@ -46,13 +58,20 @@ impl Call {
         let sender = incarnation(&stamp, stamp.sender).ok_or(io::ErrorKind::InvalidData)?;
         self.other.get_or_init(|| (stamp.sender, sender));
         if is_heeded {
+            if self.roster.is_stray(stamp.sender, epoch) {
+                self.is_with_stray.store(true, Relaxed);
+                return Err(stray());
+            }
             self.roster.merge(&stamp)?;
         }
         Ok(Some(stamp))
     }
 
-    /// Fails if the process at either end has been superseded.
+    /// Fails if the process at either end has been superseded, or the other is a stray.
     fn check(&self) -> io::Result<()> {
+        if self.is_with_stray.load(Relaxed) {
+            return Err(stray());
+        }
         let known = self.roster.known.borrow();
         // The operator speaks to a process, whatever number that takes meanwhile.
         let own = if self.other.get().is_some() { self.own } else { known.own };
@@ -75,10 +94,14 @@ impl Call {
 
     /// Lets a response in. A peer that has not taken up this process's claim might still count its
     /// predecessor, so what it says is worth nothing.
-    fn receive(&self, response: Response) -> io::Result<Response> {
+    fn receive(&self, peer: ReplicaId, response: Response) -> io::Result<Response> {
+        if response.turns_away {
+            self.roster.handle_turning_away(peer, self.epoch);
+            return Err(io::Error::other("the peer works in a lower epoch"));
+        }
         let is_unknown = |stamp| incarnation(&stamp, self.roster.config.id) < Some(self.own);
-        if self.hear(&response.roster, true)?.is_some_and(is_unknown) || self.other.get().is_none()
-        {
+        let stamp = self.hear(&response.roster, response.epoch, true)?;
+        if stamp.is_some_and(is_unknown) || self.other.get().is_none() {
             return Err(io::Error::other("the peer has yet to hear of this process"));
         }
         self.check().map(|()| response)
@@ -86,14 +109,25 @@ impl Call {
 
     /// Lets a response out. A superseded caller gets only the roster, which tells it so.
     fn send(&self, response: io::Result<Response>) -> io::Result<Response> {
+        if self.is_with_stray.load(Relaxed) {
+            return Ok(Response { turns_away: true, ..Response::default() });
+        }
         let kind = match self.check() {
             Ok(()) => response?.kind,
             Err(why) if self.other.get().is_none() => return Err(why),
             Err(_) => None,
         };
         let roster = if self.other.get().is_some() { self.tell()? } else { Bytes::new() };
-        Ok(Response { kind, roster })
+        Ok(Response { kind, epoch: self.epoch_with(&roster), roster, turns_away: false })
     }
+
+    fn epoch_with(&self, stamp: &[u8]) -> u64 {
+        if stamp.is_empty() { 0 } else { self.epoch }
+    }
+}
+
+fn stray() -> io::Error {
+    io::Error::other("that replica's disk is of a higher epoch than the judge works in")
 }
 
 fn incarnation(stamp: &Stamp, replica: ReplicaId) -> Option<Incarnation> {
@@ -115,10 +149,14 @@ impl Network for Fenced {
         let sending = call.clone();
         let stamped = requests.scan((), move |(), request| {
             let roster = sending.check().and_then(|()| sending.tell());
-            ready(roster.ok().map(|roster| Request { roster, ..request }))
+            ready(roster.ok().map(|roster| Request {
+                epoch: sending.epoch_with(&roster),
+                roster,
+                ..request
+            }))
         });
         let responses = self.network.exchange(peer, link, stamped.boxed());
-        responses.map(move |response| call.receive(response?)).boxed()
+        responses.map(move |response| call.receive(peer, response?)).boxed()
     }
 }
 
@@ -136,7 +174,8 @@ impl Roster {
         let call = Call::new(self);
         let (hearing, sending) = (call.clone(), call.clone());
         let admitted = requests.take_while(move |request| {
-            ready(hearing.hear(&request.roster, is_heeded).and_then(|_| hearing.check()).is_ok())
+            let heard = hearing.hear(&request.roster, request.epoch, is_heeded);
+            ready(heard.and_then(|_| hearing.check()).is_ok())
         });
         let refusal = stream::once(async move { call.check().err().map(Err) }).filter_map(ready);
         serve(admitted.boxed()).chain(refusal).map(move |response| sending.send(response)).boxed()
@@ -173,8 +212,8 @@ async fn calls_that_are_open_end_both_ways_when_the_other_process_is_superseded(
     let fenced = Fenced { network, roster: own.clone() };
     let mut outgoing = fenced.exchange(1, Link::Log, stream::empty().boxed());
     let mut passes = async |roster: Bytes| {
-        ask.unbounded_send(Request { roster: roster.clone(), kind: None }).unwrap();
-        answer.unbounded_send(Response { roster, kind: None }).unwrap();
+        ask.unbounded_send(Request { roster: roster.clone(), ..<_>::default() }).unwrap();
+        answer.unbounded_send(Response { roster, ..<_>::default() }).unwrap();
         incoming.next().await;
         let is_served = std::mem::take(&mut *served.lock()) > 0;
         (is_served, outgoing.next().await.unwrap().is_ok())

@@ -22,6 +22,7 @@
 
 mod fence;
 mod incarnation;
+mod strays;
 
 use std::io;
 use std::sync::Arc;
@@ -35,9 +36,11 @@ use tollgate_wire::{REPLICAS, Relocation};
 
 pub(crate) use self::fence::Fenced;
 use self::incarnation::{Credential, Incarnation, Rank};
+use self::strays::Strays;
 use crate::halt::{Halt, Stopped};
 use crate::host::LogDisk;
 use crate::peer::Disk;
+use crate::raft::Leadership;
 use crate::{Boot, Config, Host, Position, ReplicaId};
 
 type Credentials = [Option<Credential>; REPLICAS];
@@ -123,6 +126,7 @@ pub(crate) struct Roster {
     known: watch::Sender<Known>,
     /// The last version of the record that has been flushed.
     flushed: AtomicU64,
+    strays: Strays,
 }
 
 struct Known {
@@ -152,7 +156,12 @@ impl Known {
 
 impl Roster {
     /// Reads the record, and writes nothing until this process [claims](Self::claim) its place.
-    pub fn open(config: &Config, host: &Host, halt: &Halt) -> Result<Arc<Self>, Stopped> {
+    pub fn open(
+        config: &Config,
+        host: &Host,
+        halt: &Halt,
+        leadership: watch::Receiver<Leadership>,
+    ) -> Result<Arc<Self>, Stopped> {
         let saved = host.log.record().map(|bytes| borsh::from_slice::<Record>(&bytes));
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
@@ -167,6 +176,7 @@ impl Roster {
             halt: halt.clone(),
             known: watch::Sender::new(Known { record, own, version: 0 }),
             flushed: AtomicU64::new(0),
+            strays: Strays::new(leadership),
         }))
     }
 

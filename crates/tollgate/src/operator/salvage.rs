@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use tollgate_judge::{Disk, Salvage, needs_salvage};
+use tollgate_judge::{Disk, Salvage, epoch_from, needs_salvage, refusal_to_salvage};
 use tollgate_protocol::TERMS_PER_EPOCH;
 use tollgate_wire::{REPLICAS, ReplicaId};
 
@@ -47,6 +47,9 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
         needs_salvage(&reports[0].1, &others),
         "the judge needs no salvage, and recovers by itself; see `tollgate operator wait`"
     );
+    if let Some(why) = refusal_to_salvage(&reports) {
+        bail!(why);
+    }
     let (replica, best) = reports.iter().max_by_key(|(_, it)| it.last).expect("five reports");
     ensure!(
         args.accept_loss,
@@ -58,8 +61,8 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     );
     // The lost disks may have been in a later epoch than these, but not in a later second's.
     let term = reports.iter().map(|(_, report)| report.term).max().unwrap_or_default();
-    let epoch = peers.epoch_by_clocks().await.context("cannot read all five hosts' clocks")?;
-    let epoch = epoch.max(term / TERMS_PER_EPOCH + 1);
+    let clock_s = peers.epoch_by_clocks().await.context("cannot read all five hosts' clocks")?;
+    let epoch = epoch_from(term / TERMS_PER_EPOCH + 1, clock_s);
     let order = Salvage { boot: best.boot, term: epoch.saturating_mul(TERMS_PER_EPOCH) };
     let order = operator.sign(office.cluster.genesis.cluster, order);
     patiently(peers.salvage(*replica, &order)).await??;

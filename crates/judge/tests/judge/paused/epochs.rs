@@ -1,7 +1,8 @@
-//! An epoch that the operator begins is later than all before it, and those have no say in it.
+//! An epoch that the operator begins differs from all before it, and those have no say in it.
 
 use tollgate_judge::host::LogDisk;
-use tollgate_judge::{Stopped, restore_onto};
+use tollgate_judge::{Salvage, Stopped, restore_onto};
+use tollgate_protocol::TERMS_PER_EPOCH;
 
 use super::hosts::{A_WHILE, Hosts, Start};
 use super::*;
@@ -27,25 +28,42 @@ impl Hosts {
     }
 }
 
-/// Restores one backup twice, and then starts a replica on its disk from between the two.
-async fn restore_twice(first_clocks_s: [u64; 5], second_clocks_s: [u64; 5]) {
+/// Restores one backup twice. Gives the first restore's epoch and disks too.
+async fn restored_twice(
+    first_clocks_s: [u64; 5],
+    second_clocks_s: [u64; 5],
+) -> (Hosts, [usize; 5], u64, [Start; 5]) {
     let (mut hosts, all) = Hosts::founded().await;
     let mut backup = vec![];
     hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
     let all = hosts.restore(all, &backup, first_clocks_s).await;
     assert!(hosts.issue(&all, 5000).await);
     sleep(A_WHILE).await;
-    let (first, old_disk) = (hosts.epoch(all[0]), hosts.kill(all[4]));
+    let (first, old_disks) = (hosts.epoch(all[0]), all.map(|it| hosts.kill(it)));
 
-    let mut all = hosts.restore(all, &backup, second_clocks_s).await;
+    let all = hosts.restore(all, &backup, second_clocks_s).await;
     assert!(hosts.issue(&all, 7000).await);
+    (hosts, all, first, old_disks)
+}
+
+/// Then starts a replica on its disk from between the two.
+async fn restore_twice(first_clocks_s: [u64; 5], second_clocks_s: [u64; 5]) {
+    let (hosts, all, first, [.., old_disk]) = restored_twice(first_clocks_s, second_clocks_s).await;
     assert!(hosts.epoch(all[0]) > first, "the epoch has not risen");
+    assert_stops(hosts, all, old_disk).await;
+}
+
+async fn assert_stops(mut hosts: Hosts, mut all: [usize; 5], old_disk: Start) {
     hosts.kill(all[4]);
     all[4] = hosts.start(4, old_disk).await;
     hosts.connect(&all);
     let why = timeout(A_WHILE, hosts[all[4]].replica.stopped()).await;
     assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
     hosts.assert_balance(&all[..4], 7000).await;
+    all[4] = hosts.wipe(all[4]).await;
+    all[0] = hosts.restart(all[0]).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 7000).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -62,6 +80,68 @@ async fn a_second_restore_begins_a_later_epoch_though_two_clocks_are_wrong() {
 #[should_panic(expected = "the epoch has not risen")]
 async fn a_second_restore_begins_a_later_epoch_though_every_clock_is_behind() {
     restore_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_before_a_restore_stops_though_its_epoch_is_higher() {
+    let (hosts, all, _, [.., old_disk]) = restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    assert_stops(hosts, all, old_disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old disks have shut the judge out")]
+async fn two_such_disks_shut_nobody_out() {
+    let (mut hosts, mut all, _, [_, _, _, old_disks @ ..]) =
+        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    all[3..].iter().for_each(|&it| drop(hosts.kill(it)));
+    for (id, disk) in (3..).zip(old_disks) {
+        all[id] = hosts.start(id, disk).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    assert_eq!(hosts.balance(all[0]).await, Some(7000), "the old disks have shut the judge out");
+}
+
+/// The other four start with it, so they have no leader yet and heed it.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_does_not_choose_among_disks_of_different_epochs() {
+    let (mut hosts, mut all, _, [.., old_disk]) =
+        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    hosts.kill(all[4]);
+    for process in &mut all[..4] {
+        *process = hosts.restart(*process).await;
+    }
+    all[4] = hosts.start(4, old_disk).await;
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    let salvage = async |hosts: &Hosts, process: usize| {
+        let (peers, id) = (hosts.peers(process), hosts[process].id);
+        let (boot, term) = (peers.report(id).await?.boot, (NOON_S + 1) * TERMS_PER_EPOCH);
+        peers.salvage(id, &identity(0).sign(genesis().cluster, Salvage { boot, term })).await
+    };
+    let refusal = salvage(&hosts, all[4]).await.expect_err("it has chosen").to_string();
+    assert!(refusal.contains("different epochs"), "{refusal}");
+
+    all[4] = hosts.wipe(all[4]).await;
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
+    salvage(&hosts, *source).await.unwrap();
+    hosts.assert_balance(&all, 7000).await;
+}
+
+/// The clocks were far ahead when the backup's own epoch began.
+#[tokio::test(start_paused = true)]
+async fn two_restores_of_a_backup_that_is_ahead_of_the_clocks_begin_different_epochs() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let (mut first, mut second) = (vec![], vec![]);
+    hosts.peers(0).back_up(0, genesis().cluster, &mut first).await.unwrap();
+    all = hosts.restore(all, &first, [NOON_S + 1000 * HOUR_S; 5]).await;
+    hosts.peers(all[0]).back_up(0, genesis().cluster, &mut second).await.unwrap();
+    all = hosts.restore(all, &second, [NOON_S; 5]).await;
+    let earlier = hosts.epoch(all[0]);
+    all = hosts.restore(all, &second, [NOON_S + HOUR_S; 5]).await;
+    assert_ne!(hosts.epoch(all[0]), earlier);
 }
 
 #[tokio::test(start_paused = true)]
