@@ -20,9 +20,33 @@ A newly restored disk is now made whole only by three others that are whole and 
 
 The same tester found that a replica went by the clock as it was at its start, so one that had since been set right still counted as wrong. It now reads the clock when asked: `an_epoch_goes_by_clocks_that_have_been_set`.
 
+## When the number does not rise
+
+Three wrong clocks can still lower the epoch, and no choice of number can help. Five empty disks, a backup and five clocks that have been set back are all that the first restore had,
+so the second cannot know that it is the second. A record in the operator's directory would be lost with the host, or be on another one.
+`a_second_restore_begins_a_later_epoch_though_every_clock_is_behind` is expected to fail. So less now rests on the order. Each of these tests failed without its part.
+
+| Part | What now holds | Test |
+|---|---|---|
+| Replicas | One that has a working leader takes nothing from a lone peer whose log ends in a higher epoch. That peer stops once three have turned it away. `judge::roster::strays` has the argument | `a_disk_from_before_a_restore_stops_though_its_epoch_is_higher` |
+| `salvage` | It refuses logs that end in different epochs, and names them. The operator moves the unwanted ones aside | `a_salvage_does_not_choose_among_disks_of_different_epochs` |
+| Equal epochs | Clocks that were behind the backup's epoch gave every restore of it the same number. If they are over a minute behind, their seconds now add up to 4,092 to it | `two_restores_of_a_backup_that_is_ahead_of_the_clocks` |
+| Mirrors | One whose log stands still asks the replicas for their epoch. It stops with `restored` if three name a leader in a lower one, twice running | `a_mirror_stops_and_says_so_when_the_judge_works_in_a_lower_epoch` |
+| Parties | They already followed three replicas into a lower epoch. One that reaches fewer now follows after a response window, as into a higher one | `a_client_learns_of_a_restore_into_a_lower_epoch` |
+
+**Cost.** Two new fields between replicas, which an older release ignores. A salvage takes one more step if a surviving disk had missed an epoch.
+A replica that missed a vouch and still names its old leader turns the new one away until that lapses. A mirror whose log stands still asks each replica two questions every few seconds.
+If three or four old disks are started and elect a leader, a lone right replica that then comes back stops, where it used to shut them out. Its disk is kept, and a second right one still shuts them out.
+
 ## What is left
 
-Three wrong clocks can still do it, and `a_second_restore_begins_a_later_epoch_though_every_clock_is_behind` is expected to fail. No choice of number can help. Five empty disks, a backup and five clocks that have been set back
-are all that the first restore had, so the second cannot know that it is the second. A record in the operator's directory would be lost with the host, or be on another one.
+All of it needs three wrong clocks, and a disk or a mirror from before the restore.
 
-A random name for each restore would at least tell two apart. But it would not say which should stop, and every roster, head and pulse would have to carry it. That was not tried.
+- **Two old disks, or one that starts while the judge has no leader, still shut the others out.** Two also make a right replica stop at its next start, as if it were the old one. No disk is erased, and `salvage` does not choose.
+  For two there is no rule: three of a lower epoch beside two of a higher are just what [L19](bug-L19-outvoted-by-given-up-disks.md) has, where the two are right. Likewise, one beside four that have no leader may be the only right disk.
+  `two_such_disks_shut_nobody_out` is expected to fail.
+- **A new mirror follows an upstream that stopped in the higher epoch,** and then stops itself. To drop an upstream's higher heads would also hide a true restore from a mirror that reaches no replica, so that was not built.
+  `a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch` is expected to fail.
+- **Two restores can still get one number,** if the clocks read the same second, are within a minute behind the backup's epoch both times, or by a chance of one in 4,093. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)).
+
+A random name for each restore was not built. It would tell two histories apart, as their epochs now do, but not say which should stop.

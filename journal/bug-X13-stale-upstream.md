@@ -18,3 +18,8 @@ The log before the present epoch now comes in one stretch, from one source. If t
 
 **A tester broke the first fix,** in 3 runs of 8. A restored judge makes no head until its log time passes a whole second, so a mirror that started just then was told the old epoch.
 It now also takes the epoch from each replica's first pulse. `nor_does_it_before_the_new_epoch_has_a_head` shows it.
+
+**A sound upstream with over an hour of the old epoch's log was of no use.** Its old heads filled the room that a mirror has for one source, so its connection was given up every 5 s, and its heads of the new epoch were never reached.
+A new mirror now keeps no head from before the present epoch. `it_does_so_however_long_the_old_epoch_was` failed without that.
+
+An upstream that stopped in a *higher* epoch is still followed: see [L17](bug-L17-epoch-from-one-clock.md#what-is-left).

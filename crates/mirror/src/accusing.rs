@@ -223,8 +223,8 @@ async fn file(
     status.deviants.extend(&accused);
     status.stopped = REPLICAS - status.deviants.len() < QUORUM;
     let evidence = format!("evidence-{}", status.deviants.len());
-    let told = format!("{finding} The evidence is in {evidence}.");
     status.deviation = Some(Deviation { finding, evidence: evidence.clone() });
+    let told = status.notice().expect("it has a deviation");
 
     parts.learner.flush_witness().await?;
     let after = after.unwrap_or(base.head(&parts.genesis).index);

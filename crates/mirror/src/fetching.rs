@@ -83,14 +83,15 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
         true => sources.present_epoch(parts).await.unwrap_or(0),
         false => 0,
     };
+    parts.tally.send_modify(|tally| tally.begin_in(least_epoch));
     for (turn, source) in sources.all.iter().enumerate().cycle() {
         let before = parts.tip();
         let is_standing_in = sources.has_upstream && turn > 0;
         let until = is_standing_in.then(|| Instant::now() + UPSTREAM_PAUSE);
-        let mut miss = follow(parts, source, least_epoch, until).await?;
+        let mut miss = follow(parts, source, until).await?;
         let fell_back = miss.is_none();
         if fell_back {
-            miss = follow(parts, &sources.all[0], least_epoch, None).await?;
+            miss = follow(parts, &sources.all[0], None).await?;
         }
         if parts.tip() != before {
             dead_end = DeadEnd::default();
@@ -128,17 +129,34 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns once the judge works in a lower epoch than the mirror's log ends in, as it may after a restore
+/// by wrong clocks. No head of that epoch can follow the log, so nothing else would notice.
+pub async fn mind_epoch(parts: &Parts, sources: &Sources) -> io::Result<()> {
+    let mut was_lower = false;
+    loop {
+        let tip = parts.tip();
+        sleep(RESTORE_PATIENCE / 2).await;
+        let is_lower = tip.epoch() > 0
+            && parts.tip() == tip
+            && sources.working_epoch(parts).await.is_some_and(|epoch| epoch < tip.epoch());
+        // Twice, since a replica names a deposed leader for a moment.
+        if is_lower && was_lower {
+            return accusing::stop_for_restore(parts).await;
+        }
+        was_lower = is_lower;
+    }
+}
+
 /// Takes stretches from `source` until it misses one, or `until` has passed.
 async fn follow(
     parts: &Parts,
     source: &Source,
-    least_epoch: u64,
     until: Option<Instant>,
 ) -> io::Result<Option<Miss>> {
     let mut reader = None;
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
-        let target = next_target(parts, &tip, least_epoch).await;
+        let target = next_target(parts, &tip).await;
         let reader = reader.get_or_insert_with(|| Reader {
             stream: source.read(LogRequest::Entries { after: tip.index }),
             records: VecDeque::new(),
@@ -162,10 +180,10 @@ async fn follow(
     Ok(None)
 }
 
-async fn next_target(parts: &Parts, tip: &Head, least_epoch: u64) -> Signatures {
+async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
     let mut tally = parts.tally.subscribe();
     loop {
-        if let Some(target) = tally.borrow_and_update().next_target(tip, least_epoch) {
+        if let Some(target) = tally.borrow_and_update().next_target(tip) {
             return target;
         }
         tally.changed().await.expect("the parts hold the sender");

@@ -107,6 +107,7 @@ impl Mirror {
             why = parts.learner.stopped() => return Err(io::Error::other(why)),
             () = sources.listen(parts) => {}
             result = fetching::run(parts, sources) => result?,
+            result = fetching::mind_epoch(parts, sources) => result?,
             result = checking::run(parts) => result?,
             result = snapshots::keep_base_recent(parts) => result?,
         }

@@ -78,6 +78,11 @@ impl Parts {
             tally: watch::Sender::new(tally),
             status: watch::Sender::new(status),
         };
+        // The archive may have been made anew since.
+        let (history, status) = (parts.history.clone(), parts.status.borrow().clone());
+        if let Some((history, notice)) = history.zip(status.notice()) {
+            parts.on_disk(move || history.note_deviation(notice, status.stopped)).await?;
+        }
         parts.take_up(&base).await.map(|()| parts)
     }
 

@@ -13,7 +13,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
-use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, ReplicaId};
+use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, Pulse, ReplicaId};
 
 use crate::QUORUM;
 use crate::parts::Parts;
@@ -55,12 +55,33 @@ impl Sources {
     /// The epoch of three replicas, unless they take long to agree on one. An
     /// upstream's word will not do: it has three signatures on the heads of any epoch that has been.
     pub async fn present_epoch(&self, parts: &Parts) -> Option<u64> {
+        // An epoch has no head until its log time passes a whole second, but it has pulses.
+        let epoch = |head: Head, pulse: Option<Pulse>| {
+            Some(head.epoch().max(pulse.map_or(0, |it| it.term / TERMS_PER_EPOCH)))
+        };
+        self.agreed_epoch(parts, epoch).await
+    }
+
+    /// The same of three that name a leader, and so have applied all that they ever had.
+    pub async fn working_epoch(&self, parts: &Parts) -> Option<u64> {
+        let epoch = |head: Head, pulse: Option<Pulse>| {
+            Some(head.epoch().max(pulse.filter(|it| it.leader.is_some())?.term / TERMS_PER_EPOCH))
+        };
+        self.agreed_epoch(parts, epoch).await
+    }
+
+    async fn agreed_epoch(
+        &self,
+        parts: &Parts,
+        epoch: fn(Head, Option<Pulse>) -> Option<u64>,
+    ) -> Option<u64> {
         let replicas = self.all.iter().skip(self.has_upstream.into());
-        let mut answers: FuturesUnordered<_> = replicas.map(|it| it.epoch(parts)).collect();
+        let mut answers: FuturesUnordered<_> = replicas.map(|it| it.standing(parts)).collect();
         let mut heard = BTreeSet::new();
         let agreeing = async {
             loop {
-                let (replica, epoch) = answers.next().await?;
+                let (replica, head, pulse) = answers.next().await?;
+                let Some(epoch) = epoch(head, pulse) else { continue };
                 heard.insert((epoch, replica));
                 if heard.iter().filter(|it| it.0 == epoch).count() >= QUORUM {
                     return Some(epoch);
@@ -89,13 +110,12 @@ impl Source {
         futures::stream::iter(stream).flatten().take_until(given_up).boxed()
     }
 
-    /// Says which replica this is, too. An epoch has no head until its log time passes a whole second, but it has pulses.
-    async fn epoch(&self, parts: &Parts) -> (usize, u64) {
+    /// Which replica this is, its latest head and its first pulse.
+    async fn standing(&self, parts: &Parts) -> (usize, Head, Option<Pulse>) {
         let (replica, head) = self.latest_head(parts).await;
         let pulses = self.line.borrow().as_ref().map(|judge| judge.pulses(Pace::Resting));
         let pulse = timeout(FIRST_PULSE, futures::stream::iter(pulses).flatten().next()).await;
-        let term = pulse.ok().flatten().map_or(0, |pulse| pulse.term);
-        (replica, head.epoch().max(term / TERMS_PER_EPOCH))
+        (replica, head, pulse.ok().flatten())
     }
 
     /// Asks until it has one, and says which replica has signed it.

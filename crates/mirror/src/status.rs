@@ -58,6 +58,12 @@ impl Status {
         self.signed_log_time_ms.saturating_sub(self.log_time_ms)
     }
 
+    /// What the archive tells its readers, if anything is wrong.
+    pub(crate) fn notice(&self) -> Option<String> {
+        let told = |it: &Deviation| format!("{} The evidence is in {}.", it.finding, it.evidence);
+        self.restored.then(|| Self::RESTORED.to_owned()).or(self.deviation.as_ref().map(told))
+    }
+
     /// As it was at the last deviation, which a restart must not forget.
     pub(crate) fn read(folder: &dyn Folder) -> io::Result<Self> {
         let Some(bytes) = folder.read(FILE)? else { return Ok(Self::default()) };

@@ -9,7 +9,7 @@ use crate::evidence::{is_fork, is_same_log};
 use crate::log::Signatures;
 
 /// Twice the heads that a replica keeps, so that three replicas' must overlap.
-const HEADS_PER_SOURCE: usize = 16_384;
+pub const HEADS_PER_SOURCE: usize = 16_384;
 const SNAPSHOTS_PER_SOURCE: usize = 32;
 
 /// A signature that has been checked.
@@ -28,6 +28,8 @@ pub struct Tally {
     snapshots: BTreeMap<usize, VecDeque<Vote<Snapshot>>>,
     /// Replicas that have signed something wrong. They no longer count.
     shunned: BTreeSet<usize>,
+    /// Heads of an earlier epoch are not kept.
+    least_epoch: u64,
 }
 
 impl Tally {
@@ -38,6 +40,9 @@ impl Tally {
     /// Says whether a quorum has signed that log.
     pub fn add_head(&mut self, source: usize, vote: Vote<Head>) -> bool {
         let head = vote.signed.body;
+        if head.epoch() < self.least_epoch {
+            return false;
+        }
         let votes = self.heads.entry(head.number).or_default();
         // A source that repeats itself, or a replica that signs many, must not make lookups slow.
         let is_its = |it: &&(usize, Vote<_>)| (it.0, it.1.replica) == (source, vote.replica);
@@ -66,6 +71,18 @@ impl Tally {
         });
     }
 
+    /// Drops the heads from before `epoch`, now and later. An upstream may have more of them than there
+    /// is room for, and its connection is given up while there is none.
+    pub fn begin_in(&mut self, epoch: u64) {
+        self.least_epoch = epoch;
+        self.heads.retain(|_, votes| {
+            for (source, _) in votes.extract_if(.., |it| it.1.signed.body.epoch() < epoch) {
+                *self.counts.entry(source).or_default() -= 1;
+            }
+            !votes.is_empty()
+        });
+    }
+
     pub fn shun(&mut self, replicas: impl IntoIterator<Item = usize>) {
         self.shunned.extend(replicas);
     }
@@ -74,11 +91,11 @@ impl Tally {
         self.shunned.contains(&replica)
     }
 
-    /// The first point after `tip` at which a quorum has signed one log, in `least_epoch` or later.
-    pub fn next_target(&self, tip: &Head, least_epoch: u64) -> Option<Signatures> {
+    /// The first point after `tip` at which a quorum has signed one log.
+    pub fn next_target(&self, tip: &Head) -> Option<Signatures> {
         let later = self.heads.range(tip.number + 1..).filter(|(_, votes)| votes.len() >= QUORUM);
         let heads = later.flat_map(|(_, votes)| votes).map(|(_, vote)| &vote.signed.body);
-        let heads = heads.filter(|it| it.epoch() >= least_epoch && !is_fork(tip, it));
+        let heads = heads.filter(|it| !is_fork(tip, it));
         let mut signatures = heads.map(|it| self.signatures_on(it));
         signatures.find(|signatures| signatures.len() >= QUORUM)
     }

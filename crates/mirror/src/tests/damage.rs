@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::time::timeout;
-use tollgate_protocol::{RowHasher, TERMS_PER_EPOCH, encode};
+use tollgate_archive::Archive;
+use tollgate_protocol::{Head, RowHasher, TERMS_PER_EPOCH, encode};
+use tollgate_wire::{Dial, LogPart};
 
-use super::judge::{Scripted, issue, issue_to};
+use super::judge::{Script, Scripted, issue, issue_to, sign};
 use super::{Running, copy_of};
 use crate::Status;
+use crate::tally::HEADS_PER_SOURCE;
 
 /// A mirror that has a base, and entries after it.
 async fn based() -> (Scripted, Running) {
@@ -155,6 +158,78 @@ async fn a_new_mirror_takes_the_whole_log_from_an_upstream_that_has_gone_on_into
     let (data, relay) = (tempfile::tempdir().unwrap(), whole.mirror.relay());
     let mirror = Running::start_in(data, &judge, Some(relay)).await;
     assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
+}
+
+/// X13. The upstream has signatures on more heads of the old epoch than a mirror keeps from one source.
+#[tokio::test]
+async fn it_does_so_however_long_the_old_epoch_was() {
+    let mut judge = Scripted::after(3).await;
+    let old = judge.second(issue(100)).await;
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    let heads = (0..=HEADS_PER_SOURCE as u64).map(|it| Head { number: old.number + it, ..old });
+    let mut script = judge.script.borrow().clone();
+    script.signed[0].insert(0, LogPart::Heads(heads.map(|it| sign(0, it)).collect()));
+    let upstream = Scripted::new().await;
+    upstream.script.send_replace(script);
+    // Only the upstream has the first entries, and the third signature on the new epoch's head.
+    judge.edit(|script| {
+        (script.compacted, script.pulsed_term) = (u64::MAX, Some(TERMS_PER_EPOCH));
+        script.signed[0].pop();
+        script.down = 3..5;
+    });
+    let (data, relay) = (tempfile::tempdir().unwrap(), upstream.network().dial(0).await.unwrap());
+    let mirror = Running::start_in(data, &judge, Some(relay)).await;
+    assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
+}
+
+/// A judge that was restored by clocks that were behind, and what it was before.
+async fn restored_into_a_lower_epoch() -> (Scripted, Scripted) {
+    let (mut lost, judge) = (Scripted::after(1).await, restored().await);
+    lost.term = 2 * TERMS_PER_EPOCH;
+    lost.second(issue(100)).await;
+    judge.edit(|script| (script.pulsed_term, script.leader) = (Some(judge.term), Some(0)));
+    (judge, lost)
+}
+
+/// L17.
+#[tokio::test]
+async fn a_mirror_stops_and_says_so_when_the_judge_works_in_a_lower_epoch() {
+    let (judge, lost) = restored_into_a_lower_epoch().await;
+    let mirror = Running::start(&lost).await;
+    mirror.until_level_with(&lost).await;
+    lost.script.send_replace(Script { boots: 1, ..judge.script.borrow().clone() });
+    let status = mirror.until(|it| it.stopped).await;
+    assert!(status.restored && status.deviants.is_empty(), "{status:?}");
+}
+
+/// L17.
+#[tokio::test]
+#[should_panic(expected = "it has taken the undone log")]
+async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch() {
+    let (judge, lost) = restored_into_a_lower_epoch().await;
+    let stale = Running::start(&lost).await;
+    stale.until_level_with(&lost).await;
+    let (data, relay) = (tempfile::tempdir().unwrap(), stale.mirror.relay());
+    let mirror = Running::start_in(data, &judge, Some(relay)).await;
+    let status = mirror.until(|it| it.verified > 0).await;
+    assert_eq!(status.verified, judge.last_index(), "it has taken the undone log");
+}
+
+#[tokio::test]
+async fn an_archive_that_is_made_anew_still_says_why_its_mirror_has_stopped() {
+    let (mut judge, mirror) = based().await;
+    judge.deviants = 0..5;
+    judge.second_as(issue(200), [issue(200), issue(201)]).await;
+    mirror.until(|it| it.stopped).await;
+    let data = mirror.kill().await;
+    let notice = |data: &TempDir| Archive::open(data.path()).unwrap().head.deviation;
+    let before = notice(&data).expect("it has been told");
+    let is_archive =
+        |it: &PathBuf| it.file_name().unwrap().to_str().unwrap().starts_with("archive");
+    files_under(data.path()).into_iter().filter(is_archive).try_for_each(fs::remove_file).unwrap();
+    let mirror = Running::start_in(data, &judge, None).await;
+    assert_eq!(notice(&mirror.data), Some(before));
 }
 
 fn files_under(directory: &Path) -> Vec<PathBuf> {

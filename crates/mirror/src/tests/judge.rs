@@ -70,6 +70,8 @@ pub struct Script {
     pub boots: u64,
     /// The term that a replica's one pulse names, if it sends any.
     pub pulsed_term: Option<u64>,
+    /// The leader that it names.
+    pub leader: Option<ReplicaId>,
 }
 
 struct Machine {
@@ -257,8 +259,8 @@ impl Judge for Replica {
     }
 
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        let pulse =
-            |term| Pulse { term, leader: None, now: <_>::default(), lag_ms: 0, history: None };
+        let leader = self.script.borrow().leader;
+        let pulse = |term| Pulse { term, leader, now: <_>::default(), lag_ms: 0, history: None };
         stream::iter(self.script.borrow().pulsed_term.map(pulse)).chain(stream::pending()).boxed()
     }
 
