@@ -201,6 +201,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
 | [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | [Yes](../README.md#known-issues) |
+| [W46](bug-W46-condemned-and-still-challenging.md) | A watcher that knew itself wrong still sent the challenges that had waited | No |
 | [W47](bug-W47-given-up-line.md) | A line that its party had given up still answered the roll | No |
 | [W48](bug-W48-challenger-gives-up.md) | `verify --challenge` quit during a stall of the judge | No |
 | [W49](bug-W49-pruned-winner.md) | After a gap and a pruning, the explorer named a game's loser as its winner | No |
@@ -249,6 +250,7 @@ Each says who found it. *The first survey* is the set of independent reviews of 
 | [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
 | [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](../README.md#known-issues) |
+| [X20](bug-X20-archive-without-its-warning.md) | A stopped mirror's new archive said that nothing was wrong | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

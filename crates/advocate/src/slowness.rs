@@ -54,6 +54,11 @@ impl Advocate<Prosecution> {
         }
     }
 
+    /// Gives up the challenges that wait for stake or for speed, and takes on no more. Open games go on.
+    pub fn stop_challenging(&self) {
+        self.0.shared.inboxes.call_all(Prosecution::stop_challenging);
+    }
+
     pub(crate) fn puts_off(&self, answer: AnswerNo, challengers: &[PartyNo]) -> bool {
         // Under the lock, or a recovery could take the list between the look and the entry.
         let mut put_off = self.put_off();

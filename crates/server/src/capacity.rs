@@ -107,6 +107,12 @@ impl Capacity {
         self.state.lock().pending_us = u64::MAX;
     }
 
+    /// Declares its own speed again, since another process with its key may have declared another.
+    pub async fn take_back(&self) {
+        let _turn = self.turn.lock().await;
+        let _ = self.adjust().await;
+    }
+
     /// Sets `load` aside. It waits for the judge only if the declared speed may be too low.
     pub async fn reserve(&self, load: Work) -> Result<Reservation<'_>, Full> {
         self.state.lock().reserved_us += load.0;

@@ -10,6 +10,7 @@ mod capacity;
 mod estimate;
 mod exposure;
 mod filing;
+mod listing;
 mod outbox;
 mod provider;
 mod runner;

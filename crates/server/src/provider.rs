@@ -1,21 +1,17 @@
 //! One identity under which a server sells. The OpenAI API calls it a provider too.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
 
 use crate::capacity::Capacity;
 use crate::estimate::Estimate;
+use crate::listing::Listing;
 use crate::{Config, OpenError};
-
-/// How soon an offer that the judge has refused is posted again.
-const RETRY: Duration = Duration::from_secs(10);
-/// How often it reads whether another process with its key has taken its listing.
-const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -36,7 +32,8 @@ pub(crate) struct OpenProvider {
     pub tariff: Tariff,
     pub party: Party,
     pub stake: Mutex<Estimate>,
-    pub capacity: Capacity,
+    pub capacity: Arc<Capacity>,
+    pub is_withdrawn: Arc<AtomicBool>,
     renewals: JoinHandle<()>,
 }
 
@@ -58,6 +55,7 @@ impl Provider {
         self,
         config: &Config,
         offer: Offer,
+        confined_at: Option<u64>,
     ) -> Result<OpenProvider, OpenError> {
         let client = &config.client;
         let key = self.identity.key();
@@ -72,11 +70,20 @@ impl Provider {
         }
         let capacity =
             Capacity::open(party.clone(), config.advocate.clone(), config.limits.speeds).await;
+        let (capacity, is_withdrawn) = (Arc::new(capacity), Arc::<AtomicBool>::default());
         let is_new = view.offer.as_ref() != Some(&offer);
+        let mut listing = Listing {
+            party: party.clone(),
+            offer,
+            standby: view.standby,
+            capacity: capacity.clone(),
+            version: confined_at.unwrap_or(view.offer_version),
+            is_withdrawn: is_withdrawn.clone(),
+        };
         if is_new {
-            refused(party.offer(Some(offer.clone())).await)?;
+            refused(listing.post().await)?;
         }
-        let renewals = tokio::spawn(keep_listed(party.clone(), offer, is_new));
+        let renewals = tokio::spawn(listing.keep(is_new));
         let stake = Estimate::holding(funds.stake + top_up);
         Ok(OpenProvider {
             identity: self.identity,
@@ -84,51 +91,8 @@ impl Provider {
             party,
             stake: stake.into(),
             capacity,
+            is_withdrawn,
             renewals,
         })
-    }
-}
-
-/// Posts `offer` again about halfway through each lifetime. Log time is never ahead of real time, so
-/// sleeping cannot make that late.
-async fn keep_listed(party: Party, offer: Offer, is_fresh: bool) {
-    let mut posted = if is_fresh { Ok(()) } else { party.offer(Some(offer.clone())).await };
-    // From a third to two thirds, so that servers that opened together do not renew together.
-    let (part, whole) = (256 + u32::from(party.key().0[0]), 3 * 256);
-    loop {
-        let pause = match posted {
-            Ok(()) => {
-                let terms = party.client().overview().await.terms;
-                Duration::from_millis(terms.offer_lifetime_ms) / whole * part
-            }
-            Err(refusal) => {
-                tracing::warn!(key = %party.key(), %refusal, "cannot renew the offer");
-                RETRY
-            }
-        };
-        _ = timeout(pause, until_displaced(&party, &offer)).await;
-        // An offer would undo the key's change of model, and leave it with answers to defend on both.
-        let mut has_changed = false;
-        while listing(&party).await.map_or(has_changed, |listed| listed.model != offer.model) {
-            tracing::error!(key = %party.key(), "this key has changed model; stop this process");
-            has_changed = true;
-            sleep(BETWEEN_LOOKS).await;
-        }
-        posted = party.offer(Some(offer.clone())).await;
-    }
-}
-
-async fn listing(party: &Party) -> Option<Offer> {
-    party.client().account(party.key()).await?.offer
-}
-
-/// Waits until the judge lists another offer of the party's. The process that made it may have gone since. If
-/// it has not, the two take turns, and either can sell.
-async fn until_displaced(party: &Party, offer: &Offer) {
-    loop {
-        sleep(BETWEEN_LOOKS).await;
-        if listing(party).await.is_some_and(|listed| listed != *offer) {
-            return tracing::warn!(key = %party.key(), "another process with this key has made an offer");
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! Opening for business, and finding the sale that an order belongs to.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -138,11 +139,29 @@ pub(crate) fn steering_room(config: &Config, words: u32) -> u32 {
 impl Server {
     /// Stakes and offers for each provider, and files the claims that the last run left behind.
     pub async fn open(config: Config, providers: Vec<Provider>) -> Result<Self, OpenError> {
+        Self::open_after(config, providers, None).await
+    }
+
+    /// The same for one whose process has [confined](tollgate_client::Party::confine) it at `version`.
+    /// It undoes no confinement that another process has made since.
+    pub async fn open_confined(
+        config: Config,
+        provider: Provider,
+        version: u64,
+    ) -> Result<Self, OpenError> {
+        Self::open_after(config, vec![provider], Some(version)).await
+    }
+
+    async fn open_after(
+        config: Config,
+        providers: Vec<Provider>,
+        confined_at: Option<u64>,
+    ) -> Result<Self, OpenError> {
         let open = async |provider: Provider| {
             let (name, endpoint) = (provider.name.clone(), config.endpoint.clone());
             let offer =
                 Offer { name, endpoint, model: config.manifest.root(), tariff: provider.tariff };
-            Ok((provider.identity.key(), provider.open(&config, offer).await?))
+            Ok((provider.identity.key(), provider.open(&config, offer, confined_at).await?))
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
@@ -191,6 +210,11 @@ impl Server {
             self.0.providers.values().for_each(|it| *it.capacity.speeds.lock() = speeds);
             tokio::time::sleep(start.elapsed() * REST_PER_MEASUREMENT).await;
         }
+    }
+
+    /// Whether a provider's offer has been withdrawn, or is now of another model. It posts none over that.
+    pub fn is_withdrawn(&self) -> bool {
+        self.0.providers.values().any(|it| it.is_withdrawn.load(Relaxed))
     }
 
     /// Posts its offers no more, since they would displace a successor's.

@@ -89,11 +89,6 @@ impl Account {
         Ok(())
     }
 
-    /// The model that the judge lists the party as selling.
-    pub fn listed_model(&self) -> Option<tollgate_protocol::Root> {
-        Some(self.reading.borrow().as_ref()?.view.offer.as_ref()?.model)
-    }
-
     /// Not a number until there is a reading, so that no alert takes a start for ruin.
     fn level<F: Fn(&Reading) -> f64>(&self, of: F) -> impl Fn() -> f64 + use<F> {
         let Self { reading, watched, .. } = self.clone();

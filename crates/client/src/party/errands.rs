@@ -202,15 +202,17 @@ impl Party {
     }
 
     /// Sees that no claim of the party's lands from now on, but on `model`. One with no account can have none on its way.
-    pub async fn confine(&self, model: Option<Root>) -> Result<(), Refusal> {
+    /// Gives the version of its offer that this counts as.
+    pub async fn confine(&self, model: Option<Root>) -> Result<u64, Refusal> {
         while let Some(account) = self.client().account(self.key()).await {
-            match self.act(Act::Confine { version: account.offer_version + 1, model }).await {
+            let version = account.offer_version + 1;
+            match self.act(Act::Confine { version, model }).await {
                 // The version was taken, perhaps by an offer of the party's last process.
                 Err(Refusal::Repeated) => {}
-                outcome => return outcome.map(drop),
+                outcome => return outcome.map(|_| version),
             }
         }
-        Ok(())
+        Ok(0)
     }
 
     /// Sees that the party's declared speed is `speed`.

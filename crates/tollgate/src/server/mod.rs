@@ -111,7 +111,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         publish_defence(probes, &advocate);
         // A claim of the key's last process may have been on its way at the first check.
         let sold = (!args.retire).then(|| manifest.root());
-        party.confine(sold).await.context("cannot shut out the last process's claims")?;
+        let confined_at =
+            party.confine(sold).await.context("cannot shut out the last process's claims")?;
         obligations.check(&manifest, args.retire).await?;
         party.name_standby(args.standby).await.context("cannot name the standby")?;
         let overview = client.overview().await;
@@ -131,6 +132,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             runner,
             account,
             endpoint,
+            confined_at,
             speeds,
             has_standby: args.standby.is_some(),
             soundness: soundness.clone(),

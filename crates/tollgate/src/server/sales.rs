@@ -42,6 +42,8 @@ pub struct Sales {
     pub account: Account,
     pub listen: SocketAddr,
     pub endpoint: String,
+    /// The version of its offer that this process's confinement counts as.
+    pub confined_at: u64,
     pub data: PathBuf,
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
@@ -155,7 +157,7 @@ impl Sales {
             limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };
-        let server = Server::open(config, vec![self.provider.clone()]).await?;
+        let server = Server::open_confined(config, self.provider.clone(), self.confined_at).await?;
         self.account.refresh();
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
@@ -204,14 +206,15 @@ impl Meters {
             if let Some(why) = engine.device_failure() {
                 return Err(format!("defending, but not selling: {why}"));
             }
-            if let Some(why) = server.borrow().as_ref().map_err(String::clone)?.why_full() {
+            let server = server.borrow().clone()?;
+            if let Some(why) = server.why_full() {
                 return Err(format!("defending, but not selling: {why}"));
             }
-            account.readiness()?;
-            match account.listed_model().is_some_and(|listed| listed != engine.model().root()) {
-                true => Err("defending, but not selling: this key has changed model".to_owned()),
-                false => Ok(()),
+            if server.is_withdrawn() {
+                let why = "this key has changed model, or withdrawn its offer";
+                return Err(format!("defending, but not selling: {why}"));
             }
+            account.readiness()
         });
         meters
     }

@@ -165,6 +165,11 @@ async fn start(
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
+    let (judged, stopping) = (soundness.clone(), advocate.clone());
+    tokio::spawn(async move {
+        judged.condemned().await;
+        stopping.stop_challenging();
+    });
 
     let accuse = Arc::new(accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes));
     let is_in_share = secret_share(party.identity(), args.share);

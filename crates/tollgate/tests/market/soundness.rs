@@ -1,13 +1,14 @@
 //! A party that the judge shows to be wrong stakes nothing more, and says so. Its key does the wrong
 //! thing from outside, which to the process looks just like a fault of its own.
 
+use rustix::process::Signal;
 use tollgate_cluster::Layout;
-use tollgate_protocol::{Act, AnswerRef};
+use tollgate_protocol::{Act, AnswerRef, Refusal, Terms};
 use tollgate_wire::read_key;
 
 use crate::by_hand::Hand;
 use crate::games::verdict;
-use crate::local::{Local, eventually, get};
+use crate::local::{Local, eventually, get, signal};
 use crate::restores::wait_for_bookmark;
 
 fn hand_of(local: &Local, node: &str) -> Hand {
@@ -52,6 +53,57 @@ fn a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more() {
         get(&url).filter(|(_, metrics)| metrics.contains("tollgate_watcher_unchallenged_total 1"))
     });
     assert!(view(lie).games.items.is_empty());
+}
+
+#[test]
+fn nor_does_it_challenge_a_lie_that_was_waiting_for_stake() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--challenge-window 1h");
+    let (watcher, cheater) = (hand_of(&local, "watcher-0"), Hand::join(&local));
+    let Hand { party: operator, runtime, .. } = hand_of(&local, "operator");
+    let (client, right) = (operator.client(), local.buy("server-0"));
+    let terms = runtime.block_on(client.overview()).terms;
+    let funds = runtime.block_on(client.account(watcher.party.key())).unwrap().funds;
+    let too_much = funds.stake + funds.locked + funds.balance + terms.min_stake;
+    let demand = |version, min_stake| {
+        let terms = Box::new(Terms { min_stake, ..terms });
+        let outcome = runtime.block_on(operator.act(Act::Amend { version, terms }));
+        assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
+    };
+    let wait_a_window = || {
+        let later = client.now().after(client.genesis().settings.response_window_ms);
+        runtime.block_on(client.clock().wait_for(|now| *now > later)).unwrap();
+    };
+    demand(1, too_much);
+    let lie = cheater.cheat(&local).id;
+    let url = format!("{}/metrics", local.node("watcher-0").http);
+    eventually("its challenge is refused", || {
+        get(&url).filter(|(_, metrics)| !metrics.contains("tollgate_watcher_refusals_total 0"))
+    });
+
+    // It sleeps while its key has the stake to lose a game.
+    signal(local.node("watcher-0").pid, Signal::STOP);
+    wait_a_window();
+    demand(2, terms.min_stake);
+    watcher.challenge(&right).play_along();
+    demand(3, too_much);
+    signal(local.node("watcher-0").pid, Signal::CONT);
+    wait_until_it_says(&local, "watcher-0", "lost a game on a step");
+    wait_a_window();
+    demand(4, terms.min_stake);
+    (0..2).for_each(|_| wait_a_window());
+    let view = runtime.block_on(client.answer(AnswerRef::Id(lie))).unwrap();
+    assert!(view.games.items.is_empty(), "it has staked again");
+}
+
+/// X16.
+#[test]
+fn a_server_whose_key_has_retired_elsewhere_says_that_it_is_not_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--challenge-window 1h");
+    let Hand { party, runtime, .. } = hand_of(&local, "server-0");
+    runtime.block_on(party.confine(None)).unwrap();
+    wait_until_it_says(&local, "server-0", "withdrawn its offer");
 }
 
 /// As when the last process exited for its weights, and left games that cannot be won.

@@ -50,6 +50,7 @@ pub struct Prosecution {
     /// For each party.
     parked: Vec<Parked>,
     parked_seen_at: LogTime,
+    has_stopped_challenging: bool,
     /// The parties whose games have ended, perhaps by timeout, on answers that may still be pending.
     unfinished: FxHashMap<AnswerNo, Vec<PartyNo>>,
     /// A time by which the judge has shown such games to be over. The feed may be far behind it.
@@ -78,6 +79,7 @@ impl Prosecution {
             shuffle: Shuffle::new(challengers.first(), &settings),
             parked: challengers.iter().map(|_| Parked::default()).collect(),
             parked_seen_at: LogTime(0),
+            has_stopped_challenging: false,
             unfinished: FxHashMap::default(),
             lost_by: LogTime(0),
             audits: Audits::new(challengers.len()),
@@ -97,7 +99,7 @@ impl Prosecution {
     /// Has each of `parties` challenge an answer, and keep trying while its window is open. Each
     /// offers the user a refund out of its balance.
     pub fn challenge(&mut self, transcript: &Transcript, parties: &[PartyNo]) {
-        if parties.is_empty() {
+        if parties.is_empty() || self.has_stopped_challenging {
             return;
         }
         let whole = self.planner.course().whole(transcript.lengths());
@@ -106,7 +108,14 @@ impl Prosecution {
 
     /// Whether challenges that have been refused for want of stake stay where they are, whatever comes free.
     pub fn keep_parked(&mut self, is_shut: bool) {
+        let is_shut = is_shut || self.has_stopped_challenging;
         self.parked.iter_mut().for_each(|parked| parked.is_shut = is_shut);
+    }
+
+    /// Takes on no more challenges, and keeps those that are parked for good. Open games go on.
+    pub fn stop_challenging(&mut self) {
+        self.has_stopped_challenging = true;
+        self.keep_parked(true);
     }
 
     /// Queues a challenge for each of `parties` that has no game on the answer.

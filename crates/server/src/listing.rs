@@ -1,0 +1,117 @@
+//! Keeping an offer listed, beside any other process that has the same key.
+//!
+//! An offer confines the key to its model. After another process has changed the model or retired, that
+//! would let claims land which nobody defends. So an offer is posted only over one of the same model, or
+//! over this process's own last word. It names the very next version, so nothing can come in between.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tollgate_client::Party;
+use tollgate_protocol::{AccountView, Act, Offer, PartyKey, Refusal};
+
+use crate::capacity::Capacity;
+
+/// How soon an offer that the judge has refused is posted again.
+const RETRY: Duration = Duration::from_secs(10);
+/// How often it reads whether another process with its key has taken its listing.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
+
+pub(crate) struct Listing {
+    pub party: Party,
+    pub offer: Offer,
+    /// The standby that was named when it opened.
+    pub standby: Option<PartyKey>,
+    pub capacity: Arc<Capacity>,
+    /// That of this process's last offer, or of its confinement.
+    pub version: u64,
+    pub is_withdrawn: Arc<AtomicBool>,
+}
+
+impl Listing {
+    /// Posts the offer about halfway through each lifetime. Log time is never ahead of real time, so
+    /// sleeping cannot make that late.
+    pub async fn keep(mut self, is_fresh: bool) {
+        let mut posted = if is_fresh { Ok(()) } else { self.post().await };
+        let key = self.party.key();
+        // From a third to two thirds, so that servers that opened together do not renew together.
+        let (part, whole) = (256 + u32::from(key.0[0]), 3 * 256);
+        loop {
+            let pause = match posted {
+                Ok(()) => {
+                    let terms = self.party.client().overview().await.terms;
+                    Duration::from_millis(terms.offer_lifetime_ms) / whole * part
+                }
+                Err(refusal) => {
+                    tracing::warn!(%key, %refusal, "cannot renew the offer");
+                    RETRY
+                }
+            };
+            _ = timeout(pause, self.until_displaced()).await;
+            posted = self.post().await;
+        }
+    }
+
+    /// Posts the offer, unless it has been withdrawn or is of another model now.
+    pub async fn post(&mut self) -> Result<(), Refusal> {
+        let (mut is_posted, mut was_displaced) = (false, false);
+        loop {
+            let Some(account) = self.account().await.filter(|it| self.may_replace(it)) else {
+                if !self.is_withdrawn.swap(true, Relaxed) {
+                    tracing::error!(
+                        key = %self.party.key(),
+                        "this key has changed model or withdrawn its offer; stop this process, or \
+                         start it again if it is to sell"
+                    );
+                }
+                return Ok(());
+            };
+            let version = account.offer_version;
+            if is_posted && account.offer.as_ref() == Some(&self.offer) {
+                self.version = version;
+                break;
+            }
+            was_displaced |= version != self.version;
+            let offer = Some(Box::new(self.offer.clone()));
+            match self.party.act(Act::Offer { version: version + 1, offer }).await {
+                // The version was taken, by this offer or by another: look again.
+                Err(Refusal::Repeated) => is_posted = true,
+                Err(refusal) => return Err(refusal),
+                Ok(_) => {
+                    self.version = version + 1;
+                    break;
+                }
+            }
+        }
+        self.is_withdrawn.store(false, Relaxed);
+        if was_displaced {
+            self.party.name_standby(self.standby).await?;
+            self.capacity.take_back().await;
+        }
+        Ok(())
+    }
+
+    fn may_replace(&self, account: &AccountView) -> bool {
+        account.offer_version == self.version
+            || account.offer.as_ref().is_some_and(|listed| listed.model == self.offer.model)
+    }
+
+    async fn account(&self) -> Option<AccountView> {
+        self.party.client().account(self.party.key()).await
+    }
+
+    /// Waits until another process has had the last word. That one may have gone since. If it has not,
+    /// the two take turns, and either can sell.
+    async fn until_displaced(&self) {
+        loop {
+            sleep(BETWEEN_LOOKS).await;
+            let account = self.account().await.filter(|it| it.offer_version != self.version);
+            if account.is_some_and(|it| self.may_replace(&it) || !self.is_withdrawn.load(Relaxed)) {
+                let key = self.party.key();
+                return tracing::warn!(%key, "another process with this key has changed its offer");
+            }
+        }
+    }
+}
