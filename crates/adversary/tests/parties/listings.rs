@@ -3,7 +3,7 @@
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use tollgate_player::manifest;
-use tollgate_protocol::{AccountView, Act, Offer, PartyKey, Root, Settings, Speed, Terms};
+use tollgate_protocol::{AccountView, Act, Offer, PartyKey, Refusal, Root, Settings, Speed, Terms};
 use tollgate_server::Server;
 use tollgate_vm::tokens_root;
 
@@ -14,7 +14,8 @@ use crate::town::{TINY, Town, setup};
 async fn town() -> (Town, Root) {
     let town = Town::new(Settings::default(), vec![]).await;
     let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..town.client.overview().await.terms });
-    town.operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    let outcome = town.operator.act(Act::Amend { version: 1, terms }).await;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
     let mut other = manifest(&TINY, "other");
     other.image.root = tokens_root(&[1]);
     town.operator.register(other.clone()).await.unwrap();
