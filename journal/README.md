@@ -128,6 +128,7 @@ and [rejoining](rejoining.md).
 
 One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. [bugs](bugs.md) has the earlier ones.
 Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
+A few commits that these files and the benchmarks name, such as `7467c958` and `d5d885da`, were drafts, and are not in the history. Those two lay between `551bab3a` and `321886f3`.
 
 | | | Is any of it open? |
 |---|---|---|
