@@ -14,3 +14,9 @@ A longer limit on every call would have slowed the return after a cut, since TCP
 **Test.** client `a_party_on_a_slow_link_connects` has round trips of 1.1 and 3 s, and fails without the fix.
 
 **Cost.** A party with no sound line may have two calls to a replica under way, in place of one. A replica allows a handshake 10 s, so a round trip must still be under about 5 s.
+
+## A tester's attack
+
+The first cases held, in three runs. But when every party's round trip rose to 2.5 s, right answers still fell: 16 to 19 in each of three runs, against 32 in one before the fix.
+An old connection that [spoke again](bug-W47-given-up-line.md) was allowed only 2 s for its first pulse, since it had once been quick to make. It is now allowed twice as long as its last pulse took, up to 10 s.
+`a_party_takes_up_its_old_line_again_though_its_link_has_become_slow` fails without that, and the tester's scenario then held, in one run.

@@ -46,7 +46,7 @@ type Awaited = BoxFuture<'static, Option<Connection>>;
 
 struct Connection {
     judge: Arc<dyn Judge>,
-    /// How long it took to make. A first pulse may be as slow.
+    /// How long it took to make, or two of its round trips. A first pulse may be as slow.
     dial_time: Duration,
 }
 
@@ -129,7 +129,14 @@ impl Slot {
             Ended::Closed => None,
             Ended::Silent(connection) => {
                 let mut pulses = connection.judge.pulses(Pace::Resting);
-                self.silent = Some(async move { pulses.next().await.map(|_| connection) }.boxed());
+                let wake = async move {
+                    let asked_at = Instant::now();
+                    pulses.next().await?;
+                    // Its link may have become slow.
+                    let dial_time = LATE_DIAL_TIMEOUT.min(2 * asked_at.elapsed());
+                    Some(Connection { dial_time, ..connection })
+                };
+                self.silent = Some(wake.boxed());
                 None
             }
             Ended::Refused(error) => Some(error),

@@ -149,6 +149,16 @@ async fn a_party_on_a_slow_link_connects() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_party_takes_up_its_old_line_again_though_its_link_has_become_slow() {
+    let ((stage, party), trip) = (Stage::open().await, Duration::from_millis(2500));
+    stage.edit(|script| (script.refuses_calls, script.frozen) = (Some(false), (0..5).collect()));
+    sleep(2 * trip).await;
+    stage.edit(|script| (script.slow_trip, script.frozen) = (trip, vec![]));
+    let outcome = tokio::time::timeout(8 * trip, party.act(pick(0))).await;
+    assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+}
+
 /// L24. A rival has always just put back what this party wants changed.
 #[tokio::test(start_paused = true)]
 async fn a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect() {
