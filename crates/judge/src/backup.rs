@@ -24,9 +24,12 @@ use crate::peer::{Peers, QUORUM, snapshot, unexpected};
 use crate::proto::{Nothing, SnapshotPart, request, response};
 use crate::rejoin::NOBODY;
 use crate::roster::Record;
+use crate::state::Milestones;
 use crate::{Position, ReplicaId};
 
 const MAGIC: &[u8; 18] = b"tollgate backup 1\n";
+/// How a backup of any release begins.
+const ANY_MAGIC: &[u8] = b"tollgate backup ";
 /// How much longer replicas may take to hash their rows than one took to send them.
 const HASHING_PATIENCE: Duration = Duration::from_secs(3600);
 /// An empty file that is in a data directory from the start of a restore until it has succeeded.
@@ -89,7 +92,8 @@ async fn write(
     Err(io::Error::other("the replica stopped before it had sent everything"))
 }
 
-/// Gives the whole backup in `draft` the name `file`, unless that would replace a later one.
+/// Gives the whole backup in `draft` the name `file`, unless that would replace a later one,
+/// one of a log that the judge has lost, or a file that is no backup.
 ///
 /// A backup may stall for any length of time, and another may be confirmed meanwhile.
 pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
@@ -117,8 +121,8 @@ impl Successor {
         let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
         let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
-        let ((cluster, position), successor) =
-            (read_start(draft)?, Self(file.with_file_name(&own)));
+        let new = read_start(draft)?;
+        let successor = Self(file.with_file_name(&own));
         fs::rename(draft, &successor.0)?;
         for entry in fs::read_dir(file.parent().unwrap_or(file))? {
             let entry = entry?;
@@ -129,16 +133,19 @@ impl Successor {
                 }
             }
         }
-        let found = match file.is_file().then(|| read_start(file)) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => None,
-            found => found.transpose()?,
+        let why = match earlier_backup(file)?.filter(|found| found.cluster == new.cluster) {
+            Some(found) if found.position > new.position => format!(
+                "it holds a backup of {}, and this one is only of {}",
+                found.position, new.position
+            ),
+            Some(found) if new.milestones.rule_out(&found.milestones) => format!(
+                "it holds a backup of {}, and the judge no longer has that log: it has been \
+                 founded anew on empty disks, or has gone back. Keep that file",
+                found.position
+            ),
+            _ => return Ok(successor),
         };
-        match found.filter(|found| found.0 == cluster && found.1 > position) {
-            Some((_, later)) => Err(io::Error::other(format!(
-                "it holds a backup of {later}, and this one is only of {position}; use another name"
-            ))),
-            None => Ok(successor),
-        }
+        Err(io::Error::other(format!("{why}; use another name")))
     }
 
     fn replace(self, file: &Path) -> io::Result<()> {
@@ -157,16 +164,53 @@ impl Drop for Successor {
     }
 }
 
-/// Whose backup `file` is, and of which entry.
-fn read_start(file: &Path) -> io::Result<(ClusterId, Position)> {
-    let mut file = File::open(file)?;
+/// What the first parts of a backup say.
+struct Start {
+    cluster: ClusterId,
+    position: Position,
+    milestones: Milestones,
+}
+
+/// The backup at `file`, if there is one that this release can read. Fails if anything else than a
+/// backup or an empty file is there: it may be a key.
+fn earlier_backup(file: &Path) -> io::Result<Option<Start>> {
+    let metadata = match fs::metadata(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        metadata => metadata?,
+    };
+    let mut first = vec![];
+    if metadata.is_file() {
+        File::open(file)?.take(ANY_MAGIC.len() as u64).read_to_end(&mut first)?;
+    }
+    if !metadata.is_file() || !first.is_empty() && first != ANY_MAGIC {
+        return Err(io::Error::other("what is there is not a backup; use another name"));
+    }
+    match read_start(file) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        start => start.map(Some),
+    }
+}
+
+fn read_start(file: &Path) -> io::Result<Start> {
+    let (mut file, mut hasher) = (File::open(file)?, blake3::Hasher::new());
     if take(&mut file)? != *MAGIC {
         return Err(damaged());
     }
     let cluster = ClusterId(take(&mut file)?);
-    let part = read_part(&mut file, &mut blake3::Hasher::new())?;
+    let mut part = read_part(&mut file, &mut hasher)?;
     let at = part.position.or(part.end.and_then(|end| end.position)).ok_or_else(damaged)?;
-    Ok((cluster, Position { term: at.term, index: at.index }))
+    let position = Position { term: at.term, index: at.index };
+    // Tables come in order.
+    let milestones = loop {
+        let is_last =
+            part.end.is_some() || part.rows.iter().any(|it| it.table > Table::Singles as u32);
+        let mut rows = part.rows.into_iter().filter_map(snapshot::row);
+        match rows.find_map(|row| Milestones::in_row(&row)) {
+            None if !is_last => part = read_part(&mut file, &mut hasher)?,
+            found => break found.unwrap_or_default(),
+        }
+    };
+    Ok(Start { cluster, position, milestones })
 }
 
 /// Makes `data` a replica's disk that holds the backup in `file`. It must be empty, or hold a
@@ -418,15 +462,13 @@ mod tests {
         let index_after = |genesis, index| {
             save_at(&draft, FORMAT, genesis, index);
             let is_confirmed = keep_backup(&draft, &file).is_ok();
-            let (_, kept) = read_start(&file).unwrap();
+            let kept = read_start(&file).unwrap().position;
             assert_eq!(is_confirmed, kept.index == index);
             kept.index
         };
         assert_eq!([5, 5, 9, 7].map(|index| index_after(&ours, index)), [5, 5, 9, 9]);
         let other = genesis();
         assert_eq!(index_after(&other, 2), 2);
-        fs::write(&file, "not a backup").unwrap();
-        assert_eq!(index_after(&other, 1), 1);
     }
 
     /// L21.
@@ -442,9 +484,29 @@ mod tests {
         save_at(&draft, FORMAT, &ours, 38);
         keep_backup(&draft, &file).unwrap();
         let is_confirmed = stalled.replace(&file).is_ok();
-        assert_eq!((is_confirmed, read_start(&file).unwrap().1.index), (false, 38));
+        assert_eq!((is_confirmed, read_start(&file).unwrap().position.index), (false, 38));
         unrelated.replace(&other).unwrap();
         assert_eq!(fs::read_dir(&root).unwrap().count(), 2);
+    }
+
+    /// L25.
+    #[test]
+    fn a_backup_replaces_no_file_but_a_backup_or_an_empty_one() {
+        let root = tempfile::tempdir().unwrap();
+        let [draft, file] = ["draft", "file"].map(|name| root.path().join(name));
+        for (there, is_replaced) in [
+            ("version = 1\nkey = \"00\"\n", false),
+            ("t", false),
+            ("", true),
+            ("tollgate backup 1\ncut short", true),
+            ("tollgate backup 0\n", true),
+        ] {
+            fs::write(&file, there).unwrap();
+            save(&draft, FORMAT, &genesis());
+            assert_eq!(keep_backup(&draft, &file).is_ok(), is_replaced, "{there}");
+            assert_eq!(fs::read(&file).unwrap() != there.as_bytes(), is_replaced);
+            assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
+        }
     }
 
     /// Starts a restore from a pipe, which stalls before the last byte of `file`. What is returned

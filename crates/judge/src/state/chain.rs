@@ -118,6 +118,25 @@ pub fn head_in(row: &Row) -> Option<Head> {
     is_head.then(|| borsh::from_slice(&row.value).ok())?
 }
 
+/// The milestones of a log, oldest first, as a backup has them.
+#[derive(Default)]
+pub struct Milestones(VecDeque<(u64, u32)>);
+
+impl Milestones {
+    /// Those that a row of a snapshot holds, if it holds them.
+    pub fn in_row(row: &Row) -> Option<Self> {
+        let is_chain = row.table == Table::Singles as TableNo && row.key == CHAIN_ROW;
+        let chain: Chain = is_chain.then(|| borsh::from_slice(&row.value).ok())??;
+        Some(Self(chain.milestones))
+    }
+
+    /// Whether this log is sure not to have come by the last of the `earlier` ones.
+    pub fn rule_out(&self, earlier: &Self) -> bool {
+        let (Some(oldest), Some(last)) = (self.0.front(), earlier.0.back()) else { return false };
+        oldest.0 <= last.0 && !self.0.contains(last)
+    }
+}
+
 fn head_row(number: u64) -> Vec<u8> {
     [CHAIN_ROW, &(number % KEPT_HEADS).to_be_bytes()].concat()
 }

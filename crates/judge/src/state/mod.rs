@@ -34,7 +34,7 @@ pub use self::chain::STRETCH_BYTES;
 use tollgate_wire::History;
 
 use self::chain::{Chain, Heads};
-pub(crate) use self::chain::{HEAD_PERIOD_MS, head_in};
+pub(crate) use self::chain::{HEAD_PERIOD_MS, Milestones, head_in};
 pub(crate) use self::checkpoint::Checkpoint;
 pub(crate) use self::command::Command;
 use self::hashing::Hashes;

@@ -13,7 +13,7 @@ use crate::output::Output;
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to save it. A file that is there is replaced only once the new one is whole, and never by an earlier one
+    /// Where to save it. Only an earlier backup is replaced, and only once the new one is whole
     file: PathBuf,
 }
 
