@@ -156,6 +156,10 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L22](bug-L22-vouch-for-a-restore.md) | A `vouch` for restored disks took the epoch back | No |
 | [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](../README.md#known-issues) |
 | [L24](bug-L24-amended-twice.md) | A paused `operator audits` amended twice, and undid a later command | No |
+| [L25](bug-L25-backup-over-a-key.md) | A backup replaced a key file | No |
+| [L26](bug-L26-three-that-wake.md) | Three replicas that were given up woke, and confirmed a write | [Yes](../README.md#known-issues) |
+| [L27](bug-L27-backup-of-an-accident.md) | A judge that was founded by accident replaced the lost one's backup | No |
+| [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
@@ -252,6 +256,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
 | [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](../README.md#known-issues) |
 | [X20](bug-X20-archive-without-its-warning.md) | A stopped mirror's new archive said that nothing was wrong | No |
+| [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

@@ -4,34 +4,57 @@
 //! notice: it takes all that it has committed to match any leader's log, and would put the new
 //! history on top of the old. So whatever contradicts a committed entry is refused here. The replica
 //! stops only if two peers' own logs bear the contradiction out, since one may be lying.
+//!
+//! After a restart Raft knows only that the checkpoint is committed. The log's own ticks show more.
 
 use std::io;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::OnceCell;
+use tollgate_protocol::TERMS_PER_EPOCH;
+use tollgate_rules::Entry;
 
 use crate::halt::{Halt, Stopped};
+use crate::host::{LogDisk, Pool};
 use crate::peer::{Peers, others};
 use crate::raft::{self, Raft};
-use crate::state::Machine;
-use crate::{Position, ReplicaId};
+use crate::state::{Command, Machine};
+use crate::ticker::most_in_flight_ms;
+use crate::{Host, Position, ReplicaId};
 
 const WITNESSES: usize = 2;
 
 #[derive(Clone)]
 pub(crate) struct Contradictions {
-    pub id: ReplicaId,
-    pub raft: Raft,
-    pub peers: Peers,
-    pub machine: Arc<Machine>,
-    pub halt: Halt,
+    id: ReplicaId,
+    raft: Raft,
+    peers: Peers,
+    machine: Arc<Machine>,
+    host: Host,
+    halt: Halt,
+    /// See [`shown_committed`]. It is read when a later epoch first calls.
+    shown: Arc<OnceCell<Position>>,
 }
 
 impl Contradictions {
+    pub fn new(id: ReplicaId, host: &Host, raft: Raft, machine: Arc<Machine>, halt: &Halt) -> Self {
+        let peers = Peers::new(host.network.clone());
+        Self {
+            id,
+            raft,
+            peers,
+            machine,
+            host: host.clone(),
+            halt: halt.clone(),
+            shown: Arc::default(),
+        }
+    }
+
     /// Fails if the leader of `term`, whose log has `entries`, lacks an entry that is committed here.
     pub async fn check(&self, term: u64, entries: &[Position]) -> io::Result<()> {
-        let (current_term, committed) = self.term_and_committed();
+        let (current_term, committed) = self.term_and_committed(term).await?;
         // A deposed leader may well lack it, and Raft turns that one away.
         if term < current_term || !entries.iter().any(|&it| it.is_at_odds_with(committed)) {
             return Ok(());
@@ -44,18 +67,28 @@ impl Contradictions {
     /// would take the place of the only record of what that epoch has undone.
     pub async fn check_snapshot(&self, term: u64, last: Position) -> io::Result<()> {
         self.check(term, &[last]).await?;
-        let (_, committed) = self.term_and_committed();
+        let (_, committed) = self.term_and_committed(term).await?;
         if committed != Position::default() && committed.epoch() < last.epoch() {
             self.stop_if_undone(committed).await?;
         }
         Ok(())
     }
 
-    fn term_and_committed(&self) -> (u64, Position) {
+    /// Only the leader of a later epoch can lack a committed entry, so the log is read only for such a `term`.
+    async fn term_and_committed(&self, term: u64) -> io::Result<(u64, Position)> {
+        let last = self.host.log.state().last;
+        if last != Position::default() && last.epoch() < term / TERMS_PER_EPOCH {
+            let (log, machine) = (self.host.log.clone(), self.machine.clone());
+            let in_flight_ms = most_in_flight_ms(machine.genesis.settings.max_tick_ms);
+            let read = move || shown_committed(&*log, machine.applied(), in_flight_ms);
+            let reading = async || self.halt.disk(self.host.cpu.run(Pool::Log, read).await?);
+            self.shown.get_or_try_init(reading).await?;
+        }
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let committed = metrics.local_committed.max(metrics.last_applied);
-        (metrics.current_term, committed.map(raft::position).unwrap_or_default())
+        let committed = committed.map(raft::position).max(self.shown.get().copied());
+        Ok((metrics.current_term, committed.unwrap_or_default()))
     }
 
     async fn stop_if_undone(&self, committed: Position) -> io::Result<()> {
@@ -76,6 +109,31 @@ impl Contradictions {
         });
         Ok(answer.await.map_err(io::Error::other)? || self.machine.history().rules_out(entry))
     }
+}
+
+/// The last entry of `log` that its leader must have seen committed, since it went on to tick for more
+/// than can be `in_flight_ms`. If there is none after `applied`, it is that one.
+fn shown_committed(
+    log: &dyn LogDisk,
+    applied: Position,
+    in_flight_ms: u64,
+) -> io::Result<Position> {
+    let (mut term, mut ticked_ms) = (0, 0u64);
+    for index in (applied.index + 1..=log.state().last.index).rev() {
+        let Some(entry) = log.read(index..index + 1, usize::MAX)?.pop() else { break };
+        if std::mem::replace(&mut term, entry.position.term) != entry.position.term {
+            ticked_ms = 0;
+        }
+        let step_ms = Command::all_in(&entry.commands).find_map(|command| match command {
+            Ok(Command::Rules(Entry::Tick { step_ms })) if step_ms > 0 => Some(step_ms),
+            _ => None,
+        });
+        if step_ms.is_some() && ticked_ms > in_flight_ms {
+            return Ok(entry.position);
+        }
+        ticked_ms = ticked_ms.saturating_add(step_ms.unwrap_or(0));
+    }
+    Ok(applied)
 }
 
 fn lacks(committed: Position) -> String {

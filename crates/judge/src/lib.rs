@@ -14,6 +14,7 @@
 //! | `attendance`, `sightings` | whether parties can get in, and who was at a replica that is lost |
 //! | `roster` | which process counts as each replica |
 //! | `rejoin` | what a replica may do after it boots |
+//! | `waking` | what it may do after it has been frozen |
 //! | `contradiction` | stopping a replica whose entries have been undone |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
@@ -78,6 +79,7 @@ mod ticker;
 mod timing;
 mod turns;
 mod vetting;
+mod waking;
 mod witness;
 
 pub use backup::{begin_restore, keep_backup, restore, restore_onto};

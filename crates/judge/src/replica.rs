@@ -34,6 +34,7 @@ use crate::roster::{Fenced, Roster};
 use crate::state::{Command, Machine};
 use crate::takeover::Takeover;
 use crate::vetting::Vetting;
+use crate::waking::Waking;
 use crate::witness::Witness;
 use crate::{Config, Disk, Host, Peers, Position, Reading, ReplicaId};
 
@@ -97,6 +98,7 @@ pub struct Parts {
     pub(crate) ceiling: Arc<Ceiling>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
+    pub(crate) waking: Arc<Waking>,
     pub(crate) intake: Arc<Intake>,
     pub(crate) comparison: Comparison,
     pub(crate) witness: Witness,
@@ -141,13 +143,7 @@ impl Replica {
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
-        let contradictions = Contradictions {
-            id,
-            raft: raft.clone(),
-            peers: peers.clone(),
-            machine: machine.clone(),
-            halt: halt.clone(),
-        };
+        let contradictions = Contradictions::new(id, &host, raft.clone(), machine.clone(), &halt);
         let pings = Pings::new(id, host.boot, machine.clone());
         let intake = Arc::new(Intake::new(
             &config,
@@ -201,6 +197,7 @@ impl Replica {
             identity: config.identity,
             vetting: Vetting::new(id, machine.clone(), &host),
             pacing: Pacing::new().into(),
+            waking: Waking::new(host.wall_clock_s),
             witness: Witness::new(machine.clone(), halt.clone()),
             host,
             halt,
@@ -262,6 +259,7 @@ impl Replica {
         halt.spawn(self.ceiling.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
+        halt.spawn(self.waking.clone().run(self.id, Peers::new(host.network.clone())));
         let (halt, raft) = (halt.clone(), raft.clone());
         tokio::spawn(async move {
             halt.stopped().await;

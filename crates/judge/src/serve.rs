@@ -153,6 +153,7 @@ impl Replica {
             }
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
             Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
+            Asked::IsSure(_) => Answer::IsSure(self.waking.is_sure() && self.rejoin.is_serving()),
             Asked::Sounding(it) => Answer::Echo(self.pings.soundings.handle_sounding(it)?),
             Asked::Survey(_) => {
                 Answer::Reached(self.pings.soundings.survey(&self.handover.peers).await)
@@ -200,10 +201,12 @@ impl Replica {
     }
 
     /// Refuses an append that [contradicts](crate::contradiction) what is committed here.
+    /// After a [stall](crate::waking), each waits.
     async fn compare(
         self,
         append: AppendEntriesRequest<Types>,
     ) -> io::Result<AppendEntriesRequest<Types>> {
+        self.waking.wait_until(true).await;
         let entries = append.entries.iter().map(|entry| entry.log_id);
         let entries = entries.chain(append.prev_log_id).chain(append.leader_commit);
         let entries = Vec::from_iter(entries.map(raft::position));
@@ -225,6 +228,7 @@ impl Replica {
         let request = VoteRequest::<Types>::decode(campaign)?;
         let term = request.vote.leader_id.term;
         let last = request.last_log_id.map(raft::position).unwrap_or_default();
+        self.waking.wait_until(true).await;
         let gate = self.rejoin.gate();
         let ballot = match campaign.binding {
             true if gate.admits_vote(term, last) => self.raft.vote(request).await,
@@ -372,6 +376,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Barrier(_)
         | Asked::LogTime(_)
         | Asked::Ping(_)
+        | Asked::IsSure(_)
         | Asked::Doubt(_)
         | Asked::Hashes(_)
         | Asked::Footing(_)

@@ -65,7 +65,8 @@ pub trait Network: Send + Sync + 'static {
     /// faster than the peer takes them: that is all that bounds a snapshot's memory.
     ///
     /// An error of the kind [`Unsupported`](io::ErrorKind::Unsupported) says that `peer` seems to run
-    /// another release.
+    /// another release, and [`PermissionDenied`](io::ErrorKind::PermissionDenied) that it takes another
+    /// process for this replica.
     fn exchange(
         &self,
         peer: ReplicaId,

@@ -104,7 +104,11 @@ impl Network for GrpcNetwork {
             }
             let is_other_release =
                 status.message() == OTHER_FORMAT || status.message().contains(OTHER_RELEASE);
-            let kind = if is_other_release { ErrorKind::Unsupported } else { ErrorKind::Other };
+            let kind = match status.code() {
+                _ if is_other_release => ErrorKind::Unsupported,
+                Code::PermissionDenied => ErrorKind::PermissionDenied,
+                _ => ErrorKind::Other,
+            };
             io::Error::new(kind, status.message())
         };
         let responses = call(channels[link as usize].clone(), link, request).try_flatten_stream();

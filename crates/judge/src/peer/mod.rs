@@ -113,6 +113,14 @@ impl Peers {
         }
     }
 
+    /// Whether `peer` is [sure of its place](crate::waking).
+    pub(crate) async fn is_sure(&self, peer: ReplicaId) -> io::Result<bool> {
+        match self.ask(peer, request::Kind::IsSure(Nothing {})).await? {
+            response::Kind::IsSure(is_sure) => Ok(is_sure),
+            _ => Err(unexpected()),
+        }
+    }
+
     pub(crate) async fn want_snapshot(&self, leader: ReplicaId) -> io::Result<()> {
         self.ask(leader, request::Kind::WantSnapshot(Nothing {})).await.map(drop)
     }

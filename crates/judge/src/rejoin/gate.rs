@@ -226,7 +226,11 @@ pub fn next_mark(own: &Report, peers: &[Option<Report>], is_settled: bool) -> Di
         Disk::Founding if is_founded => Disk::Whole,
         Disk::Founding if is_new && disks().all(|disk| disk == Disk::Founding) => Disk::Whole,
         // It takes its epoch once all five have met, unless a judge that needs no restore is there without it.
-        Disk::Source if is_newly_restored(own) && others.count() <= peers.len() / 2 => Disk::Source,
+        // To that judge it is an old copy, which may lack what this replica has acknowledged.
+        Disk::Source if is_newly_restored(own) => match others.count() > peers.len() / 2 {
+            true => Disk::Blank,
+            false => Disk::Source,
+        },
         Disk::Source if has_whole_majority(own, peers) => Disk::Whole,
         disk => disk,
     }

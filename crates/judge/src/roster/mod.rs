@@ -15,6 +15,8 @@
 //!   it, and so counts no vote or acknowledgement that the predecessor gives afterwards. The three
 //!   peers that hold it leave the predecessor no quorum of its own.
 //!
+//! Three predecessors that a salvage gave up are one. See [`waking`](crate::waking).
+//!
 //! A replica that has lost its disk learns the roster again from whoever gives it its floor.
 //!
 //! The roster also has each replica's latest incarnation that got a floor, and so may have

@@ -25,6 +25,11 @@ const LONGEST_DISTANCE: Duration = Duration::from_millis(200);
 /// go unanswered to [notice](tollgate_protocol::Settings::tolerated_lag_ms) before the clock stops.
 const TRUST_MS: u64 = 900;
 
+/// More than a leader's ticks can add up to after one that is still in flight. The margin is twofold.
+pub fn most_in_flight_ms(max_step_ms: u64) -> u64 {
+    2 * (LONGEST_DISTANCE.as_millis() as u64 + max_step_ms)
+}
+
 /// Decides a replica's ticks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ticker {

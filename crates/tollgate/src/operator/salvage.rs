@@ -16,6 +16,9 @@ use crate::patience::patiently;
 ///
 /// Whatever the judge acknowledged that this disk had not been sent is undone, and nobody can tell
 /// how much that is. A new epoch begins, as after a restore. All five replicas must be running.
+///
+/// First see that the old processes cannot run again. Three that are alive behind a cut go on as a
+/// judge of their own, and all that they confirm is lost.
 #[derive(clap::Args)]
 pub struct Args {
     /// Do it; without this the command only says what may be lost
@@ -55,8 +58,9 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
         args.accept_loss,
         "only {whole} of {REPLICAS} disks are whole. The longest log is replica {replica}'s, and ends \
          at {}. Every claim, verdict and payment that the judge acknowledged after that would be \
-         undone. If a lost disk can be brought back, or a backup is newer, use that. Otherwise run \
-         this again with --accept-loss",
+         undone. If a lost disk can be brought back, or a backup is newer, use that. Otherwise make \
+         sure that the lost replicas' old processes cannot run again, since three of them would go on \
+         confirming what this judge never has, and run this again with --accept-loss",
         best.last
     );
     // The lost disks may have been in a later epoch than these, but not in a later second's.
@@ -75,7 +79,8 @@ impl fmt::Display for Report {
         write!(
             f,
             "The judge goes on from entry {last_index} of replica {replica}, in epoch {epoch}. \
-             Whatever it acknowledged after that entry is undone."
+             Whatever it acknowledged after that entry is undone. Keep the lost replicas' old \
+             hosts switched off, or out of every party's reach."
         )
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use tollgate_client::News;
 use tollgate_judge::host::{LogDisk, StateDisk};
-use tollgate_judge::{Report, Salvage, Stopped, Vouch};
+use tollgate_judge::{Report, Salvage, Stopped, Vouch, restore_onto};
 use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
 
 use super::hosts::{A_WHILE, Hosts, Start};
@@ -606,4 +606,123 @@ async fn kills_wipes_and_power_cuts_need_no_operator_and_make_no_party_start_aga
         assert!(timeout(SECOND, restarted).await.is_err(), "seed {seed}: the party starts again");
         all.into_iter().for_each(|it| drop(hosts.kill(it)));
     }
+}
+
+/// L27.
+#[tokio::test(start_paused = true)]
+async fn a_judge_that_five_empty_disks_have_founded_does_not_replace_the_lost_ones_backup() {
+    let root = tempfile::tempdir().unwrap();
+    let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
+    let back_up = async |hosts: &Hosts, process: usize| {
+        let (peers, writer) = (hosts.peers(process), std::fs::File::create(&draft).unwrap());
+        let position = peers.back_up(hosts[process].id, genesis().cluster, writer).await.unwrap();
+        (position, tollgate_judge::keep_backup(&draft, &file).is_ok())
+    };
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut last = tollgate_judge::Position::default();
+    // The same judge, the same after a restore, and a new one.
+    for (is_lost, is_restored) in [(false, false), (false, false), (true, true), (true, false)] {
+        for (rank, process) in all.iter_mut().enumerate().filter(|_| is_lost) {
+            hosts.kill(*process);
+            let start = Start::default();
+            if is_restored && rank == 0 {
+                let backup = &std::fs::read(&file).unwrap()[..];
+                restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
+            }
+            *process = hosts.start(hosts[*process].id as usize, start).await;
+        }
+        hosts.connect(&all);
+        sleep(A_WHILE).await;
+        let is_new = is_lost && !is_restored;
+        // Only in a later epoch is it past the restored one.
+        if is_new {
+            for process in &mut all[2..] {
+                *process = hosts.wipe(*process).await;
+            }
+            hosts.connect(&all);
+            sleep(SECOND).await;
+            hosts.salvage(all[0], &identity(0)).await.unwrap();
+            sleep(4 * A_WHILE).await;
+        }
+        let (position, is_kept) = back_up(&hosts, all[0]).await;
+        assert!(position > last && position.index > last.index, "{position} is not past {last}");
+        assert_eq!(is_kept, !is_new);
+        last = position;
+    }
+}
+
+/// L28. Before it has, the other two disks with the write are lost.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_joins_a_living_judge_is_not_whole_before_it_has_caught_up() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(a).back_up(hosts[a].id, genesis().cluster, &mut backup).await.unwrap();
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    hosts.kill(c);
+    let start = Start::default();
+    restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
+    let c = hosts.start(c, start).await;
+    // It hears all four, and none of those can call it or each other.
+    hosts.connect(&[a, b, c, d, e]);
+    [a, b, d, e].into_iter().for_each(|it| hosts.connect(&[it]));
+    sleep(SECOND).await;
+
+    let all = [hosts.wipe(a).await, hosts.wipe(b).await, c, d, e];
+    hosts.connect(&all);
+    assert_eq!(hosts.balance(d).await, None, "undone with no word of the operator's");
+    assert!(hosts.obstacle(all[0]).contains("operator salvage"));
+}
+
+/// The first two acknowledge 5,000 with the third, go on for `afterwards`, and lose power. The third's
+/// old copy is vouched for without them. Says whether the first stops when it is started again.
+async fn stops_after_a_restart(afterwards: Duration) -> bool {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    sleep(afterwards).await;
+    let [disk, ..] = [a, b, c].map(|it| hosts.kill(it));
+
+    let c = hosts.start(c, copy).await;
+    hosts.connect(&[c, d, e]);
+    sleep(SECOND).await;
+    hosts.vouch(c, false).await.unwrap();
+    hosts.assert_balance(&[c, d, e], 100).await;
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[a, c, d, e]);
+    matches!(timeout(A_WHILE, hosts[a].replica.stopped()).await, Ok(Stopped::Undone(_)))
+}
+
+/// X26.
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_entries_are_undone_stops_though_it_has_restarted() {
+    assert!(stops_after_a_restart(SECOND).await, "it has written over them");
+}
+
+/// X26.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has written over them")]
+async fn so_does_one_that_lost_power_just_after_the_first_of_them() {
+    assert!(stops_after_a_restart(Duration::ZERO).await, "it has written over them");
+}
+
+/// X26. A leader that is cut off goes on proposing, and none of that is committed.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_replica_does_not_stop_for_entries_that_were_never_committed() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    hosts.connect(&[a]);
+    hosts.connect(&[b, c, d, e]);
+    assert!(!hosts.issue(&[a], 5000).await);
+    let [disk, _] = [a, b].map(|it| hosts.kill(it));
+    let c = hosts.restart(c).await;
+    hosts.connect(&[c, d, e]);
+    sleep(SECOND).await;
+    hosts.vouch(c, false).await.unwrap();
+    hosts.assert_balance(&[c], 100).await;
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[a, c, d, e]);
+    hosts.assert_balance(&[a], 100).await;
 }

@@ -247,3 +247,54 @@ async fn nor_is_one_that_is_vouched_for_shut_out_by_a_start_that_it_has_forgotte
     hosts.connect(&[a, b, away, last]);
     hosts.assert_balance(&[away, last], 100).await;
 }
+
+/// Three are frozen, replaced and given up. They wake, and reach only each other for `apart`.
+/// Says whether they have acknowledged or answered anything by then.
+async fn three_wake_after_a_salvage(apart: Duration) -> bool {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let (old, mut all) = ([a, b, c], [a, b, c, d, e]);
+    for process in &mut all[..3] {
+        hosts.connect(&[*process]);
+        *process = hosts.start(*process, Start { serial: 1, ..Start::default() }).await;
+    }
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    hosts.salvage(d, &identity(0)).await.unwrap();
+    assert!(hosts.issue(&all, 200).await);
+
+    // To each process, this is a stall.
+    tokio::time::advance(A_WHILE).await;
+    hosts.connect(&old);
+    let serving = async { hosts.issue(&old, 5000).await || hosts.balance(a).await.is_some() };
+    let has_served = timeout(apart, serving).await == Ok(true);
+
+    hosts.connect(&[a, b, c, d, e]);
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    assert!(old.iter().all(|&it| hosts.obstacle(it).contains(SHUT_OUT)));
+    hosts.assert_balance(&all, 200).await;
+    has_served
+}
+
+/// L26. Their connections to the other two have to be made anew.
+#[tokio::test(start_paused = true)]
+async fn three_frozen_replicas_that_were_given_up_confirm_nothing_when_they_wake() {
+    assert!(!three_wake_after_a_salvage(Duration::from_millis(2900)).await, "a write is lost");
+}
+
+/// L26.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write is lost")]
+async fn three_replicas_that_were_given_up_confirm_nothing_behind_a_cut() {
+    assert!(!three_wake_after_a_salvage(A_WHILE).await, "a write is lost");
+}
+
+/// L26. To the three, this is the same as the last.
+#[tokio::test(start_paused = true)]
+async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
+    let (hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    [d, e].into_iter().for_each(|it| drop(hosts.kill(it)));
+    hosts.connect(&[a, b, c]);
+    tokio::time::advance(A_WHILE).await;
+    assert!(hosts.issue(&[a, b, c], 5000).await);
+}
