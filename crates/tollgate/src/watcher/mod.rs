@@ -2,6 +2,8 @@
 
 mod bookmark;
 mod seat;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -17,7 +19,7 @@ use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party};
 use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{
-    AccountView, AnswerNo, By, Credits, Refusal, Side, Speed, Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Refusal, Side, Speed, Status, Transcript,
 };
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -376,7 +378,11 @@ fn listener(
             }
             Notice::Refused(answer, _, refusal) => {
                 if refusal == Refusal::Late {
-                    bookmark.release(answer);
+                    tokio::spawn(release_if_closed(
+                        seat.client().clone(),
+                        bookmark.clone(),
+                        answer,
+                    ));
                 }
                 // If its replays are wrong, the stake is all that bounds these, so they are not handed on.
                 if matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. }) {
@@ -395,6 +401,15 @@ fn listener(
                 }
             }
         }
+    }
+}
+
+/// A late move or a late audit is refused just as a challenge is after the window. But while that is open,
+/// the game can be resumed, and the next life must know of the lie.
+async fn release_if_closed(client: Client, bookmark: Arc<Bookmark>, answer: AnswerNo) {
+    let view = client.answer(AnswerRef::No(answer)).await;
+    if view.is_some_and(|it| it.now >= it.receipt.window_closes_at) {
+        bookmark.release(answer);
     }
 }
 

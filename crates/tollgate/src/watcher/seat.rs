@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tollgate_client::Party;
+use tollgate_client::{Client, Party};
 use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
@@ -38,6 +38,10 @@ impl Seat {
         let (has_lost_a_step, is_stopping) = Default::default();
         let absence = Mutex::new(Some(String::new()));
         Self { party, model, is_wanted, has_lost_a_step, is_stopping, absence }
+    }
+
+    pub fn client(&self) -> &Client {
+        self.party.client()
     }
 
     pub fn is_taken(&self) -> bool {
