@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_protocol::{
-    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal,
+    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal, StoryRound,
 };
 
 use self::changes::{Changes, Fact};
@@ -114,6 +114,7 @@ impl Recorder {
             self.head.last_entry = index;
             self.head.now = now;
             self.gather(now, batches, events);
+            self.gather_steps(batches, state);
         }
         let (log_time, instant) = self.flushed_at;
         let is_due = now.since(log_time) >= FLUSH_INTERVAL_MS
@@ -141,6 +142,21 @@ impl Recorder {
                 Event::Demanded { .. } | Event::Dissected { .. } | Event::Called { .. } => {}
                 Event::Settled { answer, .. } => _ = self.touched.insert(*answer, Some(now)),
                 _ => _ = self.touched.entry(event.answer()).or_default(),
+            }
+        }
+    }
+
+    /// A proof can be checked only against its step's ends. Those follow from dissections, which may lie in a gap.
+    fn gather_steps(&mut self, batches: &[Batch], state: &dyn State) {
+        for &(signer, acts, outcomes) in batches {
+            for (act, outcome) in acts.iter().zip(outcomes) {
+                if let (&Act::Prove { answer, .. }, Ok(_)) = (act, outcome)
+                    && let Some(story) = state::story(state, answer, signer)
+                    && let Some(&StoryRound { interval, agreed, disputed }) = story.rounds.last()
+                {
+                    let ends = Box::new([agreed, disputed]);
+                    self.facts.push((None, Fact::Reached { answer, interval, ends }));
+                }
             }
         }
     }

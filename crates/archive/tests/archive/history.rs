@@ -130,6 +130,25 @@ fn a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner() {
     assert!(games > 0);
 }
 
+/// X25.
+#[test]
+fn a_proof_has_the_ends_of_its_step_whichever_entry_was_in_a_gap() {
+    let script = Script::new();
+    for gap in 0..script.entries.len() {
+        let mut mirror = Mirror::new(&script);
+        mirror.run_to(gap);
+        mirror.archive();
+        let mut mirror = mirror.restart(gap + 1);
+        mirror.archive();
+        let archive = mirror.finish();
+        let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
+        let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
+        let step = story.rounds.last().unwrap();
+        assert!(story.proof.is_some() && step.agreed.and(step.disputed).is_some(), "entry {gap}");
+        mirror.assert_agrees();
+    }
+}
+
 #[test]
 fn the_wall_clock_goes_on_while_log_time_stands_still() {
     let script = Script::new();
