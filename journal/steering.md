@@ -45,7 +45,7 @@ Counted strings are the weak case: each character repeats the states that check 
 - **regex-automata** was in the build already, and makes the DFA. The step from a schema to an expression is ours, and refuses every keyword that it cannot enforce.
 
 Our first guess was that the library's limits on memory would bound its time. The last row above took 8 to 9 s within them, because one transition may visit the whole NFA.
-We now drive its lazy DFA ourselves, and stop after 2 s.
+We now drive its lazy DFA ourselves, and stop after 2 s of [processor time](bug-X21-pause-gives-400.md).
 
 ## What a plain order pays
 

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use regex_automata::hybrid::dfa::{Config, DFA};
 use regex_automata::nfa::thompson::{self, WhichCaptures};
@@ -12,6 +12,7 @@ use regex_automata::util::start;
 use regex_automata::{Anchored, MatchKind};
 use regex_syntax::ast::{self, Ast, ClassSetBinaryOp, ClassSetItem, Flag};
 use regex_syntax::hir::{Hir, Look};
+use rustix::time::{ClockId, clock_gettime};
 use tollgate_model::spec::automaton::{END, FIRST_CLASS, START, SYMBOL_BITS};
 use tollgate_vm::MAX_STEERING;
 
@@ -25,7 +26,7 @@ const MAX_NFA_BYTES: usize = 2 << 20;
 /// For the DFA and the sets of NFA states that it is made from.
 const MAX_DFA_BYTES: usize = 4 << 20;
 /// Memory does not bound the time well, since any transition may visit the whole NFA. An automaton that
-/// fits an order usually takes less than a twentieth of this.
+/// fits an order usually takes less than a twentieth of this. It is processor time, since the refusal is final.
 const MAX_DFA_TIME: Duration = Duration::from_secs(2);
 /// The transitions that merging may look at, over all its rounds.
 const MERGING_STEPS: usize = 20_000_000;
@@ -118,7 +119,7 @@ fn lazy_dfa(regex: &str) -> Result<DFA, Error> {
 /// The states that can be reached, with the start first, unless a limit is passed. [`END`] leads back to
 /// the start.
 fn rows(dfa: &DFA, classes: &[u8; 256]) -> Option<Vec<Row>> {
-    let (cache, deadline) = (&mut dfa.create_cache(), Instant::now() + MAX_DFA_TIME);
+    let (cache, deadline) = (&mut dfa.create_cache(), processor_time() + MAX_DFA_TIME);
     let mut states =
         vec![dfa.start_state(cache, &start::Config::new().anchored(Anchored::Yes)).ok()?];
     let mut numbers = HashMap::from([(states[0], 0)]);
@@ -126,7 +127,7 @@ fn rows(dfa: &DFA, classes: &[u8; 256]) -> Option<Vec<Row>> {
     bytes.dedup_by_key(|byte| classes[usize::from(*byte)]);
     let mut rows = Vec::new();
     while let Some(&state) = states.get(rows.len()) {
-        if Instant::now() > deadline {
+        if processor_time() > deadline {
             return None;
         }
         let accepts = dfa.next_eoi_state(cache, state).ok()?.is_match();
@@ -144,6 +145,11 @@ fn rows(dfa: &DFA, classes: &[u8; 256]) -> Option<Vec<Row>> {
         rows.push(row);
     }
     Some(rows)
+}
+
+/// This thread's, which stands still while it is paused or waits for a core.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Cuts every way into a state from which no text is accepted.

@@ -1,8 +1,13 @@
 //! What is compiled means what was asked for, and what cannot be is refused in one line.
 
+use std::io::{BufRead, BufReader, read_to_string, stdin};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, LazyLock};
+use std::thread::sleep;
+use std::time::Duration;
 
 use proptest::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tollgate_model::spec::automaton::{Automaton, START};
 use tollgate_model::spec::steering::{BANNED, Context, Settings, Steering};
@@ -209,6 +214,37 @@ fn an_automaton_that_would_explode_is_refused() {
     for constraint in regexes.into_iter().chain(schemas.map(Constraint::Schema)) {
         assert_eq!(compile(constraint), Err(Error::TooLarge));
     }
+}
+
+/// X21. A copy of this program compiles again and again, and is paused for longer than the limit on time.
+/// Nearly all of its time goes into the part that has the limit.
+#[test]
+fn an_automaton_that_fits_is_not_refused_for_a_pause() {
+    const NAME: &str = "an_automaton_that_fits_is_not_refused_for_a_pause";
+    if std::env::var_os(NAME).is_some() {
+        let input = std::thread::spawn(|| read_to_string(stdin()));
+        while !input.is_finished() {
+            compile(Constraint::Regex("([ab]*){500}a[ab]{8}".to_owned())).unwrap();
+            eprintln!("compiled");
+        }
+        return;
+    }
+    let mut copy = Command::new(std::env::current_exe().unwrap());
+    copy.args(["--exact", NAME, "--nocapture"]).env(NAME, "");
+    let mut copy =
+        copy.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(copy.stderr.take().unwrap()).lines().map(Result::unwrap);
+    for _ in 0..3 {
+        lines.next();
+        // These sleeps are the fault. The first one keeps the pause from falling between two rounds.
+        sleep(Duration::from_millis(100));
+        kill_process(Pid::from_child(&copy), Signal::STOP).unwrap();
+        sleep(Duration::from_millis(2100));
+        kill_process(Pid::from_child(&copy), Signal::CONT).unwrap();
+    }
+    drop(copy.stdin.take());
+    let complaints = Vec::from_iter(lines.filter(|line| line != "compiled"));
+    assert!(copy.wait().unwrap().success(), "{complaints:?}");
 }
 
 fn regexes() -> impl Strategy<Value = String> {

@@ -78,8 +78,9 @@ impl ForeignTemplate {
         // It reads all of this before it writes. If it dies first, its reply shows that.
         _ = child.stdin.take().map(|mut input| input.write_all(&request));
         let output = child.wait_with_output()?;
-        // A terminal or a service manager that stops a role signals its children too.
-        let stops = [Signal::TERM, Signal::INT, Signal::HUP];
+        // A terminal or a service manager that stops a role signals its children too. A kill comes
+        // from outside as well, since the limit on time sends another signal first.
+        let stops = [Signal::TERM, Signal::INT, Signal::HUP, Signal::KILL];
         if stops.iter().any(|stop| output.status.signal() == Some(stop.as_raw())) {
             return Err(io::Error::other("its process was stopped"));
         }
@@ -108,8 +109,10 @@ fn serve() -> io::Result<()> {
 }
 
 fn limit(resource: Resource, most: u64) -> io::Result<()> {
-    let most = Some(most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX)));
-    Ok(setrlimit(resource, Rlimit { current: most, maximum: most })?)
+    // Processor time brings SIGXCPU at the soft limit, and SIGKILL at the hard one.
+    let hard = most + u64::from(resource == Resource::Cpu);
+    let hard = hard.min(getrlimit(resource).maximum.unwrap_or(u64::MAX));
+    Ok(setrlimit(resource, Rlimit { current: Some(most.min(hard)), maximum: Some(hard) })?)
 }
 
 #[cfg(test)]
@@ -126,7 +129,8 @@ mod tests {
         };
         assert!(!is_blamed(&mut Command::new("/no/such/program")));
         assert!(!is_blamed(Command::new("sh").args(["-c", "kill -TERM $$"])));
+        assert!(!is_blamed(Command::new("sh").args(["-c", "kill -KILL $$"])));
         // That is how the limit on time ends it.
-        assert!(is_blamed(Command::new("sh").args(["-c", "kill -KILL $$"])));
+        assert!(is_blamed(Command::new("sh").args(["-c", "ulimit -c 0; kill -XCPU $$"])));
     }
 }
