@@ -211,6 +211,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W48](bug-W48-challenger-gives-up.md) | `verify --challenge` quit during a stall of the judge | No |
 | [W49](bug-W49-pruned-winner.md) | After a gap and a pruning, the explorer named a game's loser as its winner | No |
 | [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
+| [W51](bug-W51-late-move-frees-the-lie.md) | A move that was refused as late took a lie off the watcher's bookmark | No |
+| [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -256,6 +258,11 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
 | [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](../README.md#known-issues) |
 | [X20](bug-X20-archive-without-its-warning.md) | A stopped mirror's new archive said that nothing was wrong | No |
+| [X21](bug-X21-pause-gives-400.md) | A gateway that was paused refused valid requests for good | No |
+| [X22](bug-X22-keyless-422.md) | After a restart, a request with no key got 422 | No |
+| [X23](bug-X23-error-names-the-lie.md) | The 503 of an audited purchase named the wrong answer | No |
+| [X24](bug-X24-no-auditor-called-unsound.md) | A server that saw no auditor was said to have made an unsound claim | No |
+| [X25](bug-X25-no-ruling-after-a-gap.md) | After a gap, the explorer could have a step proof and show no ruling | No |
 | [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |

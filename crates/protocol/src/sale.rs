@@ -93,6 +93,11 @@ pub enum Decline {
 }
 
 impl Decline {
+    /// An audit is ordered, and the model has no seat. That is no fault of the server's or of its claim's.
+    pub fn no_auditor() -> Self {
+        Refusal::malformed("this model has no auditor; order it without an audit").into()
+    }
+
     /// When the same order may succeed at the same server, if it ever may.
     pub fn retry_after(&self) -> Option<Duration> {
         match *self {

@@ -138,7 +138,7 @@ impl Sale {
         if staffing.iter().any(|it| it.model == self.order.body.model && it.seats > 0) {
             return Ok(());
         }
-        Err(Refusal::malformed("this model has no auditor; order it without an audit").into())
+        Err(Decline::no_auditor())
     }
 
     /// Sets aside the most that the claim can take from the user, asking the judge only if in doubt.

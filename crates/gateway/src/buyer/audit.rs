@@ -73,12 +73,13 @@ impl Drop for Following {
 }
 
 impl Buyer {
-    /// Waits up to `patience` for the audit of each answer that it buys.
+    /// Waits up to `patience` for the audit of each answer that it buys. Leaves the last one's id in `ended_on`.
     pub(super) async fn buy_audited(
         &self,
         mut purchase: Purchase<impl Route>,
         is_retry: bool,
         patience: Duration,
+        ended_on: &mut AnswerId,
     ) -> Result<Bought, Failure> {
         let following = self.audits.follow(&self.client);
         let mut last_lie = None;
@@ -86,6 +87,7 @@ impl Buyer {
         let this_try = self.unclaimed.hold(self.id(&purchase));
         for nonce in Vec::from_iter(purchase.nonces()) {
             purchase.nonce = nonce;
+            let previous = std::mem::replace(ended_on, self.id(&purchase));
             // A lie would end the purchase, and the next request would pay beside an order that another try has
             // made, or is about to. This is asked before the judge is, so that no claim can fall between the two.
             let may_end = !has_servers
@@ -115,7 +117,10 @@ impl Buyer {
                     }
                     lie
                 }
-                Err(Failure::Unserved) if may_end => break,
+                Err(Failure::Unserved) if may_end => {
+                    *ended_on = previous;
+                    break;
+                }
                 Err(failure) => return Err(failure),
             };
             // Tokens that have been streamed cannot be taken back.
@@ -142,17 +147,22 @@ impl Buyer {
 
     async fn await_audit(&self, bought: Bought, feed: &Following) -> Result<Bought, Failure> {
         let (id, answer) = (bought.receipt.id, bought.receipt.answer);
+        // A judge that has been restored gives the number to another claim. A retry finds out what is left.
+        let is_ours =
+            |view: &AnswerView| view.receipt.id == id && view.receipt.root == bought.receipt.root;
         loop {
             let mut changes = feed.changes.subscribe();
             let view = self.client.agreed_answer(AnswerRef::No(answer)).await;
-            let view = view.ok_or(Failure::Unaudited { id })?;
+            let view = view.filter(is_ours).ok_or(Failure::Unserved)?;
             let status = view.audit.map(|audit| audit.status);
             // This comes first, so that a retry goes the same way even if the answer has since won its games.
             if matches!(view.status, Status::Overturned(_)) || costs_nothing(&view) {
                 return Err(Failure::Challenged { id });
             }
             // One replica's word is worth no more than its key file.
-            if has_passed(&view) && self.client.two_show(answer, has_passed).await {
+            if has_passed(&view)
+                && self.client.two_show(answer, |it| is_ours(it) && has_passed(it)).await
+            {
                 return Ok(Bought { audit: view.audit, ..bought });
             }
             match status.ok_or(Failure::Unaudited { id })? {

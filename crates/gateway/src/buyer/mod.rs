@@ -211,23 +211,26 @@ impl Buyer {
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        self.make(purchase, false).await
+        self.make(purchase, false).await.1
     }
 
     /// Like [`buy`](Self::buy) for a purchase that may have been made before. If it was, the judge
     /// has the answer, and no server need run it again unpaid.
     pub async fn buy_again(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        self.make(purchase, true).await
+        self.make(purchase, true).await.1
     }
 
-    async fn make(
+    /// Also gives the id of the answer that it ended on, which in an audited purchase need not be the first.
+    pub(crate) async fn make(
         &self,
         purchase: Purchase<impl Route>,
         is_retry: bool,
-    ) -> Result<Bought, Failure> {
-        match purchase.audit {
-            Some(patience) => self.buy_audited(purchase, is_retry, patience).await,
-            None => Buying::new(self, &purchase)?.run(is_retry).await,
-        }
+    ) -> (AnswerId, Result<Bought, Failure>) {
+        let mut id = self.id(&purchase);
+        let result = match purchase.audit {
+            Some(patience) => self.buy_audited(purchase, is_retry, patience, &mut id).await,
+            None => async { Buying::new(self, &purchase)?.run(is_retry).await }.await,
+        };
+        (id, result)
     }
 }

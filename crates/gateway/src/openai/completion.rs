@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollgate_catalog::{Decoder, TextError, Tokenizer};
-use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
+use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::dispatch::Dispatch;
@@ -33,6 +33,7 @@ const DEFAULT_TEXT_TOKENS: u32 = 16;
 const RETRY_FOR: Duration = Duration::from_secs(1);
 
 /// What a request becomes under its order's prompt root.
+#[derive(Clone)]
 pub struct Input {
     pub prompt: Vec<Token>,
     pub steering: Vec<u32>,
@@ -49,7 +50,7 @@ pub struct Completion {
     /// Only if the response is streamed.
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
-    purchase: JoinHandle<Result<Bought, Failure>>,
+    purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -181,7 +182,8 @@ impl Completion {
     }
 
     async fn bought(&mut self) -> Result<Bought, ApiError> {
-        let result = (&mut self.purchase).await.unwrap_or(Err(Failure::Unserved));
+        let ended = (&mut self.purchase).await;
+        let (id, result) = ended.unwrap_or((self.heading.id, Err(Failure::Unserved)));
         if matches!(
             result,
             Ok(_)
@@ -193,8 +195,8 @@ impl Completion {
         ) {
             self.dispatch.conclude();
         }
-        // An answer that was bought in place of one that failed its audit has another id.
-        self.heading.id = result.as_ref().map_or(self.heading.id, |bought| bought.receipt.id);
+        // An answer that was ordered in place of one that failed its audit has another id.
+        self.heading.id = id;
         result.map_err(|failure| match (&failure, self.unorderable.take()) {
             (Failure::Unserved, Some(error)) => error.of_retry(self.heading.id),
             _ => ApiError::of_purchase(self.heading.id, &failure),
@@ -270,9 +272,9 @@ async fn buy(
     is_retry: bool,
     buying: UnderWay,
     _permit: OwnedSemaphorePermit,
-) -> Result<Bought, Failure> {
+) -> (AnswerId, Result<Bought, Failure>) {
     let (buyer, user) = (&gateway.buyer, purchase.user.key());
-    let result = if is_retry { buyer.buy_again(purchase).await } else { buyer.buy(purchase).await };
+    let (id, result) = buyer.make(purchase, is_retry).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.doubt(user);
     }
@@ -281,7 +283,7 @@ async fn buy(
         _ => buying.end(result.is_ok()),
     }
     (gateway.on_purchase)(&result);
-    result
+    (id, result)
 }
 
 /// Blocks for as long as a long text takes.

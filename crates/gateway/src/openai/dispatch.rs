@@ -48,6 +48,12 @@ impl Dispatch {
         self.is_last_word.store(true, Ordering::Relaxed);
     }
 
+    /// Finishes its purchase, which has nothing left to deliver, and takes up the `next`.
+    pub fn pass_on_to(&mut self, next: Ticket) {
+        std::mem::replace(&mut self.ticket, next).finish_for_now(false);
+        *self.is_last_word.get_mut() = false;
+    }
+
     pub fn send(self: Arc<Self>, response: Response) -> Response {
         let (mut head, body) = response.into_parts();
         if let Some(length) = body.size_hint().exact() {

@@ -16,6 +16,9 @@ use crate::directory::NoRoute;
 const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, or if it had none, \
     at this gateway within five minutes";
 
+/// The code for a purchase that is used up.
+pub const KEY_REUSED: &str = "idempotency_key_reused";
+
 /// Why a request got no completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ApiError {
@@ -81,7 +84,7 @@ impl ApiError {
             Failure::Overturned => Self::new(StatusCode::GONE, "overturned", about_answer),
             Failure::Spent { .. } => Self::new(
                 StatusCode::UNPROCESSABLE_ENTITY,
-                "idempotency_key_reused",
+                KEY_REUSED,
                 format!("{failure}; send a new Idempotency-Key"),
             ),
         }
@@ -115,7 +118,9 @@ impl ApiError {
             Decline::Busy { .. } => {
                 Self { retry_after, ..Self::unavailable("overloaded", decline) }
             }
-            Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_)) => {
+            Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))
+                if *decline != Decline::no_auditor() =>
+            {
                 Self::unavailable("rejected", format!("the server's claim is unsound: {decline}"))
             }
             _ => Self::unavailable("unserved", format!("the server declined: {decline}")),
@@ -158,5 +163,17 @@ impl IntoResponse for ApiError {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// X24. The last seat can go between the gateway's look and the server's.
+    #[test]
+    fn a_server_that_sees_no_auditor_is_not_said_to_have_made_an_unsound_claim() {
+        assert_eq!(ApiError::of_decline(&Decline::no_auditor()).code, "unserved");
+        assert_eq!(ApiError::of_decline(&Refusal::malformed("too long").into()).code, "rejected");
     }
 }

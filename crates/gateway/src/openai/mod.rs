@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
@@ -40,7 +40,7 @@ use tollgate_protocol::{Identity, PartyKey, Tariff};
 use self::budget::Budgets;
 use self::completion::{Completion, Input};
 use self::dispatch::Dispatch;
-use self::error::ApiError;
+use self::error::{ApiError, KEY_REUSED};
 use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
 use self::places::Places;
@@ -212,12 +212,8 @@ async fn complete(
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let permit = gateway.admit(user.key())?;
-    let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
-    let Ok(Ok(body)) = body else {
-        let message = "the body must be at most 2 MiB, and arrive within 30 s";
-        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
-    };
+    let mut permit = gateway.admit(user.key())?;
+    let body = read_body(body).await?;
     let (reader, text) = (gateway.clone(), body.clone());
     let place = gateway.reading.take(owner).await;
     let read = tokio::task::spawn_blocking(move || {
@@ -250,9 +246,41 @@ async fn complete(
     }
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
     let ticket = gateway.nonces.take(&user, key, &body).await;
-    let dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
+    let mut dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
+    // The judge may have dropped the tokens of a purchase that was left long ago. Such a one is passed over.
+    while key.is_none() && dispatch.ticket.is_retry {
+        let (request, input) = (request.clone(), input.clone());
+        let start = Completion::start(
+            gateway.clone(),
+            request,
+            input,
+            user.clone(),
+            dispatch.clone(),
+            permit,
+        );
+        match start.await?.respond().await {
+            Err(error) if error.code == KEY_REUSED => {}
+            response => return Ok(dispatch.send(response.into_response())),
+        }
+        permit = gateway.admit(user.key())?;
+        let next = gateway.nonces.take(&user, key, &body).await;
+        Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
+    }
     let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);
     Ok(dispatch.send(start.await?.respond().await.into_response()))
+}
+
+/// A late body may be this gateway's own fault, if it was paused. The SDKs retry a 408, and not a 413.
+async fn read_body(body: Body) -> Result<Bytes, ApiError> {
+    let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
+    let body = body.map_err(|_| {
+        let message = "the body was not read within 30 s; try again";
+        ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+    })?;
+    body.map_err(|_| {
+        let message = "the body must be whole, and at most 2 MiB";
+        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message)
+    })
 }
 
 async fn models(
@@ -283,4 +311,17 @@ fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
 
 fn key_hash(api_key: &str) -> [u8; 32] {
     blake3::hash(api_key.as_bytes()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// X21.
+    #[tokio::test(start_paused = true)]
+    async fn a_late_body_is_refused_for_now_and_only_a_large_one_for_good() {
+        let late = Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());
+        assert_eq!(read_body(late).await.unwrap_err().status, 408);
+        assert_eq!(read_body(vec![0; MAX_BODY_BYTES + 1].into()).await.unwrap_err().status, 413);
+    }
 }

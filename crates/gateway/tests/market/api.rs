@@ -1,5 +1,7 @@
 //! What HTTP clients are told when a purchase goes wrong, and what their retries cost.
 
+use std::sync::{Arc, Mutex};
+
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
@@ -103,6 +105,38 @@ async fn a_stream_that_fails_ends_in_an_error_event_and_never_says_that_it_finis
         assert!(chunks.iter().all(|chunk| chunk["choices"][0]["finish_reason"].is_null()));
     }
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
+}
+
+/// X23. The server contradicts itself on its first order, and hangs up on every other.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_error_names_the_order_that_stands_and_not_the_lie_before_it() {
+    let square = Square::open().await;
+    let auditor = square.client.party(square.party(PLENTY).await);
+    auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
+    auditor.seat(square.manifest.root(), true).await.unwrap();
+    let (orders, cluster) = (Arc::new(Mutex::new(vec![])), square.client.cluster());
+    let taken = orders.clone();
+    let server = square.rogue("server", move |deal| {
+        let mut taken = taken.lock().unwrap();
+        taken.push(deal.order.id(cluster));
+        let is_first = taken.len() == 1;
+        async move {
+            if !is_first {
+                return vec![];
+            }
+            let receipt = deal.claim(&deal.truth).await.unwrap();
+            vec![deal.says(&deal.falsehood()), Delivery::Receipt(receipt)]
+        }
+    });
+    server.await;
+    let user = square.party(PLENTY).await;
+    let reply = post(gateway(&square, &user).await, None, json!({"audit": true})).await;
+
+    let orders = orders.lock().unwrap();
+    let (lie, standing) = (orders[0], orders[orders.len() - 1]);
+    let message = reply.parts[0]["error"]["message"].as_str().unwrap();
+    assert!(reply.status == 503 && lie != standing, "{reply:?}");
+    assert!(message.contains(&standing.to_string()), "{message}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

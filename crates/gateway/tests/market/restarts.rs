@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
 
 use futures::future::Shared;
 use futures::stream::{self, BoxStream};
@@ -18,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
-use tollgate_protocol::{By, Credits, Delivery, PlacedOrder, Status, Token};
+use tollgate_protocol::{AnswerNo, By, Credits, Delivery, PlacedOrder, Settings, Status, Token};
 use tollgate_wire::market::Seller;
 
 use crate::hostile::{gateway, observed_gateway, post};
@@ -433,4 +434,36 @@ async fn a_gateway_that_is_stopping_makes_no_purchase_that_the_next_would_not_kn
     assert_eq!(post(next.router(), "sk", None, json!({})).await.0, 200);
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
     assert_eq!(post(last.router(), "sk", Some("key"), json!({})).await.0, 200);
+}
+
+/// X22. Two responses are never sent, and the next gateway starts once the judge has dropped their tokens.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
+    let settings = Settings { challenge_window_ms: 8000, retention_ms: 0, ..Settings::default() };
+    let square = Square::open_with(settings).await;
+    square.plain_server("server").await;
+    let (user, folder) = (square.party(PLENTY).await, square.dir.path().join("gateway"));
+    let start = async || {
+        let gateway = gateway(&square, &[("sk", &user)]).await;
+        gateway.remember_in(folder.clone()).unwrap();
+        eventually("the server answers", async || gateway.servers() == 1).await;
+        gateway
+    };
+    let last = start().await;
+    let send = || crate::hostile::send(last.clone().router(), "sk", None, json!({}));
+    let unsent = [send().await, send().await];
+    assert!(unsent.iter().all(|it| it.status() == 200));
+    // This is timed in log time, which a busy machine slows.
+    let overdue = square.client.overview().await.now.after(120_000);
+    while !square.client.transcripts_of(vec![AnswerNo(0), AnswerNo(1)]).await.is_empty() {
+        assert!(square.client.now() < overdue, "the tokens are still there");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+
+    let next = start().await;
+    assert_eq!(next.unfinished(), 2);
+    let (status, body) = post(next.clone().router(), "sk", None, json!({})).await;
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(next.unfinished(), 0);
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(3));
 }

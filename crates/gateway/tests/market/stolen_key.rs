@@ -9,7 +9,7 @@ use futures::{FutureExt, TryFutureExt};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    AnswerNo, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query, Receipt, Reply,
+    Act, AnswerNo, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query, Receipt, Reply,
     Settings, Status, Topics,
 };
 use tollgate_wire::{
@@ -213,4 +213,48 @@ async fn a_true_receipt_is_not_given_up_on_any_one_replicas_denial() {
         let bought = buyer.buy(purchase(&user, &[&server])).await;
         assert_eq!(bought.map(|it| it.output), Ok(square.truth()));
     }
+}
+
+/// Every replica tells the same story.
+struct Restored(Cluster, Lie);
+
+impl Dial for Restored {
+    fn replicas(&self) -> u64 {
+        self.0.replicas()
+    }
+
+    fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        Diverted(self.0.clone(), replica, self.1).dial(replica)
+    }
+}
+
+/// W52. Once the answer is challenged, the judge shows another one under its number, which has passed.
+#[tokio::test(flavor = "multi_thread")]
+async fn another_answers_pass_under_the_same_number_delivers_nothing() {
+    let square = Square::with_idle_auditor().await;
+    let (user, server) = (square.party(PLENTY).await, square.plain_server("server").await);
+    let challenger = square.client.party(square.party(PLENTY).await);
+    challenger.stake(PLENTY).await.unwrap();
+    let hasty = Purchase { audit: Some(Duration::ZERO), ..purchase(&user, &[&server]) };
+    let overdue = square.buyer.buy(hasty.clone()).await;
+    assert!(matches!(overdue, Err(Failure::AuditOverdue { .. })), "{overdue:?}");
+
+    let cluster = square.judge.cluster();
+    let restored = Restored(cluster.clone(), |reply| {
+        alter_answer(reply, |view| {
+            if view.games.items.pop().is_some() {
+                view.receipt.id.0[0] ^= 1;
+                view.audit.iter_mut().for_each(|it| it.status = AuditStatus::Passed);
+            }
+        });
+    });
+    let client = Client::new(cluster.genesis.clone(), restored, 0);
+    let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
+    let (sender, mut tokens) = tokio::sync::mpsc::unbounded_channel();
+    let retry = Purchase { audit: Some(Duration::from_secs(120)), stream: Some(sender), ..hasty };
+    let restore = async {
+        tokens.recv().await.unwrap();
+        challenger.act(Act::Challenge { answer: AnswerNo(0), refunds: false }).await.unwrap();
+    };
+    assert_eq!(tokio::join!(buyer.buy_again(retry), restore).0, Err(Failure::Unserved));
 }
