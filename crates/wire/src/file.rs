@@ -58,6 +58,14 @@ pub(crate) fn write(path: &Path, value: &(impl Serialize + Versioned)) -> Result
     save(path, value, 0o666, |draft| draft.persist(path))
 }
 
+/// The same, unless there is a file at `path` already.
+pub(crate) fn write_new(
+    path: &Path,
+    value: &(impl Serialize + Versioned),
+) -> Result<(), FileError> {
+    save(path, value, 0o666, |draft| draft.persist_noclobber(path))
+}
+
 /// Never replaces a file: a key that is overwritten is gone, with all that it owned.
 pub(crate) fn write_secret(
     path: &Path,

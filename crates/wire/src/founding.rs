@@ -1,17 +1,38 @@
 //! Making a new cluster's name, keys and certificates.
 
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use tollgate_protocol::{ClusterId, Genesis, Identity, Settings, Terms};
+use tollgate_protocol::{ClusterId, Genesis, Identity, PartyKey, Settings, Terms};
 
 use crate::cluster::{host, tls_name};
 use crate::{
-    Addresses, Cluster, FileError, ReplicaId, ReplicaSecrets, new_identity, random, write_key,
+    Addresses, Cluster, FileError, ReplicaId, ReplicaSecrets, file, new_identity, random, read_key,
+    write_key,
 };
+
+/// It lists the keys while they are being written, and then becomes the cluster file.
+const DRAFT: &str = "cluster.toml.unfinished";
+
+/// The public keys of a cluster whose files are being written.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Draft {
+    keys: Vec<PartyKey>,
+}
+
+impl file::Versioned for Draft {
+    const VERSION: i64 = 1;
+}
+
+impl Draft {
+    fn of(Cluster { genesis, .. }: &Cluster) -> Self {
+        Self { keys: genesis.replicas.into_iter().chain([genesis.operator]).collect() }
+    }
+}
 
 /// All that a new cluster consists of.
 pub struct Founding {
@@ -103,12 +124,39 @@ impl Founding {
         dir.join(format!("replica-{replica}.key"))
     }
 
-    /// Writes every file into `dir`. The cluster file comes last, so if it is there, all are.
+    /// Writes every file into `dir`. The cluster file gets its name last, so if it is there, all are.
+    ///
+    /// Until then a draft lists the keys. If this is cut short, the next removes just those.
     pub fn write(&self, dir: &Path) -> Result<(), FileError> {
+        let failed = |error| FileError::new(dir, error);
+        let directory = fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(failed)?;
+        // Without the lock, the draft may be that of one that still runs.
+        let is_alone = directory.lock().is_ok();
+        let (draft, path) = (dir.join(DRAFT), Self::cluster_path(dir));
+        if is_alone && draft.exists() && !path.exists() {
+            let listed = Cluster::read(&draft).map(|it| Draft::of(&it));
+            Self::remove_keys(dir, &listed.or_else(|_| file::read(&draft))?)?;
+            fs::remove_file(&draft).map_err(failed)?;
+        }
+        file::write_new(&draft, &Draft::of(&self.cluster))?;
         write_key(&Self::operator_path(dir), &self.operator)?;
         for secrets in &self.replicas {
             secrets.write(&Self::replica_path(dir, secrets.replica))?;
         }
-        self.cluster.write(&Self::cluster_path(dir))
+        // One renaming ends the draft, so that none is left to list a real cluster's keys.
+        self.cluster.write(&draft)?;
+        fs::rename(draft, path).and_then(|()| directory.sync_all()).map_err(failed)
+    }
+
+    fn remove_keys(dir: &Path, Draft { keys }: &Draft) -> Result<(), FileError> {
+        let operators = Self::operator_path(dir);
+        let is_its = read_key(&operators).is_ok_and(|it| keys.contains(&it.key()));
+        let replicas = (0..crate::REPLICAS as ReplicaId).filter_map(|replica| {
+            let path = Self::replica_path(dir, replica);
+            let key = ReplicaSecrets::read(&path).ok()?.identity().key();
+            keys.contains(&key).then_some(path)
+        });
+        let remove = |path: PathBuf| fs::remove_file(&path).map_err(|it| FileError::new(&path, it));
+        replicas.chain(is_its.then_some(operators)).try_for_each(remove)
     }
 }

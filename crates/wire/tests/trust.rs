@@ -128,3 +128,23 @@ fn a_cluster_file_of_another_version_or_with_an_unknown_field_is_refused() {
         assert!(Cluster::read(&path).unwrap_err().to_string().contains(hint));
     }
 }
+
+/// X27. A key that is in the way stops the first where a kill might.
+#[test]
+fn a_founding_that_was_cut_short_stops_no_other_and_no_other_key_is_removed() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, stranger) = (root.path(), &founding().replicas[3]);
+    let in_the_way = Founding::replica_path(dir, 3);
+    stranger.write(&in_the_way).unwrap();
+    for _ in 0..2 {
+        assert!(founding().write(dir).is_err() && !Founding::cluster_path(dir).exists());
+        let kept = ReplicaSecrets::read(&in_the_way).unwrap();
+        assert_eq!(kept.identity().key(), stranger.identity().key());
+    }
+    fs::remove_file(in_the_way).unwrap();
+    let last = founding();
+    last.write(dir).unwrap();
+    assert_eq!(fs::read_dir(dir).unwrap().count(), 7);
+    assert!(founding().write(dir).is_err());
+    assert_eq!(read_key(&Founding::operator_path(dir)).unwrap().key(), last.operator.key());
+}
