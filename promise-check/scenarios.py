@@ -897,6 +897,27 @@ def combined_attack(s):
 ALONE["combined-attack-full-cache"] = ALONE["combined-attack"][0], {**ALONE["combined-attack"][1], "hosts": {"limits": True, "cache_mib": 32}}
 
 
+@scenario(ALONE, judge_flags=("--log-retention-mib", 1), rate=25, window=10, allowance=10, servers=1, cheaters=2, watchers=1, plays=["prompt", "scatter"])
+def mirror_waits(s):
+    """A mirror that needs a snapshot is cut off from three replicas for 15 s, and those are restarted in turn."""
+    m, mirror = s.m, s.mirror
+    with m.down([mirror]):
+        for _ in range(3):
+            s.c.buy_at_once(120, **{"from": ["server-0"], "words": 500, "tokens": 1})
+            m.cli("operator", "hashes")
+        sleep(2)
+        m.cli("operator", "hashes")  # The next snapshot comes 10 s after this, which leaves time for the cut.
+    until("the mirror to ask", lambda: "asking for a snapshot" in m.last_line(mirror), 20)
+    three = s.roles()[:3]
+    with m.cut([mirror], three):
+        sleep(15)
+        for judge in three:
+            s.hold(0, m.down([judge]))
+    needed = get(m.leader().http, "/v1/status")[1]["applied"]
+    s.steady.set()
+    until("the mirror to catch up", lambda: (get(mirror.http, "/v1/status")[1] or {}).get("verified", 0) >= needed, 45)
+
+
 @scenario(LIMITS, watchers=1, window=15, allowance=10, pests=0.5)
 def long_absence(s):
     """A server and the only watcher are cut off for longer than the window and the allowance."""

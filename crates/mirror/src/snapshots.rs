@@ -4,7 +4,10 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::select_all;
+use tokio::time::{Instant, sleep};
 use tollgate_judge::host::Export;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
 use tollgate_wire::{LogPart, LogRequest};
@@ -19,6 +22,8 @@ use crate::sources::{Patience, Source, Sources};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Signatures are overdue this long after the rows, or as long as the rows took if that is more.
+const OVERDUE: Duration = Duration::from_secs(5);
 
 /// Nobody signs a snapshot's length, so an upstream could send rows for ever. A state that is larger
 /// than this is taken from the replicas, unless none of them can be reached.
@@ -113,7 +118,7 @@ pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Res
         }
         let mut base = parts.base.lock().await;
         let least_epoch = if is_upstream { least_epoch } else { 0 };
-        let downloaded = download(parts, source, &base, least_epoch, most_bytes).await?;
+        let downloaded = download(parts, sources, source, &base, least_epoch, most_bytes).await?;
         if let Some((rows, signatures)) = downloaded {
             let head = signatures[0].body.head;
             replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
@@ -130,6 +135,7 @@ type Download = (Box<dyn Draft>, Vec<Signed<Snapshot>>);
 /// None unless three replicas have signed just what `source` sends, and that is within `most_bytes`.
 async fn download(
     parts: &Parts,
+    sources: &Sources,
     source: &Source,
     base: &Base,
     least_epoch: u64,
@@ -146,6 +152,7 @@ async fn download(
         _ => return Ok(None),
     };
     let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());
+    let began_at = Instant::now();
     let mut signatures = 0;
     let mut taken_bytes = 0;
     patience.add(PATIENCE);
@@ -180,8 +187,38 @@ async fn download(
     if parts.tally.borrow().snapshots(|it| *it == snapshot).is_empty() {
         return Ok(None);
     }
-    let signatures = timeout(PATIENCE, signatures_on(parts, snapshot)).await;
-    Ok(signatures.ok().map(|signatures| (draft, signatures)))
+    tokio::select! {
+        biased;
+        signatures = signatures_on(parts, snapshot) => return Ok(Some((draft, signatures))),
+        () = until_passed_over(parts, sources, snapshot) => {}
+        () = ask_for_later(sources, head, OVERDUE.max(began_at.elapsed())) => {}
+        () = sleep(PATIENCE) => {}
+    }
+    tracing::warn!(at = head.index, "too few replicas have signed a snapshot, so asking again");
+    Ok(None)
+}
+
+async fn until_passed_over(parts: &Parts, sources: &Sources, snapshot: Snapshot) {
+    let mut tally = parts.tally.subscribe();
+    let _ = tally.wait_for(|it| it.is_passed_over(&snapshot, sources.connected_replicas())).await;
+}
+
+/// Has a snapshot made after the one at `head`, only to see who signs it. Never returns.
+///
+/// A replica forgets its hashes when it restarts, and its silence is then like that of one that is
+/// still hashing. But each signs in the order of the log, so a later signature tells the two apart.
+/// More snapshots would slow a slow replica further, so the next waits until a replica comes or goes.
+async fn ask_for_later(sources: &Sources, head: Head, pause: Duration) {
+    let is_later = |part: LogPart| matches!(part, LogPart::Start(it) if it.index > head.index);
+    loop {
+        sleep(pause).await;
+        let change = sources.next_change();
+        let streams = sources.replicas().iter().map(|it| it.read(LogRequest::Snapshot).take(1));
+        let is_made = select_all(streams).any(|part| ready(is_later(part))).await;
+        if is_made {
+            change.await;
+        }
+    }
 }
 
 async fn draft_next(parts: &Parts, base: &Base) -> io::Result<Box<dyn Draft>> {

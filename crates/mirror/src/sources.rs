@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -89,6 +89,20 @@ impl Sources {
             }
         };
         timeout(SILENCE, agreeing).await.ok()?
+    }
+
+    pub fn replicas(&self) -> &[Source] {
+        &self.all[self.has_upstream.into()..]
+    }
+
+    pub fn connected_replicas(&self) -> impl Iterator<Item = usize> {
+        self.replicas().iter().filter(|it| it.is_connected()).map(|it| it.replica as usize)
+    }
+
+    /// Ends once a connection to a replica has been made or lost since this call.
+    pub fn next_change(&self) -> impl Future<Output = ()> {
+        let mut lines = Vec::from_iter(self.replicas().iter().map(|it| it.line.subscribe()));
+        async move { drop(select_all(lines.iter_mut().map(|it| Box::pin(it.changed()))).await) }
     }
 
     /// Never returns.

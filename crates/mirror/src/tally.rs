@@ -117,6 +117,25 @@ impl Tally {
         self.one_each(self.snapshots.values().flatten().filter(|it| is_wanted(&it.signed.body)))
     }
 
+    /// Whether a quorum has signed later snapshots, and too few are left to sign this one. Replicas
+    /// sign in the order of the log, so those are the `connected` ones that have signed none later.
+    pub fn is_passed_over(
+        &self,
+        snapshot: &Snapshot,
+        connected: impl Iterator<Item = usize>,
+    ) -> bool {
+        let place = |it: &Snapshot| (it.head.epoch(), it.head.index);
+        let later = self.signers(|it| place(it) > place(snapshot));
+        let mut possible = self.signers(|it| it == snapshot);
+        possible.extend(connected.filter(|it| !later.contains(it) && !self.is_shunned(*it)));
+        later.len() >= QUORUM && possible.len() < QUORUM
+    }
+
+    fn signers(&self, is_wanted: impl Fn(&Snapshot) -> bool) -> BTreeSet<usize> {
+        let votes = self.snapshots.values().flatten().filter(|it| is_wanted(&it.signed.body));
+        votes.map(|it| it.replica).filter(|&it| !self.is_shunned(it)).collect()
+    }
+
     pub fn has_up_to(&self, number: u64) -> bool {
         self.heads.first_key_value().is_some_and(|(&first, _)| first <= number)
     }

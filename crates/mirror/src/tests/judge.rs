@@ -62,6 +62,8 @@ pub struct Script {
     /// Entries up to this one are not served.
     pub compacted: u64,
     pub snapshot: Option<(Snapshot, Vec<Row>)>,
+    /// How often a replica has been asked for a snapshot.
+    pub snapshot_requests: watch::Sender<u64>,
     /// These replicas alter the entries and the rows that they send.
     pub garbling: Range<usize>,
     /// These do not answer.
@@ -248,6 +250,7 @@ impl Judge for Replica {
                 })
             }),
             LogRequest::Snapshot => {
+                script.snapshot_requests.send_modify(|count| *count += 1);
                 let parts = script.snapshot.into_iter().flat_map(move |(snapshot, mut rows)| {
                     rows.truncate(rows.len() - usize::from(is_garbling));
                     let signed = LogPart::Snapshot(sign(no, snapshot).into());

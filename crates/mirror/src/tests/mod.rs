@@ -6,6 +6,7 @@ mod evidence;
 mod following;
 mod judge;
 mod stalling;
+mod unsigned;
 
 use std::fs;
 use std::io::Cursor;
