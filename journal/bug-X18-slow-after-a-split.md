@@ -31,5 +31,5 @@ Two more tests have a witness that is slow, and not silent.
 **What failed.** A draft gave all witnesses 100 ms, and so missed the only one if that was far away. With 200 ms, two of the moved jumps still broke the bound.
 
 **What remains.** Each new leader still costs an election and the receiver's second. So two leaders just fit the bound, and a third would not.
-And with two replicas down, a snapshot may never arrive if the one other holder is 150 ms or more away, there and back. A heartbeat has only 100 ms, so the leader's lease keeps lapsing, and each lapse ends the transfer.
+And with two replicas down, a snapshot may never arrive if the one other holder is 150 ms or more away, there and back. The leader's lease keeps lapsing, and each lapse ends the transfer: that is [X29](bug-X29-far-replicas.md).
 That was so before the fix too: at 240 ms none came in a minute. The furthest that the judge is measured at is 80 ms.

@@ -84,7 +84,7 @@ fn settings() -> openraft::Config {
     openraft::Config {
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
-        // Also the time that a heartbeat has to come back in, so it must exceed the round trip.
+        // One is in flight at a time, so this and two round trips must fit in the lease: see X29.
         heartbeat_interval: 100,
         enable_pre_vote: Some(true),
         // A leader that can send but not hear must fall silent, or nobody would replace it.

@@ -54,3 +54,25 @@ async fn ticks_go_singly_while_the_rules_are_slow() {
     let most_ms = 2 * Settings::default().max_tick_ms;
     assert!(gains_ms[1..].iter().all(|&gain_ms| gain_ms <= most_ms), "{gains_ms:?}");
 }
+
+/// Ticks are then too rare to renew the lease, which is left to heartbeats.
+async fn assert_leader_stays_with_long_ticks(round_trip: Duration) {
+    let settings = Settings { max_tick_ms: 1000, ..Settings::default() };
+    let bench = Bench::with(Genesis { settings, ..genesis() }).await;
+    let term = bench.term();
+    bench.spread(round_trip);
+    sleep(30 * SECOND).await;
+    assert_eq!(bench.term(), term, "the leader does not stay");
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_long_ticks_a_leader_stays_140_ms_from_the_others() {
+    assert_leader_stays_with_long_ticks(Duration::from_millis(140)).await;
+}
+
+/// X29.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the leader does not stay")]
+async fn with_long_ticks_a_leader_stays_240_ms_from_the_others() {
+    assert_leader_stays_with_long_ticks(Duration::from_millis(240)).await;
+}

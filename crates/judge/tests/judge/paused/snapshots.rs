@@ -392,6 +392,26 @@ async fn a_laggard_gets_its_snapshot_though_the_only_witness_is_slow_to_answer()
     bench.assert_recovered([leader, witness, laggard]).await;
 }
 
+async fn catch_up_beside_two_that_are_down(round_trip: Duration) {
+    let (bench, [leader, witness, down, also_down, laggard]) = Bench::with_laggards(1).await;
+    [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+    bench.spread(round_trip);
+    bench.replug(laggard);
+    bench.assert_recovered([leader, witness, laggard]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_two_replicas_down_a_snapshot_arrives_from_140_ms_away() {
+    catch_up_beside_two_that_are_down(Duration::from_millis(140)).await;
+}
+
+/// X29.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the judge does not recover")]
+async fn with_two_replicas_down_a_snapshot_arrives_from_240_ms_away() {
+    catch_up_beside_two_that_are_down(Duration::from_millis(240)).await;
+}
+
 /// The other laggard answers first, so the leader at first offers its anchor's rows.
 #[tokio::test(start_paused = true)]
 async fn two_laggards_get_their_snapshots_though_the_leader_misses_a_slow_witness() {
