@@ -14,3 +14,5 @@ When the two came back on their old disks, those won: a confirmed balance of 301
 **Test.** judge `nobody_can_vouch_for_restored_disks_that_have_yet_to_take_their_epoch` fails without the fix. In the tester's script the judge now waits, and confirms nothing.
 
 **Cost.** A restore always needs five running replicas, as the guide has always said.
+
+A second tester ran the script again, read the change, and found nothing.

@@ -12,9 +12,16 @@ When the first two returned, what had been confirmed after the second `vouch` wa
 **Fix.** `--accept-loss` takes at least the Unix time, by the middle clock of the replicas that answer, as a salvage does.
 
 **Tests.** judge `a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of` fails without the fix. The tester's script holds.
-`a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is_unsure` expected epoch 2 after such a `vouch`, and now expects the clocks' second.
+`a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is_unsure` expected epoch 2 after such a `vouch`, and now expects the clocks' next second.
 
-**Cost.** Two of three clocks must be about right at such a `vouch`, or [L17](bug-L17-epoch-from-one-clock.md) follows. Each one also adds at least 2, so several in a row can run some seconds ahead of the clocks.
+**Cost.** Two of three clocks must be about right at such a `vouch`, or [L17](bug-L17-epoch-from-one-clock.md) follows. It also takes up to 2 s longer.
+
+## A tester's attack
+
+Nothing was lost after `--accept-loss`. But if the replica on the image had restarted in the first epoch, the returning two remembered that start, took it for the later, and shut the running process out.
+The judge stalled until that was restarted, in three runs of three. Such a `vouch` now dates its process at the start of the new epoch.
+`a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_earlier_start` fails without that.
+The tester's script still stalled, since each `vouch` adds at least 2, and four in a row had run seconds ahead of the clocks. Each now waits for the clocks to reach its epoch, which the first test checks too.
 
 ## What is left
 

@@ -15,3 +15,5 @@ Otherwise the command fails, and says that another has changed the same thing.
 **Test.** client `a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect` fails without the fix. The tester's script now undoes nothing, in 12 pauses.
 
 **Cost.** A command can fail if its act was sent twice while other commands changed the same thing.
+
+**A tester's attack** undid nothing in 38 pauses, 27 of them with all five replicas restarted meanwhile. `permit` was not run.

@@ -21,3 +21,9 @@ The first also passed 24 runs with longer stops.
 
 **What is left.** One of the 16 runs of the new first test failed with `JudgeAway`: its judge did not answer for 30 s, and the buyer rightly said so. Any test that buys would fail there.
 Other tests still buy from a real server in one round, and so need a judge that answers within 3 s. None has been seen to fail.
+
+## An independent check
+
+- The first asserts what it did, but no longer buys from a real server.
+- The second is slightly weaker: reads that are given up leave its line, so it would not notice a buyer that floods by sending them again.
+- The third would have passed if a decline for want of room were slow. It now asserts that one is not. `a_run_that_outgrows_the_memory` orders again in the same way.

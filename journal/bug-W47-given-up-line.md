@@ -16,3 +16,5 @@ Closing the connection would have been simpler. But a replica that was paused le
 **Test.** client `a_line_that_speaks_again_is_used_again_if_no_other_can_be_made` fails without the fix. In the tester's three scenarios every party was served again, and no right answer fell. Those were one run each, at a load of 230.
 
 **Cost.** A party with no sound line keeps up to five more sockets. If calls hang, up to 2.5 s pass before the old connection is used, and they come out of the party's allowance.
+
+**A tester's attack** failed. It tried eight pauses in a row behind a firewall, and a cut that follows a pause.

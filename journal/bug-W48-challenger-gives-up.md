@@ -14,3 +14,5 @@ That took a stall of 15 s as the challenge was sent, or one longer than the allo
 **Tests.** tollgate `a_challenger_plays_on_after_any_stall_of_the_judge` fails without the fix. `a_challenger_who_loses_the_judge` expected the command to end by itself. It now kills the command once that has given its advice, and checks the rest as before.
 
 **Cost.** If the judge is gone for good, the command waits until it is stopped.
+
+A second tester ran both of the first one's scripts again, and the lie fell in each.

@@ -14,3 +14,5 @@ On an answer that had become final, the game stayed "in play".
 **Test.** archive `a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner` tries a gap from every entry, and fails without the fix.
 
 **Cost.** A game in the explorer's API has one more field, `is_outcome_unknown`. A game that had timed out before the gap loses its verdict too, since it may have been resumed.
+
+A second tester ran the script again, and the explorer named no winner. The script still fails, since it wants the verdict that was pruned.

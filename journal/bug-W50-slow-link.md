@@ -20,3 +20,7 @@ A longer limit on every call would have slowed the return after a cut, since TCP
 The first cases held, in three runs. But when every party's round trip rose to 2.5 s, right answers still fell: 16 to 19 in each of three runs, against 32 in one before the fix.
 An old connection that [spoke again](bug-W47-given-up-line.md) was allowed only 2 s for its first pulse, since it had once been quick to make. It is now allowed twice as long as its last pulse took, up to 10 s.
 `a_party_takes_up_its_old_line_again_though_its_link_has_become_slow` fails without that, and the tester's scenario then held, in one run.
+That tester's relay was unsteady on a busy machine. With a steady one, and before this mend, no right answer fell in seven runs at 2 to 3 s.
+
+**A sudden slowing still costs time.** A line is given up after 2 s of silence, and work on it is sent again. In those runs a server spent 4.4 to 7.5 s of its allowance, as in a short cut.
+A gateway whose round trip is 1.1 s made 10 purchases in 50 s, against 42 at 0.8 s.

@@ -85,7 +85,15 @@ async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_
     let mut stall = Stall::open().await;
     let (user, half) = (stall.square.party(PLENTY).await, stall.context / 2);
     let (first, job) = stall.start(&user, half, 1).await;
-    assert!(matches!(stall.runs.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
+    // `start` relies on this to tell a want of room from a slow judge.
+    for tries in 1.. {
+        let (ordered_at, sale) = (Instant::now(), stall.order(&user, half, 1));
+        assert!(matches!(stall.runs.decline(sale).await, Decline::Busy { .. }));
+        if ordered_at.elapsed() < LEAST_PATIENCE {
+            break;
+        }
+        assert!(tries < 40, "an order that does not fit is kept waiting");
+    }
 
     (0..5).for_each(|replica| stall.square.judge.stop(replica));
     stall.runs.release(job);

@@ -1070,9 +1070,12 @@ async fn log_time_stands_still_for_stranded_parties_after_every_replica_has_rest
 async fn log_time_goes_on_after_parties_have_failed_over_and_left_while_there_was_no_leader() {
     let mut site = Site::stop(&[0, 1, 2]).await;
     // Parties that were cut off before their replicas stopped are another case, which is X19.
-    while site.has_saved_a_silence() {
-        site = Site::stop(&[0, 1, 2]).await;
+    for _ in 0..4 {
+        if site.has_saved_a_silence() {
+            site = Site::stop(&[0, 1, 2]).await;
+        }
     }
+    assert!(!site.has_saved_a_silence(), "parties that were heard are saved as silent");
     let judge = &site.bench.judge;
     for (party, &id) in site.parties.iter().zip(site.others.iter().cycle()) {
         let attendance = &judge.replica(id).unwrap().pings.soundings.attendance;

@@ -39,6 +39,8 @@ const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAINT: Duration = Duration::from_secs(5);
 /// A leader that has no quorum falls silent well within this time.
 const LOYALTY: Duration = Duration::from_secs(10);
+/// A vouch waits so long at most for the clocks to reach its epoch. Right ones need no more.
+const LONGEST_LEAD: Duration = Duration::from_secs(2);
 /// How long a peer is taken to run another release after it has shown so. It often just hangs up.
 const OTHER_RELEASE_FOR: Duration = Duration::from_secs(10);
 /// The candidate in a vote that only raises the term.
@@ -153,9 +155,11 @@ impl Rejoin {
         if self.gate().floor().is_none() && self.date(&own, &peers)? {
             (own, peers) = self.call_roll().await?;
         }
-        if let Some(why) = refusal_to_vouch(&own, &peers) {
-            return Err(io::Error::other(format!("vouching could lose data, since {why}")));
-        }
+        let check = |own: &Report, peers: &[Option<Report>]| match refusal_to_vouch(own, peers) {
+            Some(why) => Err(io::Error::other(format!("vouching could lose data, since {why}"))),
+            None => Ok(()),
+        };
+        check(&own, &peers)?;
         tracing::warn!("the operator vouches for this replica's disk");
         // An epoch that has no entry yet serves for the next replica that is vouched for too.
         let next = |report: &Report| match vouch.body.accepts_loss {
@@ -166,10 +170,21 @@ impl Rejoin {
         if vouch.body.accepts_loss {
             // With an old image among these, none need know of the epoch that the silent peers are in.
             let answering = others(self.id).zip(&peers).filter_map(|(peer, it)| it.map(|_| peer));
-            epoch =
-                epoch.max(self.peers.middle_clock_s(answering, Some(self.unix_time_s())).await?);
+            let clock_s = self.peers.middle_clock_s(answering, Some(self.unix_time_s())).await?;
+            epoch = epoch.max(clock_s.saturating_add(1));
+            // An epoch that began ahead of the clocks could outrank the next.
+            sleep(Duration::from_secs(epoch - clock_s).min(LONGEST_LEAD)).await;
         }
-        self.begin_epoch(epoch.saturating_mul(TERMS_PER_EPOCH)).await?;
+        let start = Position { term: epoch.saturating_mul(TERMS_PER_EPOCH), index: 0 };
+        self.begin_epoch(start.term).await?;
+        if vouch.body.accepts_loss {
+            // The silent peers may remember starts that are later than any entry here.
+            if self.gate().floor().is_none() && self.roster.date(start)? {
+                self.gate.send_replace(Gate::default());
+            }
+            (own, peers) = self.call_roll().await?;
+            check(&own, &peers)?;
+        }
         let (mut gate, own) = (self.gate(), self.report().await?);
         gate.handle_vouch(&own, &peers);
         self.move_gate(gate, &own, &peers).await?;

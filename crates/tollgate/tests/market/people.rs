@@ -64,8 +64,9 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
     assert!(said.any(|line| line == "Round 0: the server is to move."));
     judges(Signal::STOP);
     assert!(said.any(|line| line.contains("run this again with --challenge")));
+    assert!(first.try_wait().unwrap().is_none(), "it has given up");
     first.kill().unwrap();
-    assert!(!first.wait().unwrap().success());
+    first.wait().unwrap();
     judges(Signal::CONT);
 
     eventually("the window has closed", || {

@@ -58,7 +58,7 @@ fn a_challenger_does_not_take_the_answer_that_has_its_lies_number_after_a_restor
     signal(verify.id(), Signal::CONT);
     let (said, ended) = (Vec::from_iter(said).join("\n"), verify.wait_with_output().unwrap());
     assert_eq!(String::from_utf8_lossy(&ended.stdout), "");
-    assert!(said.contains("no such claim was acknowledged"), "{said}");
+    assert!(said.contains("no such claim was acknowledged"), "{}: {said}", ended.status);
 }
 
 #[test]

@@ -210,7 +210,7 @@ async fn vouch_twice(accepts_loss: bool) {
     let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
     let [a, b, c, d, e] = all.map(|process| (hosts[process].id as usize, hosts.kill(process)));
     let mut go_on = async |disks: [(usize, Start); 3], clock_s, accepts_loss, balance| {
-        let mut three = vec![];
+        let (mut three, began) = (vec![], tokio::time::Instant::now());
         for (id, disk) in disks {
             three.push(hosts.start(id, at(clock_s, disk)).await);
         }
@@ -222,6 +222,7 @@ async fn vouch_twice(accepts_loss: bool) {
         assert!(hosts.issue(&three, balance).await);
         sleep(SECOND).await;
         let epoch = hosts.epoch(three[0]);
+        assert!(epoch <= clock_s + began.elapsed().as_secs(), "the epoch is ahead of the clocks");
         (epoch, Vec::from_iter(three.iter().map(|&it| (hosts[it].id as usize, hosts.kill(it)))))
     };
     let image = (a.0, image);
@@ -241,6 +242,52 @@ async fn vouch_twice(accepts_loss: bool) {
 #[tokio::test(start_paused = true)]
 async fn a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
     vouch_twice(true).await;
+}
+
+/// The missing replicas remember a start of the first, in their own epoch, of which its image knows nothing.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_earlier_start() {
+    let (mut hosts, all) = Hosts::founded().await;
+    let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
+    let ids = all.map(|process| hosts[process].id as usize);
+    let mut disks = all.map(|process| Some(hosts.kill(process)));
+    let mut all = all;
+    let mut image = Some(image);
+    for (hours, started, running) in
+        [(0, &[0, 1, 2][..], [0, 1, 2]), (1, &[0], [0, 1, 2]), (2, &[0, 3, 4], [0, 3, 4])]
+    {
+        if hours > 0 {
+            disks[0] = Some(hosts.kill(all[0]));
+        }
+        if hours == 2 {
+            disks[..3].swap_with_slice(&mut [
+                image.take(),
+                Some(hosts.kill(all[1])),
+                Some(hosts.kill(all[2])),
+            ]);
+        }
+        for &place in started {
+            let started_us = (NOON_S + hours * HOUR_S) * 1_000_000;
+            let disk = Start { started_us, ..disks[place].take().unwrap() };
+            all[place] = hosts.start(ids[place], disk).await;
+        }
+        let running = running.map(|place| all[place]);
+        hosts.connect(&running);
+        sleep(SECOND).await;
+        for &place in started {
+            hosts.vouch(all[place], true).await.unwrap();
+        }
+        assert!(hosts.issue(&running, 200 + hours).await);
+        sleep(SECOND).await;
+    }
+    for place in [1, 2] {
+        let started_us = (NOON_S + 3 * HOUR_S) * 1_000_000;
+        let disk = Start { started_us, ..disks[place].take().unwrap() };
+        all[place] = hosts.start(ids[place], disk).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    hosts.assert_balance(&[all[0], all[3], all[4]], 202).await;
 }
 
 /// The operator has given a false word, that no disk is an image.

@@ -140,7 +140,7 @@ async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is
         hosts.connect(&[a, b, c]);
         hosts.assert_silent(&[c]).await;
         // The hosts' clocks began at zero.
-        let epoch = if accepts_loss { began.elapsed().as_secs() } else { 1 };
+        let epoch = if accepts_loss { began.elapsed().as_secs() + 1 } else { 1 };
         hosts.vouch(c, accepts_loss).await.unwrap();
         hosts.assert_balance(&[a, b, c], 5000).await;
         let d = hosts.restart(d).await;
