@@ -121,8 +121,8 @@ That took the waking out of the profile and did not end the stall, so it was not
 
 ### The clock and a crowd in disputes
 
-door `log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_in_disputes` failed once at a load of 400: log time moved from 7312 to 7905. **By reading, the test is at fault.** That run was not repeated, and the test is unchanged.
+door `log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_in_disputes` failed once at a load of 400: log time moved from 7312 to 7905. **By reading, the test is at fault.** That run was not repeated.
 
-A crowd holds the clock for 12 s or more, and then lets it run for the rest of a round of 2.5 s. The test reads log time after each 500 ms on the meter `door_held_clock_ms`, and expects at most two spans in a row to see it move.
+A crowd holds the clock for 12 s or more, and then lets it run for the rest of a round of 2.5 s. The test read log time after each 500 ms on the meter `door_held_clock_ms`, and expected at most two spans in a row to see it move.
 But that meter also counts the holds of the leader's probe, which begin whenever a dial takes 300 ms. On a starved machine those fill span after span while the clock rightly runs between them. A gain of 593 ms is well within a round.
-A sound test would count only the crowd's holds.
+It now counts only the crowd's holds, and so does `of_too_many_parties`, whose one failure may have had the same cause.

@@ -9,7 +9,7 @@ Fixed. They had last run on an H200 at `8170d3f`, and changed twice since. No GP
 - The `cuda` tests passed with `TOLLGATE_TEST_GPU=1`, in 8.3 s, in a test build. Eleven of the 14 use a real GPU. They cover every kind of node, each size of head, windows and steered runs.
 - `gpu-siege.json` kept every promise, in a release build with `--shipped`. Four right `7b-shape` answers were challenged, and cleared in 10.8 s at most.
 
-The rest of `bench/gpu.sh` was not run, so the speeds in docs/benchmarks.md are still those of the older kernels.
+No GPU could be had for the later code, whose kernels are the same. The rest of `bench/gpu.sh` was not run, so the speeds in docs/benchmarks.md are still those of the older kernels.
 
 **Test.** cuda `the_kernels_are_those_that_last_passed_on_a_real_gpu` holds the kernels' digest, and fails when they change.
 

@@ -74,6 +74,9 @@ pub(crate) struct Door {
     handshakes: Semaphore,
     tickets: Tickets,
     takes_attendance: AtomicBool,
+    /// The part of `door_held_clock_ms` that a crowd has caused.
+    #[cfg(test)]
+    crowd_held_clock_ms: std::sync::atomic::AtomicU64,
     /// Where connections are served.
     runtime: Handle,
 }
@@ -101,6 +104,8 @@ impl Door {
             room,
             tickets: Tickets::new(replica),
             takes_attendance: false.into(),
+            #[cfg(test)]
+            crowd_held_clock_ms: 0.into(),
             runtime: Handle::current(),
         }))
     }

@@ -66,11 +66,21 @@ impl Door {
                 self.hold_clock_during(async {
                     sleep(POLL).await;
                     while holds() {
+                        #[cfg(test)]
+                        self.count_crowded_poll();
                         sleep(POLL).await;
                     }
                 })
                 .await;
             }
+        }
+    }
+
+    #[cfg(test)]
+    fn count_crowded_poll(&self) {
+        if self.replica.leader() == Some(self.replica.id) {
+            let ms = POLL.as_millis() as u64;
+            self.crowd_held_clock_ms.fetch_add(ms, std::sync::atomic::Ordering::Relaxed);
         }
     }
 

@@ -136,30 +136,33 @@ impl Bench {
         self.doors.iter().map(|door| door.replica.machine.meters.door_held_clock_ms.get()).sum()
     }
 
+    fn crowd_held_clock_ms(&self) -> u64 {
+        self.doors.iter().map(|door| door.crowd_held_clock_ms.load(Relaxed)).sum()
+    }
+
+    /// Log time, once `meter` has gained 500 ms.
+    async fn time_after_hold(&self, meter: fn(&Self) -> u64) -> LogTime {
+        let before = meter(self);
+        until(|| meter(self) >= before + 500).await;
+        // A tick that was on its way has landed once a read has.
+        self.judge.ready().await;
+        self.now()
+    }
+
     /// Waits until a door has held the clock for a while, and sees that it stood still.
     async fn assert_clock_stands_still(&self) {
-        let held_for = async |ms: u64| {
-            let before = self.held_clock_ms();
-            until(|| self.held_clock_ms() >= before + ms).await;
-            // A tick that was on its way has landed once a read has.
-            self.judge.ready().await;
-            self.now()
-        };
-        assert_eq!(held_for(500).await, held_for(500).await);
+        let time = || self.time_after_hold(Self::held_clock_ms);
+        assert_eq!(time().await, time().await);
     }
 
     /// The same for a crowd, which lets the clock run for a while after each 12 s or more.
+    /// A slow probe's holds do not count, since the clock rightly runs between those.
     async fn assert_clock_stands_still_between_rounds(&self) {
-        let mut times = vec![];
-        for _ in 0..3 {
-            let before = self.held_clock_ms();
-            until(|| self.held_clock_ms() >= before + 500).await;
-            self.judge.ready().await;
-            times.push(self.now());
-        }
+        let time = || self.time_after_hold(Self::crowd_held_clock_ms);
+        let times = [time().await, time().await, time().await];
         // One round may lie in the first span, in the second, or across the reading between them.
         if times[0] != times[1] && times[1] != times[2] {
-            self.assert_clock_stands_still().await;
+            assert_eq!(time().await, time().await);
         }
     }
 
