@@ -205,7 +205,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](../README.md#known-issues) |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
-| [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | [Yes](../README.md#known-issues) |
+| [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | No |
 | [W46](bug-W46-condemned-and-still-challenging.md) | A watcher that knew itself wrong still sent the challenges that had waited | No |
 | [W47](bug-W47-given-up-line.md) | A line that its party had given up still answered the roll | No |
 | [W48](bug-W48-challenger-gives-up.md) | `verify --challenge` quit during a stall of the judge | No |

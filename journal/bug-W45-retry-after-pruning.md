@@ -1,6 +1,6 @@
 # W45: the retry of an audited purchase got 422 once an answer's tokens were pruned
 
-One case is fixed, and one is open.
+Both cases are fixed.
 
 **Found by** a review of the buyer's path, as a lead. Tests against five real replicas bore out two cases.
 
@@ -18,10 +18,35 @@ One case is fixed, and one is open.
 
 ## An audit that outlasts the retention
 
-**Open.** The judge keeps an answer's tokens for `--retention` after its window, and beyond that only while it is pending. So an audit that passes later drops them in the same act.
-A request that is waiting then has them already. A client that is between two tries, after a 504, pays and gets 422.
-By default the window is seven days, so this needs an audit that is open for longer than that.
+**How it showed.** An audit passed after its answer's window and retention had both run out. A client that was between two tries, after a 504, paid and got 422.
+By default the window is seven days, so this needed an audit that was open for longer than that.
 
-A gateway cannot cure it, since the retry may go to one that never had the tokens. The judge would have to count the retention from the settlement, which needs a second queue in its state and a new format. That has not been tried.
+**The cause.** The judge kept an answer's tokens for `--retention` after its window, and beyond that only while it was pending. So the act that settled it dropped them.
+A long game did the same, and so did an audit that was given up. An answer that was settled just before its retention ran out kept its tokens only for the rest of it.
 
-**Test.** gateway `a_retry_gets_an_answer_whose_audit_has_outlasted_the_retention` is marked as expected to fail.
+**The fix** (`rules/src/retention.rs`). The retention counts from the window's close or from the settlement, whichever is later.
+An answer is marked as late if a game or an audit keeps it pending past its window. The pruning cursor spares a late answer's tokens, as it does a pending one's.
+Its settlement puts it in a queue, from which ticks prune at most 32 each. The queue's rows are in the store, so snapshots, backups and mirrors have them, and memory holds only two numbers.
+
+| Considered | Why not |
+|---|---|
+| Keep the tokens in the gateway | The retry may go to one that never had them |
+| Stop the cursor at a late answer | One audit that waits for weeks would keep every later answer's tokens |
+| Call an answer late if it is paid after its window | Every audited answer is paid a tick later, so all their tokens would be copied |
+| Call it late if the payment cursor finds it pending | That cursor can lag, and an answer that is settled meanwhile would lose that much of its retention |
+| A queue in memory | Whoever can keep answers pending could make it grow |
+
+**Tests.** gateway `a_retry_gets_an_answer_whose_audit_has_outlasted_the_retention` fails without the fix. So do five tests in rules `retention`: a late pass, an audit that is given up,
+a long game with either verdict, a payment cursor that lags, and the queue's order. The first four restart the rules twice. Three more show that no row is left over, and that an audit which passes in time spares nothing.
+
+Two older tests asserted that the tokens go with the settlement. `tokens_are_pruned_after_the_retention_but_never_under_a_game` now wants them until the retention's last millisecond, and no longer.
+`bedlam` now waits one retention before it looks for spared rows. It also wants every answer's tokens for the retention after it was last seen to be pending. Both fail without the fix.
+
+**Cost.**
+
+- `rules::FORMAT` went from 34 to 35, so older data directories, backups and evidence are refused. No message changed.
+- An answer's row has one more byte.
+- A late answer has a row of 25 bytes in the queue. Its tokens are copied once, which before happened only if it outlasted the retention too.
+  Both rows are deleted singly, and [the store may be slow to free such rows](backlog.md#pruned-tokens-never-left-the-disk). That was not measured.
+- A tick reads one more row while the queue is not empty.
+- A page of all transcripts still leaves out a settled answer that is behind the cursor. Its tokens are given to a query that names it, as a buyer's does.

@@ -15,4 +15,4 @@ The next request with the same body got 422, "send a new Idempotency-Key", thoug
 The test's first form gave the pruning 120 s of wall time, and failed 5 runs of 9 at a load of 360 to 870. It now waits in log time, and passed 20 of 20.
 
 **What it cost.** If the request really was a retry, it now buys a second answer without being told that the first is lost. Before, the 422 told it to buy that.
-This includes the case that is open in [W45](bug-W45-retry-after-pruning.md). A request with a key still gets the 422.
+That included an answer whose audit passed late, until [W45](bug-W45-retry-after-pruning.md) was fixed. A request with a key still gets the 422.

@@ -48,7 +48,8 @@ pub enum Query {
         /// Whose game.
         challenger: PartyKey,
     },
-    /// The transcripts that have not been pruned, in log order.
+    /// The transcripts that have not been pruned, in log order. That of a settled answer whose window
+    /// closed more than the retention ago is given only to a scope that names it.
     Transcripts(Scope),
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
     /// transcripts that starts there, and its `next` is the number to go on from.

@@ -52,7 +52,7 @@ pub struct Settings {
     pub allowance_ms: u64,
     /// The most that one tick adds to log time.
     pub max_tick_ms: u64,
-    /// How long after its window has closed an answer's tokens can still be read.
+    /// How long an answer's tokens can still be read once its window has closed and it is settled.
     pub retention_ms: u64,
     /// The most that a server's [load](crate::AccountView::load) may come to, in time at its declared
     /// speed. It bounds the computing in each of its deadlines, and refuses only claims.

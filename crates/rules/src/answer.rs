@@ -40,6 +40,9 @@ pub(crate) struct Answer {
     /// Whether the payment cursor had to leave it unpaid. Its row says that it is pending if the
     /// cursor did pay it, too, so that an ordinary answer is written only once.
     pub is_overdue: bool,
+    /// Whether a game or an audit has kept it pending past its window: see [`retention`](crate::retention).
+    /// Until it is settled, this may not say so yet.
+    pub is_late: bool,
 }
 
 /// What only a replay needs.

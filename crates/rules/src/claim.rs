@@ -75,6 +75,7 @@ impl Court {
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,
             is_overdue: false,
+            is_late: false,
         };
         self.check_cap(&answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {

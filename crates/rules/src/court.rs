@@ -15,6 +15,7 @@ use crate::effort::Effort;
 use crate::ledger::{AccountNo, Ledger};
 use crate::news::News;
 use crate::paging::Resident;
+use crate::retention::Expiries;
 
 pub(crate) struct Court {
     pub rows: Resident,
@@ -49,6 +50,8 @@ pub(crate) struct Head {
     pub payment_cursor: AnswerNo,
     /// The first answer that has not been looked at since its tokens' retention ran out.
     pub pruning_cursor: AnswerNo,
+    /// The settled answers whose tokens that cursor spares.
+    pub expiries: Expiries,
     /// The first answer whose games the operator has not had [pruned](crate::pruning).
     pub pruned_before: AnswerNo,
     /// The claims that wait for their draw. The leader makes it within a tick or so.

@@ -44,6 +44,7 @@ mod query;
 mod quote;
 mod raises;
 mod recent;
+mod retention;
 mod spot;
 mod standby;
 mod tariff;

@@ -190,7 +190,7 @@ impl<S: Store> Rules<S> {
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
             Scope::From(from) => {
-                // Behind the pruning cursor, only answers that are still in dispute have tokens.
+                // Behind the pruning cursor, only answers that are still in dispute may need a check.
                 let kept = court.head.pruning_cursor.max(*from);
                 let disputed = self.shelf.live(*from..kept).map(|no| no.0);
                 let numbers = disputed.chain(kept.0..court.head.counts.claimed);
@@ -199,7 +199,7 @@ impl<S: Store> Rules<S> {
         }
     }
 
-    /// Answers whose tokens have been pruned are left out, since nobody can be about to check them.
+    /// Answers behind the pruning cursor are left out, since nobody can be about to check them.
     fn overturned(&self, from: AnswerNo) -> Page<AnswerNo> {
         let court = &self.court;
         let numbers = court.head.pruning_cursor.max(from).0..court.head.counts.claimed;

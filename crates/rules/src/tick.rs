@@ -97,6 +97,9 @@ impl<S: Store> Rules<S> {
             budget().finish(row / 2, observer, |_, observer| {
                 self.run(observer, Court::prune_next) == Ok(true)
             }),
+            budget().finish(row / 2, observer, |_, observer| {
+                self.run(observer, Court::prune_next_spared) == Ok(true)
+            }),
             budget().finish(4, observer, |budget, observer| self.requeue_next(budget, observer)),
             budget().finish(row, observer, |_, _| self.court.drafts.lapse_one(now)),
         ];
@@ -289,22 +292,5 @@ impl Court {
             self.agenda.remove(&(old, no));
         }
         self.agenda.extend(alarm.map(|alarm| (alarm, no)));
-    }
-
-    /// An answer that this passes while it is still disputed is pruned when it is settled.
-    fn prune_next(&mut self) -> Result<bool, Refusal> {
-        let no = self.head.pruning_cursor;
-        if no >= self.head.payment_cursor {
-            return Ok(false);
-        }
-        let answer = self.answer(no)?;
-        if answer.window_closes_at.after(self.genesis.settings.retention_ms) > self.head.now {
-            return Ok(false);
-        }
-        if answer.settled == Status::Pending {
-            self.spare_tokens(no)?;
-        }
-        self.head.pruning_cursor = no.next();
-        Ok(true)
     }
 }

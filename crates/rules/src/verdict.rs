@@ -84,6 +84,7 @@ impl Court {
         self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
         dispute.open_games -= 1;
         self.head.counts.open_games -= 1;
+        self.note_pending(&mut dispute.answer);
         self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
         if game.is_leader() {
             self.call_followers(dispute);
@@ -115,6 +116,7 @@ impl Court {
     /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can
     /// divert. The rest, which stays locked, is the reward for the caller to hand out.
     fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
+        self.note_pending(answer);
         self.repay_pass(answer);
         let burned = answer.collateral.percent(self.head.terms.burn_percent);
         self.ledger.release(answer.payer(), answer.payer(), answer.price);
@@ -130,6 +132,7 @@ impl Court {
     fn settle(&mut self, answer: &mut Answer, status: Status) {
         assert_eq!(answer.settled, Status::Pending, "an answer is settled once");
         answer.settled = status;
+        self.start_retention(answer);
         self.ledger[answer.server].obligations.close(Side::Server, answer);
         let server = self.ledger[answer.server].key;
         self.events.push(Event::Settled { answer: answer.no, id: answer.id, server, status });

@@ -38,7 +38,7 @@ pub struct Args {
     /// The most segments in a dissection
     #[arg(long, value_name = "K", default_value_t = Settings::default().arity, conflicts_with = "cluster")]
     arity: u8,
-    /// How long after its window an answer's tokens are kept
+    /// How long an answer's tokens are kept once its window has closed and it is settled
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms), conflicts_with = "cluster")]
     retention: humantime::Duration,
     // Lets one machine overload the judge: on one core it took about 3,000 purchases a second. It

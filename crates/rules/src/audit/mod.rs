@@ -374,6 +374,7 @@ impl Court {
 
     /// Every change of status comes through here. It undoes what the old stage had bound the auditor to.
     fn advance_audit(&mut self, answer: &mut Answer, stage: Stage) {
+        self.note_pending(answer);
         self.open_audits.remove(answer);
         let holder = self.auditor_of(answer);
         let audit = answer.audit.as_mut().expect("only an audit has a stage");

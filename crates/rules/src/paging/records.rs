@@ -13,6 +13,7 @@ use crate::answer::{Answer, Tokens};
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::packed;
+use crate::retention::Expiry;
 use crate::spot::{Spot, SpotNo};
 
 pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
@@ -30,6 +31,11 @@ pub(super) fn spot_key(answer: AnswerNo, spot: SpotNo) -> [u8; 12] {
 /// The key of the row that gives the number of the spot at `interval`.
 fn signpost_key(answer: AnswerNo, interval: Interval) -> Vec<u8> {
     encode(&(answer_key(answer), b'i', interval))
+}
+
+/// The key of a place in the [queue](crate::retention) of spared tokens. It is longer than an answer's.
+fn expiry_key(place: u64) -> Vec<u8> {
+    encode(&(b'e', place.to_be_bytes()))
 }
 
 impl Court {
@@ -54,9 +60,6 @@ impl Court {
     /// Keeps an answer that a dispute has settled, or has held up past its window.
     pub fn record(&mut self, answer: &Answer) {
         self.rows.write(Table::Answers, &answer_key(answer.no), answer);
-        if answer.no < self.head.pruning_cursor {
-            self.rows.delete(Table::KeptTokens, &answer_key(answer.no));
-        }
     }
 
     pub fn tokens(&self, no: AnswerNo) -> Result<Option<Tokens>, Refusal> {
@@ -64,12 +67,28 @@ impl Court {
         Ok(self.rows.get(table, &answer_key(no))?.map(|row| packed::read(&row)))
     }
 
-    /// Spares the tokens of the answer at the pruning cursor, until it is [recorded](Self::record).
+    /// Spares the tokens of the answer at the pruning cursor, until their [`Expiry`].
     pub fn spare_tokens(&mut self, no: AnswerNo) -> Result<(), Refusal> {
         if let Some(tokens) = self.rows.get(Table::Tokens, &answer_key(no))? {
             self.rows.put(Table::KeptTokens, &answer_key(no), tokens);
         }
         Ok(())
+    }
+
+    pub fn discard_spared_tokens(&mut self, no: AnswerNo) {
+        self.rows.delete(Table::KeptTokens, &answer_key(no));
+    }
+
+    pub fn expiry(&self, place: u64) -> Result<Expiry, Refusal> {
+        Ok(decode(&self.rows.get_kept(Table::KeptTokens, &expiry_key(place))?))
+    }
+
+    pub fn keep_expiry(&mut self, place: u64, expiry: &Expiry) {
+        self.rows.write(Table::KeptTokens, &expiry_key(place), expiry);
+    }
+
+    pub fn discard_expiry(&mut self, place: u64) {
+        self.rows.delete(Table::KeptTokens, &expiry_key(place));
     }
 
     /// Adds a spot. Most disputes have only a page of them, which is searched. Each later one gets a

@@ -13,7 +13,7 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 34;
+pub const FORMAT: u32 = 35;
 
 /// The key in [`Table::Singles`] of the row that names the format and the genesis. Every release
 /// must keep it, with the format first, so that any other can tell whose the rows are.

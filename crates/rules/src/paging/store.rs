@@ -35,7 +35,7 @@ pub enum Table {
     Purchases,
     /// Each answer's task and tokens, by number. None is ever deleted: see [`FIRST_TOKENS`].
     Tokens,
-    /// The same, for answers that were still in dispute when their turn came to be pruned.
+    /// The same, for answers that were spared when their turn came to be pruned; and when those are due, by place in a queue.
     KeptTokens,
     /// Disputes that have a game open or chores left, by answer.
     Disputes,

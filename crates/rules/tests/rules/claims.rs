@@ -250,6 +250,9 @@ fn tokens_are_pruned_after_the_retention_but_never_under_a_game() {
     assert_eq!(kept(&room), [1]);
     room.wait_until(room.deadline(RIVAL, disputed).after(1));
     assert_eq!((kept(&room), room.status(disputed)), (vec![], Status::Final));
+    room.wait(SETTINGS.retention_ms - 1);
+    assert_eq!(ask!(room, Transcripts(Scope::Only(vec![disputed]))).items.len(), 1);
+    room.wait(1);
     assert_eq!(ask!(room, Transcripts(Scope::Only(vec![disputed]))).items, []);
 }
 

@@ -36,6 +36,7 @@ mod reference;
 mod refunds;
 mod relief;
 mod resumptions;
+mod retention;
 mod rows;
 mod scatterers;
 mod seat_abuse;

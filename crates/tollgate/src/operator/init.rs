@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().max_tick_ms))]
     max_tick: humantime::Duration,
 
-    /// How long after its window an answer's tokens are kept; the rest of it is kept for good
+    /// How long an answer's tokens are kept once its window has closed and it is settled; the rest of it is kept for good
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms))]
     retention: humantime::Duration,
 
