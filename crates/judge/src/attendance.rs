@@ -882,6 +882,24 @@ mod tests {
         assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs(), "the clock was held");
     }
 
+    /// X19. Their first lines come back unknown to the leader, outlast the visit, and are cut again.
+    #[tokio::test(start_paused = true)]
+    async fn the_clock_waits_for_parties_that_are_cut_off_again_after_a_goodbye_elsewhere() {
+        let mut market = Market::padded(1..=3).await;
+        market.cut(3);
+        market.held_in(10 * SECOND).await;
+        market.boots[0] = None;
+        market.heard.append(&mut market.silent);
+        market.echo_at(1, 1..=3);
+        market.held_in(SECOND).await;
+        market.heard.drain(3..).for_each(|line| line.handle_sign(Sign::Goodbye));
+        market.held_in(BEAT).await;
+        market.cut(3);
+        market.held_in(SECOND).await;
+        market.restart_replica(0);
+        assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+    }
+
     /// W44. The link is up for less time than a line takes to settle.
     #[tokio::test(start_paused = true)]
     async fn an_outage_goes_on_after_its_link_has_come_back_for_a_moment() {
