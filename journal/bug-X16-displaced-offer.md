@@ -1,6 +1,6 @@
 # X16: a server that came back after a stand-in sold nothing
 
-Fixed.
+Fixed. Its last fix caused [W53](bug-W53-standby-dropped.md).
 
 **How it showed.** A server's host hung, and its seller started a second machine with the key. The first woke, and the second was stopped. The judge still listed the second's address,
 so every purchase got 503 while the first said that it was ready. By reading, that lasted until its next renewal, which can be 40 minutes off.
@@ -35,7 +35,7 @@ A server that finds another version than its own names its standby again, and de
 **Tests.** adversary `a_renewal_does_not_undo_a_confinement`, which has a retirement too, `nor_does_the_first_offer_of_a_server_that_stalled_as_it_started` and `a_server_takes_back_its_standby_and_its_speed_with_its_listing`;
 tollgate `a_server_whose_key_has_retired_elsewhere_says_that_it_is_not_ready`. Each failed without its part.
 
-**Cost.** If a stand-in withdraws the offer, the first server sells nothing until it is started again. Two live processes with one key take turns at naming their standbys too.
+**Cost.** If a stand-in withdraws the offer, the first server sells nothing until it is started again. Two live processes with one key take turns at naming their standbys too, if both have one.
 
 **A server whose key has changed model or retired sells nothing until it is started again, and that is right.** The judge has the same acts from a stand-in that has gone as from a change that the seller meant.
 To sell would leave answers on a model that the key's last process does not defend. The server says so in `/readyz` within 15 s.

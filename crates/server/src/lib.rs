@@ -20,6 +20,7 @@ mod server;
 pub use batcher::Batcher;
 pub use capacity::Full;
 pub use filing::Filing;
+pub use listing::Confinement;
 pub use outbox::{FileOutbox, Outbox};
 pub use provider::Provider;
 pub use runner::{Finished, Job, Progress, Runner};

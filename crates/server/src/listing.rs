@@ -19,10 +19,20 @@ const RETRY: Duration = Duration::from_secs(10);
 /// How often it reads whether another process with its key has taken its listing.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 
+/// What a process told the judge as it started.
+#[derive(Clone, Copy, Debug)]
+pub struct Confinement {
+    /// The version of its offer that its [confinement](Party::confine) counts as.
+    pub version: u64,
+    /// The standby that it was started with. An older process may have named another since.
+    pub standby: Option<PartyKey>,
+}
+
 pub(crate) struct Listing {
     pub party: Party,
     pub offer: Offer,
-    /// The standby that was named when it opened.
+    /// The standby that it keeps named. With none it leaves another process's in place, since that one
+    /// may be the last to run, and a standby can do no harm.
     pub standby: Option<PartyKey>,
     pub capacity: Arc<Capacity>,
     /// That of this process's last offer, or of its confinement.
@@ -73,7 +83,7 @@ impl Listing {
                 self.version = version;
                 break;
             }
-            was_displaced |= version != self.version;
+            was_displaced |= self.is_displaced(&account);
             let offer = Some(Box::new(self.offer.clone()));
             match self.party.act(Act::Offer { version: version + 1, offer }).await {
                 // The version was taken, by this offer or by another: look again.
@@ -87,13 +97,20 @@ impl Listing {
         }
         self.is_withdrawn.store(false, Relaxed);
         if was_displaced {
-            self.party.name_standby(self.standby).await?;
+            if self.standby.is_some() {
+                self.party.name_standby(self.standby).await?;
+            }
             self.capacity.take_back().await;
         }
         Ok(())
     }
 
-    fn may_replace(&self, account: &AccountView) -> bool {
+    fn is_displaced(&self, account: &AccountView) -> bool {
+        account.offer_version != self.version
+            || self.standby.is_some() && account.standby != self.standby
+    }
+
+    pub fn may_replace(&self, account: &AccountView) -> bool {
         account.offer_version == self.version
             || account.offer.as_ref().is_some_and(|listed| listed.model == self.offer.model)
     }
@@ -107,7 +124,7 @@ impl Listing {
     async fn until_displaced(&self) {
         loop {
             sleep(BETWEEN_LOOKS).await;
-            let account = self.account().await.filter(|it| it.offer_version != self.version);
+            let account = self.account().await.filter(|it| self.is_displaced(it));
             if account.is_some_and(|it| self.may_replace(&it) || !self.is_withdrawn.load(Relaxed)) {
                 let key = self.party.key();
                 return tracing::warn!(%key, "another process with this key has changed its offer");

@@ -10,7 +10,7 @@ use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
 
 use crate::capacity::Capacity;
 use crate::estimate::Estimate;
-use crate::listing::Listing;
+use crate::listing::{Confinement, Listing};
 use crate::{Config, OpenError};
 
 /// An identity, and the terms on which it sells.
@@ -55,7 +55,7 @@ impl Provider {
         self,
         config: &Config,
         offer: Offer,
-        confined_at: Option<u64>,
+        confinement: Option<Confinement>,
     ) -> Result<OpenProvider, OpenError> {
         let client = &config.client;
         let key = self.identity.key();
@@ -75,11 +75,14 @@ impl Provider {
         let mut listing = Listing {
             party: party.clone(),
             offer,
-            standby: view.standby,
+            standby: confinement.and_then(|it| it.standby),
             capacity: capacity.clone(),
-            version: confined_at.unwrap_or(view.offer_version),
+            version: confinement.map_or(view.offer_version, |it| it.version),
             is_withdrawn: is_withdrawn.clone(),
         };
+        if confinement.is_some() && listing.may_replace(&view) && view.standby != listing.standby {
+            refused(party.name_standby(listing.standby).await)?;
+        }
         if is_new {
             refused(listing.post().await)?;
         }

@@ -22,6 +22,7 @@ use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 use crate::capacity::FULL_FOR;
 use crate::exposure::Exposures;
 use crate::filing::refile;
+use crate::listing::Confinement;
 use crate::provider::OpenProvider;
 use crate::sale::{BUSY, Sale};
 use crate::{Filing, Full, Outbox, Provider, Runner};
@@ -142,26 +143,26 @@ impl Server {
         Self::open_after(config, providers, None).await
     }
 
-    /// The same for one whose process has [confined](tollgate_client::Party::confine) it at `version`.
+    /// The same for one whose process has made a `confinement`.
     /// It undoes no confinement that another process has made since.
     pub async fn open_confined(
         config: Config,
         provider: Provider,
-        version: u64,
+        confinement: Confinement,
     ) -> Result<Self, OpenError> {
-        Self::open_after(config, vec![provider], Some(version)).await
+        Self::open_after(config, vec![provider], Some(confinement)).await
     }
 
     async fn open_after(
         config: Config,
         providers: Vec<Provider>,
-        confined_at: Option<u64>,
+        confinement: Option<Confinement>,
     ) -> Result<Self, OpenError> {
         let open = async |provider: Provider| {
             let (name, endpoint) = (provider.name.clone(), config.endpoint.clone());
             let offer =
                 Offer { name, endpoint, model: config.manifest.root(), tariff: provider.tariff };
-            Ok((provider.identity.key(), provider.open(&config, offer, confined_at).await?))
+            Ok((provider.identity.key(), provider.open(&config, offer, confinement).await?))
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();

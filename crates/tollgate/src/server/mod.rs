@@ -18,7 +18,7 @@ use tollgate_model::Engine;
 use tollgate_node::Probes;
 use tollgate_player::Docket;
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Side, Status};
-use tollgate_server::{Batcher, Provider};
+use tollgate_server::{Batcher, Confinement, Provider};
 use tollgate_wire::read_key;
 
 use self::sales::{Meters, Sales, withdraw_offer};
@@ -132,9 +132,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             runner,
             account,
             endpoint,
-            confined_at,
+            confinement: Confinement { version: confined_at, standby: args.standby },
             speeds,
-            has_standby: args.standby.is_some(),
             soundness: soundness.clone(),
             hooks,
         });

@@ -19,7 +19,7 @@ use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::{Manifest, Side};
-use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
+use tollgate_server::{Config, Confinement, FileOutbox, Filing, Limits, Provider, Runner, Server};
 
 use crate::account::Account;
 use crate::device;
@@ -42,13 +42,11 @@ pub struct Sales {
     pub account: Account,
     pub listen: SocketAddr,
     pub endpoint: String,
-    /// The version of its offer that this process's confinement counts as.
-    pub confined_at: u64,
+    pub confinement: Confinement,
     pub data: PathBuf,
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
-    pub has_standby: bool,
     pub soundness: Arc<Soundness>,
     pub hooks: Arc<dyn Hooks>,
 }
@@ -131,8 +129,9 @@ impl Sales {
         if let Some(speeds) = self.speeds {
             return speeds;
         }
+        let has_standby = self.confinement.standby.is_some();
         let speeds @ Speeds { measured, most, .. } =
-            Speeds::to_declare(&self.engine, self.advocate.setup(), Side::Server, self.has_standby);
+            Speeds::to_declare(&self.engine, self.advocate.setup(), Side::Server, has_standby);
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
         speeds
     }
@@ -157,7 +156,7 @@ impl Sales {
             limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };
-        let server = Server::open_confined(config, self.provider.clone(), self.confined_at).await?;
+        let server = Server::open_confined(config, self.provider.clone(), self.confinement).await?;
         self.account.refresh();
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
