@@ -24,3 +24,11 @@ That tester's relay was unsteady on a busy machine. With a steady one, and befor
 
 **A sudden slowing still costs time.** A line is given up after 2 s of silence, and work on it is sent again. In those runs a server spent 4.4 to 7.5 s of its allowance, as in a short cut.
 A gateway whose round trip is 1.1 s made 10 purchases in 50 s, against 42 at 0.8 s.
+
+## A second tester's attack
+
+A party with one sound line dropped every slow call, so on such a link it never got a second. A buyer needs a second replica's word before it delivers. In one run at 1.2 s, 50 purchases of 50 got 503, and 21 of them were claimed.
+`verify --challenge` failed in eight tries of nine. A slow call or a silent connection is now kept for as long as the plan wants a line to that replica. `a_party_on_a_slow_link_gets_a_second_replicas_word` fails without that.
+So a party that is served may also have two calls under way to a replica that it wants.
+
+That tester also found [W54](bug-W54-start-on-a-slow-link.md) and [W55](bug-W55-doubt-on-a-slow-link.md).

@@ -3,6 +3,7 @@
 //! Open connections may work when no new one can be made, as when names do not resolve. So one that has
 //! fallen silent is kept until the client has a better, and is used again if it speaks.
 //! A call that is slow is kept in the same way, while others are tried: on a slow link they all are.
+//! Both are also kept for any further line that the plan wants, as for a second replica's word.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -72,7 +73,7 @@ pub(crate) async fn keep_lines(
         let ((looks, needs), now) = (router.look(), Instant::now());
         let is_served = looks.iter().flatten().any(|look| look.is_good && !look.is_in_doubt);
         for ((replica, slot), look) in (0..).zip(&mut slots).zip(&looks) {
-            if is_served || look.is_some() {
+            if look.is_some() || is_served && !plan.is_wanted(replica) {
                 (slot.silent, slot.late, slot.woken) = (None, None, None);
             } else if slot.woken.is_some() && slot.task.is_none() {
                 plan.open(replica, now);

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Done, Event, LogTime, Query, Receipt, Reply, Root, Topics,
@@ -23,6 +24,9 @@ use tollgate_wire::{Cursor, ReplicaId, Response};
 
 use crate::line::Line;
 use crate::{Client, RETRY_PAUSE};
+
+/// Enough for a call on the slowest link over which a party can connect.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(20);
 
 /// One claim in its place in the log. The greater is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,14 +125,16 @@ impl Client {
 
     /// Whether the judge's log is still the one that had that place, as far as a replica can tell.
     pub async fn still_has_place(&self, place: Cursor) -> bool {
-        let patience = Duration::from_millis(self.genesis().settings.response_window_ms);
+        let window = Duration::from_millis(self.genesis().settings.response_window_ms);
+        let mut patience = window;
         loop {
             // The replica has then applied all that is committed.
             let (line, _) = self.overview_with_line().await;
-            match timeout(patience, has_place(&line, place)).await {
+            match has_place(&line, place, patience).await {
                 Ok(Some(has_place)) => return has_place,
                 Ok(None) => sleep(RETRY_PAUSE).await,
-                Err(_) => {}
+                // The link may be slow, and then every replica is.
+                Err(_) => patience = (2 * patience).min(window.max(LONGEST_PATIENCE)),
             }
             self.0.router.shun([line.replica], None);
         }
@@ -152,12 +158,19 @@ impl Client {
     }
 }
 
-/// None if the line's feed ends.
-async fn has_place(line: &Line, place: Cursor) -> Option<bool> {
-    let first_after = async |after| line.judge.feed(after, Topics::default()).next().await;
-    let mut own = first_after(None).await?.cursor;
-    if own.index > place.index {
-        own = first_after(Some(place)).await?.cursor;
+/// None if the line's feed ends. Each of the two calls gets the `patience`.
+async fn has_place(
+    line: &Line,
+    place: Cursor,
+    patience: Duration,
+) -> Result<Option<bool>, Elapsed> {
+    let first_after = async |after| {
+        let first = timeout(patience, line.judge.feed(after, Topics::default()).next()).await?;
+        Ok::<_, Elapsed>(first.map(|bulletin| bulletin.cursor))
+    };
+    let mut own = first_after(None).await?;
+    if own.is_some_and(|own| own.index > place.index) {
+        own = first_after(Some(place)).await?;
     }
-    Some(own.index >= place.index && !own.is_at_odds_with(place))
+    Ok(own.map(|own| own.index >= place.index && !own.is_at_odds_with(place)))
 }

@@ -31,6 +31,8 @@ const QUICK_PULSES: u32 = 8;
 /// A line is given up once its beats come to this, because after a partition TCP's own backoff
 /// would keep it silent for much longer.
 const SILENCE: Duration = Duration::from_secs(2);
+/// No party can connect over a slower link.
+const LONGEST_TRIP: Duration = Duration::from_secs(5);
 /// While log time stands still, a second replica is asked the time at least this often.
 const SLOWEST_GLANCE: Duration = Duration::from_secs(60);
 /// Two must fit between quick pulses.
@@ -72,6 +74,7 @@ pub(crate) async fn listen(
     let mut vigil = Vigil::new(line, settings);
     let mut resting = line.judge.pulses(Pace::Resting);
     let mut quick: Option<BoxStream<Pulse>> = None;
+    let mut trip = Trip::new(dial_time, vigil.beat);
     let mut timer = pin!(sleep_until(vigil.due_at));
     let mut patience = SILENCE.max(dial_time);
     while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= patience {
@@ -79,13 +82,15 @@ pub(crate) async fn listen(
             biased;
             pulse = resting.next() => {
                 let Some(pulse) = pulse else { return Ending::Broken };
-                patience = SILENCE;
+                trip.handle_resting_pulse();
+                patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
                 vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
                 vigil.handle_pulse(pulse, router);
                 line.forget_neglected(pulse.now, settings.response_window_ms);
             }
             Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
                 let Some(pulse) = pulse else { return Ending::Broken };
+                trip.handle_quick_pulse();
                 // Only the stream that is as old as the line shows that its other streams live.
                 if Instant::now() < vigil.pulse_due_at {
                     vigil.handle_pulse(pulse, router);
@@ -109,14 +114,64 @@ pub(crate) async fn listen(
             },
             () = line.needed.notified() => vigil.handle_need(),
         }
-        timer.as_mut().reset(vigil.due_at);
         line.is_silent.store(vigil.missed_beats >= DOUBTFUL_BEATS, Relaxed);
         quick = match vigil.pace() {
-            Pace::Quick => quick.or_else(|| Some(line.judge.pulses(Pace::Quick))),
+            Pace::Quick => quick.or_else(|| {
+                trip.quick_asked_at = Some(Instant::now());
+                Some(line.judge.pulses(Pace::Quick))
+            }),
             Pace::Resting => None,
         };
+        // Until quick pulses can have begun, only a resting one can be missed.
+        if let Some(begun_at) = trip.quick_pulses_due_at().filter(|_| quick.is_some()) {
+            vigil.due_at = vigil.due_at.max(begun_at.min(vigil.pulse_due_at));
+        }
+        timer.as_mut().reset(vigil.due_at);
     }
     Ending::Silent
+}
+
+/// A line's round trip, by how long its streams of pulses take to begin.
+struct Trip {
+    beat: Duration,
+    /// The last two. The lesser counts, since one may have met a pause.
+    samples: [Duration; 2],
+    /// When each stream was asked for, until its first pulse.
+    resting_asked_at: Option<Instant>,
+    quick_asked_at: Option<Instant>,
+}
+
+impl Trip {
+    fn new(dial_time: Duration, beat: Duration) -> Self {
+        let samples = [Duration::ZERO, dial_time / 2];
+        Self { beat, samples, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
+    }
+
+    fn handle_resting_pulse(&mut self) {
+        let asked_at = self.resting_asked_at.take();
+        self.sample(asked_at);
+    }
+
+    fn handle_quick_pulse(&mut self) {
+        let asked_at = self.quick_asked_at.take();
+        self.sample(asked_at);
+    }
+
+    fn sample(&mut self, asked_at: Option<Instant>) {
+        if let Some(asked_at) = asked_at {
+            self.samples = [self.samples[1], asked_at.elapsed()];
+        }
+    }
+
+    /// None if the beats before a doubt allow for it.
+    fn if_slow(&self) -> Option<Duration> {
+        let trip = self.samples[0].min(self.samples[1]).min(LONGEST_TRIP);
+        (trip > SUSPECT_BEATS * self.beat).then_some(trip)
+    }
+
+    fn quick_pulses_due_at(&self) -> Option<Instant> {
+        Some(self.quick_asked_at? + self.if_slow()?)
+    }
 }
 
 /// When word from a line is due.

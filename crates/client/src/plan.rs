@@ -90,6 +90,8 @@ struct Slot {
     dialled_at: Option<Instant>,
     redial_at: Instant,
     pause: Duration,
+    /// Whether there is a reason for a line to it, even between two tries.
+    is_wanted: bool,
 }
 
 /// The search for a home.
@@ -105,7 +107,8 @@ struct Search {
 
 impl Plan {
     pub fn new(order: Vec<ReplicaId>, settings: &Settings, seed: u64, now: Instant) -> Self {
-        let slot = |_| Slot { dialled_at: None, redial_at: now, pause: FIRST_PAUSE };
+        let slot =
+            |_| Slot { dialled_at: None, redial_at: now, pause: FIRST_PAUSE, is_wanted: false };
         let search =
             Search { began: now, patience: 0.0, step_at: now, pause: FIRST_PAUSE, place: 0 };
         Self {
@@ -128,6 +131,10 @@ impl Plan {
     /// Whether there should be a line to `replica`.
     pub fn is_open(&self, replica: ReplicaId) -> bool {
         self.slots[replica as usize].dialled_at.is_some()
+    }
+
+    pub fn is_wanted(&self, replica: ReplicaId) -> bool {
+        self.slots[replica as usize].is_wanted
     }
 
     /// There is reason to try `replica` out of its turn.
@@ -187,13 +194,13 @@ impl Plan {
                 || Some(replica) == home
                 || Some(replica) == witness;
             let is_kept = is_wanted || home.is_none() || look.is_some_and(|it| it.is_awaited);
-            let Slot { dialled_at, redial_at, pause } = self.slots[replica as usize];
+            let Slot { dialled_at, redial_at, pause, .. } = self.slots[replica as usize];
             let dialled_at = match dialled_at {
                 None => (is_wanted && self.is_due(redial_at, now)).then_some(now),
                 Some(at) => (is_kept || !self.is_due(at + TRIAL, now)).then_some(at),
             };
             let pause = if is_sound(replica) { FIRST_PAUSE } else { pause };
-            self.slots[replica as usize] = Slot { dialled_at, redial_at, pause };
+            self.slots[replica as usize] = Slot { dialled_at, redial_at, pause, is_wanted };
         }
         self.again_at
     }

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Feed, News, Unraised};
+use tollgate_client::{Feed, News, Party, Standing, Unraised};
 use tollgate_protocol::*;
-use tollgate_wire::MAX_QUERIES;
+use tollgate_wire::{Cursor, MAX_QUERIES};
 
 use crate::stage::{ROUND_TRIP, Stage, TICK_MS, pick};
 
@@ -157,6 +157,81 @@ async fn a_party_takes_up_its_old_line_again_though_its_link_has_become_slow() {
     stage.edit(|script| (script.slow_trip, script.frozen) = (trip, vec![]));
     let outcome = tokio::time::timeout(8 * trip, party.act(pick(0))).await;
     assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+}
+
+/// W50. A buyer needs that before it delivers an answer.
+#[tokio::test(start_paused = true)]
+async fn a_party_on_a_slow_link_gets_a_second_replicas_word() {
+    for trip in [1100, 3000].map(Duration::from_millis) {
+        let (stage, party) = Stage::open().await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(stage.open_lines().len(), 1);
+        stage.edit(|script| script.slow_trip = trip);
+        let asking = party.client().agreed_answer(AnswerRef::No(AnswerNo(0)));
+        assert_eq!(tokio::time::timeout(8 * trip, asking).await, Ok(None));
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(stage.open_lines().len(), 1, "it keeps calls that it has no use for");
+    }
+}
+
+async fn open_on_a_slow_link(trip: Duration) -> (Stage, Party) {
+    let stage = Stage::default();
+    stage.edit(|script| {
+        (script.slow_trip, script.query_delay) = (trip, trip);
+        script.response_window_ms = Some(10_000);
+    });
+    let (stage, party) = stage.begin().await;
+    sleep(Duration::from_secs(30)).await;
+    (stage, party)
+}
+
+/// W55. Quick pulses take a round trip to begin, and resting ones are a second apart.
+#[tokio::test(start_paused = true)]
+async fn a_sound_line_on_a_slow_link_keeps_its_work() {
+    for trip in [1100, 2500, 4000].map(Duration::from_millis) {
+        let (stage, party) = open_on_a_slow_link(trip).await;
+        // The lines' resting pulses come at different moments, so each has the later time in its turn.
+        for replica in 0..5 {
+            stage.edit(|script| script.frozen = Vec::from_iter(replica + 1..5));
+            let asking = party.client().agreed_answer(AnswerRef::No(AnswerNo(0)));
+            _ = tokio::time::timeout(Duration::from_millis(1450), asking).await;
+        }
+        let _clock = party.client().clock();
+        for _ in 0..20 {
+            let asking = party.client().agreed_answer(AnswerRef::No(AnswerNo(0)));
+            assert!(tokio::time::timeout(8 * trip, asking).await.is_ok(), "{trip:?}");
+            let reading = tokio::time::timeout(trip + ROUND_TRIP, party.client().models());
+            assert!(reading.await.is_ok(), "a read was sent again at {trip:?}");
+        }
+    }
+}
+
+/// W55. TCP waits a round trip or more for a lost packet, or for its window to open.
+#[tokio::test(start_paused = true)]
+async fn a_line_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_three() {
+    let trip = Duration::from_millis(3500);
+    let (stage, party) = open_on_a_slow_link(trip).await;
+    stage.edit(|script| script.frozen = (0..5).collect());
+    sleep(trip).await;
+    stage.edit(|script| script.frozen = vec![]);
+    sleep(ROUND_TRIP).await;
+    assert!(party.client().standings().contains(&Standing::Follower), "the line was given up");
+
+    let home = party.client().standings().iter().position(|&it| it == Standing::Follower);
+    stage.edit(|script| script.frozen = vec![home.unwrap() as _]);
+    sleep(3 * trip).await;
+    assert_eq!(party.client().standings()[home.unwrap()], Standing::Unreachable);
+}
+
+/// W54. That takes two calls in a row, which outlast the response window.
+#[tokio::test(start_paused = true)]
+async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {
+    for trip in [1100, 4500].map(Duration::from_millis) {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| script.feed_delay = trip);
+        let asking = party.client().still_has_place(Cursor::at(1));
+        assert_eq!(tokio::time::timeout(8 * trip, asking).await, Ok(true));
+    }
 }
 
 /// L24. A rival has always just put back what this party wants changed.

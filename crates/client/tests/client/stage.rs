@@ -52,7 +52,11 @@ pub struct Script {
     pub refuses_calls: Option<bool>,
     /// A new connection takes this twice, and a new stream of pulses once.
     pub slow_trip: Duration,
+    /// In place of the usual 2 s, which make resting pulses frequent.
+    pub response_window_ms: Option<u64>,
     pub query_delay: Duration,
+    /// A new feed's first bulletin takes this long.
+    pub feed_delay: Duration,
     /// A reply's bytes arrive all through its delay, and no pulse passes them.
     pub replies_block: bool,
     /// The one claim in the log. The feed tells of it at every tick.
@@ -102,7 +106,8 @@ impl Stage {
             }
         });
         let identity = Identity::from_secret([2; 32]);
-        let settings = Settings { response_window_ms: 2000, ..Settings::default() };
+        let response_window_ms = stage.script.borrow().response_window_ms.unwrap_or(2000);
+        let settings = Settings { response_window_ms, ..Settings::default() };
         stage.edit(|script| script.settings = settings);
         let (key, terms) = (identity.key(), Terms::default());
         let genesis =
@@ -272,6 +277,7 @@ impl Judge for Replica {
             }
             Ok(match query {
                 Query::Answer { .. } => Reply::Answer(script.claim.map(view)),
+                Query::Overview => Reply::Overview(overview(&script)),
                 _ => Reply::Models(vec![]),
             })
         }
@@ -301,7 +307,11 @@ impl Judge for Replica {
             let bulletin = Bulletin { cursor, now, gap: next.is_none(), events };
             Some((bulletin, (replica, Some(cursor))))
         };
-        stream::unfold((self.clone(), after), bulletin).boxed()
+        let bulletins = stream::unfold((self.clone(), after), bulletin);
+        match self.stage.script.borrow().feed_delay {
+            Duration::ZERO => bulletins.boxed(),
+            delay => sleep(delay).map(|()| bulletins).flatten_stream().boxed(),
+        }
     }
 }
 
@@ -325,6 +335,22 @@ pub fn claim(root: Root, window_closes_at: LogTime) -> Transcript {
         output: vec![0],
         root,
         window_closes_at,
+    }
+}
+
+fn overview(script: &Script) -> Overview {
+    Overview {
+        now: LogTime(script.ticks * TICK_MS),
+        settings: script.settings,
+        terms: Terms::default(),
+        terms_version: 0,
+        counts: Counts::default(),
+        first_open: AnswerNo(0),
+        pruned_before: AnswerNo(0),
+        prunable_before: AnswerNo(0),
+        issued: Credits::ZERO,
+        burned: Credits::ZERO,
+        claims_hash: Root::default(),
     }
 }
 
