@@ -1,5 +1,6 @@
 //! Signatures, each bound to one purpose and one cluster.
 
+use std::cell::RefCell;
 use std::sync::LazyLock;
 use std::{fmt, io};
 
@@ -68,51 +69,59 @@ pub(crate) fn digest(
 
 /// BLAKE3 of the encoding of `value`, in the mode that derives a key for `purpose`.
 pub(crate) fn hash(purpose: &str, value: &impl BorshSerialize) -> [u8; 32] {
-    let mut digester = Digester {
-        hasher: blake3::Hasher::new_derive_key(purpose),
-        waiting: Vec::with_capacity(Digester::RUN_BYTES),
-    };
-    value.serialize(&mut digester).expect("hashing cannot fail");
-    let hasher = digester.hasher.update(&digester.waiting);
-    charge_hashes(1, hasher.count() as usize);
-    hasher.finalize().into()
+    thread_local! {
+        static BUFFER: RefCell<[u8; RUN_BYTES]> = const { RefCell::new([0; RUN_BYTES]) };
+    }
+    BUFFER.with_borrow_mut(|buffer| {
+        let hasher = blake3::Hasher::new_derive_key(purpose);
+        let mut digester = Digester { hasher, buffer, filled: 0 };
+        value.serialize(&mut digester).expect("hashing cannot fail");
+        let hasher = digester.hasher.update(&digester.buffer[..digester.filled]);
+        charge_hashes(1, hasher.count() as usize);
+        hasher.finalize().into()
+    })
 }
 
-/// Hashes through a buffer of one size, which the allocator has at hand. To encode a whole batch first
-/// would touch up to 16 fresh pages, and a virtual machine can take a millisecond to find those.
-struct Digester {
+/// BLAKE3 hashes chunks side by side only in runs that begin at a multiple of their length.
+const RUN_BYTES: usize = 8 << 10;
+
+/// Hashes through a buffer that its thread keeps. To encode a whole batch first would touch up to
+/// 16 fresh pages, and a virtual machine can take a millisecond to find those.
+struct Digester<'a> {
     hasher: blake3::Hasher,
-    waiting: Vec<u8>,
+    buffer: &'a mut [u8; RUN_BYTES],
+    filled: usize,
 }
 
-impl Digester {
-    /// BLAKE3 hashes chunks side by side only in runs that begin at a multiple of their length.
-    const RUN_BYTES: usize = 8 << 10;
-
+impl Digester<'_> {
     #[cold]
     fn absorb(&mut self, mut bytes: &[u8]) {
-        while let Some((fit, rest)) = bytes.split_at_checked(Self::RUN_BYTES - self.waiting.len()) {
-            self.waiting.extend_from_slice(fit);
-            self.hasher.update(&self.waiting);
-            self.waiting.clear();
+        while let Some((fit, rest)) = bytes.split_at_checked(RUN_BYTES - self.filled) {
+            self.buffer[self.filled..].copy_from_slice(fit);
+            self.hasher.update(self.buffer);
+            self.filled = 0;
             bytes = rest;
         }
-        self.waiting.extend_from_slice(bytes);
+        self.buffer[self.filled..][..bytes.len()].copy_from_slice(bytes);
+        self.filled += bytes.len();
     }
 }
 
-impl io::Write for Digester {
+impl io::Write for Digester<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
     }
 
-    /// Most fields are a few bytes, and fit.
-    #[inline]
+    /// Most fields are a few bytes, and fit. A call for each would take a full batch past a check's limit.
+    #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() > Self::RUN_BYTES - self.waiting.len() {
-            self.absorb(bytes);
-        } else {
-            self.waiting.extend_from_slice(bytes);
+        let end = self.filled + bytes.len();
+        match self.buffer.get_mut(self.filled..end) {
+            Some(room) => {
+                room.copy_from_slice(bytes);
+                self.filled = end;
+            }
+            None => self.absorb(bytes),
         }
         Ok(())
     }
