@@ -213,6 +213,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
 | [W51](bug-W51-late-move-frees-the-lie.md) | A move that was refused as late took a lie off the watcher's bookmark | No |
 | [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
+| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | No |
+| [W54](bug-W54-start-on-a-slow-link.md) | On a slow link a watcher with a bookmark never finished its start | No |
+| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -276,6 +279,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
 | [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
+| [T10](bug-T10-inlining.md) | A check's count of instructions depended on how the build was split | No |
 
 ## Decisions without a file of their own
 

@@ -10,4 +10,4 @@ It was then a test of [X19](bug-X19-silence-outlasts-a-goodbye.md), and not of p
 With that thread blocked for up to 0.9 s after each stop, one run of 40 failed so, and the replicas' records showed the saved silences. With the same gaps and the thread free, none of 60 did.
 The run in CI left no record, so that it had this cause is inferred.
 
-**Fix.** All three are told to stop before the test waits for any. If one has saved a silence all the same, the test sets the scene again, four times at most. What it asserts, and its limit, are as they were. X19 has a test of its own.
+**Fix.** All three are told to stop before the test waits for any. If one has saved a silence all the same, the test sets the scene again, four times at most. A reviewer found that this hid a judge that saves silences wrongly. So it now does so only if its thread was held up for 100 ms, and otherwise fails. In six runs at a load of 150 the longest was 38 ms. What it asserts, and its limit, are as they were. X19 has a test of its own.

@@ -27,3 +27,8 @@ Other tests still buy from a real server in one round, and so need a judge that 
 - The first asserts what it did, but no longer buys from a real server.
 - The second is slightly weaker: reads that are given up leave its line, so it would not notice a buyer that floods by sending them again.
 - The third would have passed if a decline for want of room were slow. It now asserts that one is not. `a_run_that_outgrows_the_memory` orders again in the same way.
+
+A second reviewer said how to make each as strict as it had been, and that was done.
+
+- The first buys from a real server again, in a second purchase. A decline is excused, there and in the third, only if another client's read took 250 ms meanwhile.
+- In the second a read that is given up keeps its place again. Only a new term empties the line.

@@ -83,7 +83,20 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     let (stream, _tokens) = mpsc::unbounded_channel();
     let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar.await]) };
 
-    let (buyer, asked) = buyer_in_line(&square, 8).await;
+    // A read that is given up keeps its place, so a buyer gains nothing by sending it again.
+    // But each leader begins with an empty line.
+    let replicas = Vec::from_iter((0..5).map(|id| square.judge.replica(id).unwrap().clone()));
+    let (line, asked) = (Mutex::new((None, LogTime(0))), Arc::new(AtomicUsize::new(0)));
+    let (counted, client) = (asked.clone(), square.client.clone());
+    let in_turn = move || {
+        counted.fetch_add(1, Relaxed);
+        let mut line = line.lock().unwrap();
+        let term = replicas.iter().map(|it| it.status().term).max();
+        let free_at = if line.0 == term { client.now().max(line.1) } else { client.now() };
+        *line = (term, free_at.after(8));
+        until_log_time(client.clone(), line.1).boxed()
+    };
+    let buyer = square.slowed_buyer(Arc::new(in_turn)).await;
     let retry = |_| {
         let (buyer, user) = (buyer.clone(), user.clone());
         async move {
@@ -209,9 +222,9 @@ async fn dripping_liar(square: &Square, place: u32, count: usize) -> Listing {
     Listing { endpoint: square.list("drip", &new_identity(), drip).endpoint, ..liar }
 }
 
-/// A buyer whose reads take `read_ms` of log time each, one after another, and how many it has sent. One that is
+/// A buyer whose reads take 12 ms of log time each, one after another, and how many it has sent. One that is
 /// given up leaves the line, as at a replica. Otherwise an election, at which all are sent again, would double it.
-async fn buyer_in_line(square: &Square, read_ms: u64) -> (Buyer, Arc<AtomicUsize>) {
+async fn buyer_in_line(square: &Square) -> (Buyer, Arc<AtomicUsize>) {
     let free_at = Arc::new(tokio::sync::Mutex::new(LogTime(0)));
     let asked = Arc::new(AtomicUsize::new(0));
     let (counted, client) = (asked.clone(), square.client.clone());
@@ -220,7 +233,7 @@ async fn buyer_in_line(square: &Square, read_ms: u64) -> (Buyer, Arc<AtomicUsize
         let (free_at, client, came_at) = (free_at.clone(), client.clone(), client.now());
         async move {
             let mut free_at = free_at.lock().await;
-            *free_at = came_at.max(*free_at).after(read_ms);
+            *free_at = came_at.max(*free_at).after(12);
             until_log_time(client, *free_at).await;
         }
         .boxed()
@@ -237,7 +250,7 @@ async fn drip_to_a_full_gateway(place: u32, count: usize) -> Option<Status> {
     let (stream, _tokens) = mpsc::unbounded_channel();
     let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar]) };
 
-    let (buyer, asked) = buyer_in_line(&square, 12).await;
+    let (buyer, asked) = buyer_in_line(&square).await;
     let retry = |_| {
         let (buyer, user) = (buyer.clone(), user.clone());
         async move {

@@ -241,6 +241,15 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
         square.buyer.buy(purchase(&user, &servers)).await.unwrap().server,
         servers[2].server
     );
+
+    // A real server takes the order after those two as well, unless the judge keeps it waiting.
+    let servers = [servers[0], servers[1], &square.server("real", |_| {}).await];
+    for tries in 1.. {
+        match square.beside_reads(square.buyer.buy(purchase(&user, &servers))).await {
+            (Ok(bought), _) => return assert_eq!(bought.server, servers[2].server),
+            (Err(why), was_slow) => assert!(was_slow && tries < 40, "{why}"),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -58,12 +58,18 @@ impl Stall {
         for _ in 0..40 {
             let ordered_at = Instant::now();
             let mut sale = self.order(user, prompt_len, max_tokens);
-            let word = tokio::select! {
-                job = self.runs.next() => return (sale, job),
-                word = sale.next() => word,
+            let job_or_word = async {
+                tokio::select! {
+                    job = self.runs.next() => Ok(job),
+                    word = sale.next() => Err(word),
+                }
+            };
+            let (word, was_slow) = match self.square.beside_reads(job_or_word).await {
+                (Ok(job), _) => return (sale, job),
+                (Err(word), was_slow) => (word, was_slow),
             };
             let is_busy = matches!(word, Some(Delivery::Declined(Decline::Busy { .. })));
-            assert!(is_busy && ordered_at.elapsed() >= LEAST_PATIENCE, "{word:?}");
+            assert!(is_busy && was_slow && ordered_at.elapsed() >= LEAST_PATIENCE, "{word:?}");
         }
         panic!("every order was declined");
     }
@@ -88,11 +94,12 @@ async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_
     // `start` relies on this to tell a want of room from a slow judge.
     for tries in 1.. {
         let (ordered_at, sale) = (Instant::now(), stall.order(&user, half, 1));
-        assert!(matches!(stall.runs.decline(sale).await, Decline::Busy { .. }));
+        let (decline, was_slow) = stall.square.beside_reads(stall.runs.decline(sale)).await;
+        assert!(matches!(decline, Decline::Busy { .. }));
         if ordered_at.elapsed() < LEAST_PATIENCE {
             break;
         }
-        assert!(tries < 40, "an order that does not fit is kept waiting");
+        assert!(was_slow && tries < 40, "an order that does not fit is kept waiting");
     }
 
     (0..5).for_each(|replica| stall.square.judge.stop(replica));

@@ -176,6 +176,27 @@ impl Square {
         run(&self.model, &task(), &PROMPT).1.output().to_vec()
     }
 
+    /// Does `work`, and says whether another client's reads were held up meanwhile. Only then may a
+    /// server decline for want of a judge.
+    pub async fn beside_reads<T>(&self, work: impl Future<Output = T>) -> (T, bool) {
+        const SLOW: Duration = Duration::from_millis(250);
+        let client = Client::connect(self.judge.cluster());
+        let (mut read_at, mut was_slow) = (std::time::Instant::now(), false);
+        let reading = async {
+            loop {
+                client.overview().await;
+                was_slow |= read_at.elapsed() >= SLOW;
+                read_at = std::time::Instant::now();
+                tokio::time::sleep(SLOW / 10).await;
+            }
+        };
+        let done = tokio::select! {
+            done = work => done,
+            never = reading => never,
+        };
+        (done, was_slow || read_at.elapsed() >= SLOW)
+    }
+
     pub async fn funds(&self, party: &Identity) -> Funds {
         self.client.account(party.key()).await.unwrap().funds
     }

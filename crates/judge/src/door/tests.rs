@@ -969,6 +969,8 @@ struct Site {
     lines: Vec<Arc<dyn Judge>>,
     /// Those that are left, once the site is lost.
     others: Vec<ReplicaId>,
+    /// The longest that this thread, which answers for the parties, was held up before the site had stopped.
+    longest_stall: Duration,
 }
 
 impl Site {
@@ -986,18 +988,33 @@ impl Site {
         let near = Vec::from_iter(places.iter().map(|it| (leader + it) % REPLICAS as ReplicaId));
         let others = Vec::from_iter((0..REPLICAS as ReplicaId).filter(|id| !near.contains(id)));
         let mut lines = vec![];
-        for (party, &id) in parties.iter().zip(near.iter().cycle()) {
-            lines.push(bench.judge.cluster().as_party(party).dial(id).await.unwrap());
+        let getting_in = async {
+            for (party, &id) in parties.iter().zip(near.iter().cycle()) {
+                lines.push(bench.judge.cluster().as_party(party).dial(id).await.unwrap());
+            }
+            let soundings = |id: &ReplicaId| &bench.judge.replica(*id).unwrap().pings.soundings;
+            let settled = || near.iter().map(|id| soundings(id).attendance.settled_lines());
+            until(|| settled().sum::<usize>() == 3).await;
+            until(|| others.iter().all(|id| soundings(id).sighted() >= 3)).await;
+        };
+        let (mut woke_at, mut longest_stall) = (std::time::Instant::now(), Duration::ZERO);
+        let timing = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                longest_stall = longest_stall.max(woke_at.elapsed());
+                woke_at = std::time::Instant::now();
+            }
+        };
+        tokio::select! {
+            () = getting_in => {}
+            () = timing => {}
         }
-        let soundings = |id: &ReplicaId| &bench.judge.replica(*id).unwrap().pings.soundings;
-        let settled = || near.iter().map(|id| soundings(id).attendance.settled_lines());
-        until(|| settled().sum::<usize>() == 3).await;
-        until(|| others.iter().all(|id| soundings(id).sighted() >= 3)).await;
         bench.doors.clear();
         // Waiting for one to end blocks this thread, so its parties would fall silent at the rest.
         near.iter().for_each(|&id| bench.judge.replica(id).unwrap().stop());
         near.iter().for_each(|&id| bench.judge.stop(id));
-        Self { bench, parties, lines, others }
+        let longest_stall = longest_stall.max(woke_at.elapsed());
+        Self { bench, parties, lines, others, longest_stall }
     }
 
     /// Whether a replica has saved that a party fell silent, as one does if this thread is starved.
@@ -1074,7 +1091,7 @@ async fn log_time_goes_on_after_parties_have_failed_over_and_left_while_there_wa
     let mut site = Site::stop(&[0, 1, 2]).await;
     // Parties that were cut off before their replicas stopped are another case, which is X19.
     for _ in 0..4 {
-        if site.has_saved_a_silence() {
+        if site.has_saved_a_silence() && site.longest_stall >= Duration::from_millis(100) {
             site = Site::stop(&[0, 1, 2]).await;
         }
     }

@@ -42,12 +42,15 @@ fn catches_every_lie(model: &str, expected: &str) {
         local.wipe("cheater-0");
         local.restart("cheater-0", &["--lie", lie]);
         let balance = || local.json("balance")["balance"].as_u64().unwrap();
-        let (before, reply) = (balance(), local.chat("cheater-0"));
+        let (before, asked_at) = (balance(), std::time::Instant::now());
+        let reply = local.chat("cheater-0");
         if let Some(id) = reply["id"].as_str() {
             assert_eq!(verdict(&local.settled(id)), ["overturned", "challenger", "step"], "{lie}");
             assert_eq!(balance(), before, "{lie}");
         } else {
-            assert!(["output", "stop"].contains(&lie) && balance() >= before, "{lie}: {reply}");
+            let log = std::fs::read_to_string(local.restarted.log("cheater-0")).unwrap();
+            let is_excused = ["output", "stop"].contains(&lie) && balance() >= before;
+            assert!(is_excused, "{lie}, after {:?}: {reply}\n{log}", asked_at.elapsed());
         }
     }
     assert_eq!(verdict(&local.settled(right["id"].as_str().unwrap())), ["final", "server", "step"]);
