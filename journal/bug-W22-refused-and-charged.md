@@ -41,7 +41,7 @@ The test of a restart now waits for the file to go before it asks for a second a
 **Two requests could get one answer, with no kill.** A gateway that is told to stop frees its port at once, and finishes what it has begun. The next one read those purchases' files,
 and gave an answer that had since been delivered to the next request with the same body. It now takes up such a purchase only if its file is still there, which costs one look at the disk.
 `a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is_not_taken_up` failed before that. It was not tried on real processes. A request that comes while the last gateway
-is still at work on the same body shares its answer. By reading, no user can get another's: a fingerprint is keyed by its user's secret, and the order is signed by that user.
+is still at work on the same body shared its answer, [until later](#one-lock-for-each-purchase). By reading, no user can get another's: a fingerprint is keyed by its user's secret, and the order is signed by that user.
 
 ## A third review
 
@@ -169,7 +169,7 @@ None of these runs had a case that the gateway could have told. Pausing it with 
 
 ## Gateways that share a cache
 
-**Fixed.** Each gateway has a folder of its own in the cache. A request with no key, for which its gateway remembers nothing, now looks in the folders beside that (`openai::sharing`).
+**Fixed.** This first design had six faults, and [another has replaced it](#one-lock-for-each-purchase). Each gateway has a folder of its own in the cache. A request with no key, for which its gateway remembers nothing, now looks in the folders beside that (`openai::sharing`).
 It takes a purchase of the same user and body if no request can still get that answer from its owner:
 
 - The owner has *offered* it, by renaming its file, because the request failed or was given up. A gateway that starts alone offers all that it finds.
@@ -198,6 +198,45 @@ A file on offer ends in `.free`, which an older release does not read, so a down
 **Limits.** A gateway that is paused, or has not yet seen its client's close, keeps the purchase: it may be about to deliver. So does one that has just opened a purchase again after a crossing close, or that started while the last was still stopping.
 A retry prefers its own gateway's purchases, and of others takes the newest, whether or not that is paid for. A file that a kill left of a delivered answer may now be given out by any of the gateways, for 90 minutes.
 Only a local disk was tried. Gateways on several hosts must not share a file system whose locks are local to each.
+
+## One lock for each purchase
+
+**Found by** a tester of the clients, on real processes. No request had a key.
+
+| How it showed | Seen | Test |
+|---|---|---|
+| A gateway that was stopping withdrew an offer for a retry, and replied 503. The next gateway at that address took the purchase for another's, and the retry paid again. The first design caused this | 5 of 5 | `a_retry_that_a_stopping_gateway_refuses` |
+| A gateway that was stopping made no offers, so a retry at its twin paid again | 5 of 5 | `a_purchase_that_is_given_up_at_a_stopping_gateway` |
+| A try that had got 402 or 503, and ordered nothing, made a later retry pass over the paid purchase at a twin | 8 of 8 | `a_try_that_ordered_nothing`, `a_retry_takes_up_the_purchase_that_is_paid_for_at_whichever_gateway` |
+| Two gateways looked at a dead one's lock, and each took the other's look for a living gateway | 81 to 90 answers paid for, of 60 delivered | `two_gateways_take_up_all_the_purchases` |
+| The next gateway gave out an answer that the last had just delivered, whose file was [still kept](bug-W42-file-gone-at-a-restart.md) | 3 of 80 clients | `the_next_gateway_gives_out_the_last_ones_answer` |
+| An error was sent before its purchase was offered, so a prompt retry at a twin paid again | 5 of 240 | `a_purchase_that_has_failed_is_free_at_every_gateway` |
+
+**Cause.** Whether a request had a purchase followed from a file's name, a folder's lock and each gateway's memory. These changed at different times, and two gateways in one folder had one lock between them.
+
+**Fix.** A request has a purchase for as long as it holds an exclusive lock on that purchase's file (`openai::sharing`). Offers and the folders' locks are gone.
+
+- To let go is one system call, which the kernel makes for a gateway that dies. A request that fails lets go before its error is sent. One that succeeds keeps the lock until its file has been removed.
+- A request looks for free files in the other folders, with a shared lock, which cannot be mistaken for a request's. It ranks those together with its gateway's own, as in [W35](bug-W35-retry-took-an-unpaid-purchase.md).
+- A new purchase that was never saved has no order, and is not remembered.
+- A request waits up to three seconds for a file that is locked in its own gateway's folder, since the last gateway may be about to see a close or a lost response. It then buys its own answer.
+  To share that purchase could give one answer to two requests, which is worse than to pay twice. `the_next_gateway_takes_up_a_purchase_only_once_the_last_has_let_go_of_it` pins that.
+
+Each of these tests failed on the first design. The tester's six scripts then passed, in one run each at a load of about 200. Nobody paid twice, and none of 80 clients in a hand-over got one answer twice.
+
+**Tests that changed.** Several tests let a gateway that they still had stand for a dead one. It would now keep its locks, so they free those as a kill does, and assert what they did before.
+They are `another_gateway_takes_a_purchase_that_is_under_way` and the others that call `kill` or `free_locks_as_a_kill_does`. `a_retry_with_no_key_pays_once_at_another_gateway_that_shares_the_cache` no longer waits for an offer.
+
+**What failed.** The first draft could remove a file before a save that had been given up made it. `gateways_that_share_a_cache_never_give_two_requests_one_purchase` showed that. The two now take turns.
+
+**Cost.** A request with no key keeps one more file open, and makes one more rename. Every such request lists the other folders, and tries the lock of each file there that has its body.
+One that finds several purchases asks the judge about them, and so gets 503 while that is away. In a hand-over, a request may wait three seconds if the last gateway is at work on the same body. None of this was timed.
+
+A file `ADDRESS.shared` beside a folder says that its gateway locks its purchases. So gateways of the two designs take nothing from each other's folders, and a retry that passes between them pays again.
+The next gateway in the same folder reads the old names. After a downgrade, delete that file, or a newer gateway beside it would take purchases that are under way.
+
+**Limits.** A gateway that is paused, or has not yet seen its client's close, keeps the purchase, and a twin does not wait for it. That is the third case of [the table](#what-has-no-cure). It now holds too for a gateway that is paused while it stops.
+A gateway does not read its own folder again after its start. So it misses a file that the last one puts there later, which takes a thread that stalls for the whole start, or a close that crossed a write just before the stop.
 
 ## A gateway that has lost its cache
 

@@ -15,11 +15,22 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
 
 /// Opens the file at `path`, which is made if need be, and flushes what `change` does to it.
 pub fn update(path: &Path, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    let file = open(path)?;
     let is_new = file.metadata()?.len() == 0;
     change(&file)?;
     file.sync_all()?;
     if is_new { flush_name(path) } else { Ok(()) }
+}
+
+/// Opens the file at `path` for writing. It is made if need be.
+pub fn open(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Flushes `file`, and the name that it has been given.
+pub fn flush(file: &File, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    flush_name(path)
 }
 
 fn flush_name(path: &Path) -> io::Result<()> {

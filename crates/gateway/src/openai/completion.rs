@@ -194,6 +194,9 @@ impl Completion {
                     | Failure::Unaudited { .. })
         ) {
             self.dispatch.conclude();
+        } else {
+            // Its client may retry as soon as it has read the error.
+            self.dispatch.ticket.leave();
         }
         // An answer that was ordered in place of one that failed its audit has another id.
         self.heading.id = id;

@@ -78,10 +78,7 @@ impl Drop for Dispatch {
             && let Some(tab) = &self.tab
         {
             let turn = self.turn.take();
-            tab.if_unreceived(move || {
-                reopen();
-                drop(turn);
-            });
+            tab.if_unreceived(move || reopen(turn));
         }
     }
 }

@@ -4,11 +4,11 @@
 //! retry timeouts and 5xx on their own and send no key, so the gateway also remembers purchases
 //! whose result never reached their client, and gives each to the next request that is the same.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
-use std::{fs, io};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -19,7 +19,8 @@ use tollgate_protocol::{Identity, PartyKey, encode};
 
 use super::prospect::{Prospect, UnderWay};
 use super::saved;
-use super::sharing::Presence;
+use super::sharing::{self, Hold, Outcome, Removal};
+use super::turns::Turn;
 use crate::buyer::JUDGE_PATIENCE;
 use crate::disk;
 
@@ -30,6 +31,11 @@ const REMEMBERED: usize = 16_384;
 const RETRIED_WITHIN_S: u64 = 300;
 /// How many of its purchases one request asks the judge about at a time.
 const ASKED_AT_ONCE: usize = 16;
+/// How long a request waits for a purchase that the last gateway still has. That one knows within two seconds
+/// whether a response has arrived. A purchase that it keeps for longer is taken to be another request's.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nothing wakes a task when a lock is freed.
+const HAND_OVER_POLL: Duration = Duration::from_millis(10);
 
 type Nonce = [u8; 16];
 pub type Fingerprint = [u8; 32];
@@ -49,8 +55,7 @@ struct State {
     counts: BTreeMap<PartyKey, usize>,
     /// Where those are [`saved`], and the ones under way.
     folder: Option<PathBuf>,
-    /// Without this, no purchase passes to or from another folder.
-    presence: Option<Arc<Presence>>,
+    /// A gateway that is stopping moves no file to its folder, since the next one may have read that.
     is_stopping: bool,
 }
 
@@ -62,16 +67,11 @@ struct Unfinished {
     prospect: Arc<Prospect>,
     /// On the count of [`State::ran_for_s`].
     left_at_s: u64,
-    /// Whether it is the last gateway's, which may have gone on to finish it.
-    is_inherited: bool,
+    /// Whether it was found in another gateway's folder, with no server at work on it.
+    has_failed_elsewhere: bool,
 }
 
 impl State {
-    /// A gateway that is stopping moves no files, since the next one may have read its folder.
-    fn sharing(&self) -> Option<Arc<Presence>> {
-        self.presence.clone().filter(|_| !self.is_stopping)
-    }
-
     fn remember(&mut self, purchase: Unfinished) {
         *self.counts.entry(purchase.user).or_default() += 1;
         self.unfinished.push_back(purchase);
@@ -81,9 +81,29 @@ impl State {
         }
     }
 
+    /// Remembers a purchase that is known only by its file.
+    fn find(
+        &mut self,
+        record: saved::Record,
+        found_at: Option<PathBuf>,
+        has_failed_elsewhere: bool,
+    ) {
+        let (user, fingerprint, nonce) = record;
+        let prospect = Prospect::of_file(found_at).into();
+        let left_at_s = self.ran_for_s;
+        self.remember(Unfinished {
+            user,
+            fingerprint,
+            nonce,
+            prospect,
+            left_at_s,
+            has_failed_elsewhere,
+        });
+    }
+
     fn forget(&mut self, unwanted: impl Fn(&Unfinished) -> bool) {
         if let Some((record, folder)) = self.take(unwanted).zip(self.folder.as_ref()) {
-            drop(saved::remove(saved::path(folder, &record)));
+            sharing::forget(saved::path(folder, &record));
         }
     }
 
@@ -105,17 +125,9 @@ impl State {
 
     /// Of the purchases that this request could be a retry of, the newest of those that are likeliest to be paid for.
     fn take_up(&mut self, fingerprint: Fingerprint) -> Option<(Nonce, Arc<Prospect>)> {
-        let folder = self.folder.clone();
-        let is_delivered = |it: &Unfinished| {
-            let record = (it.user, it.fingerprint, it.nonce);
-            it.is_inherited && folder.as_ref().is_some_and(|folder| saved::is_gone(folder, &record))
-        };
-        let mut same =
-            Vec::from_iter(self.unfinished.iter().filter(|it| it.fingerprint == fingerprint));
-        same.sort_by_cached_key(|it| it.prospect.rank());
-        let best = same.into_iter().rfind(|it| !is_delivered(it))?;
+        let same = self.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
+        let best = same.max_by_key(|it| (it.prospect.rank(), !it.has_failed_elsewhere))?;
         let (nonce, prospect) = (best.nonce, best.prospect.clone());
-        prospect.custody.take_up();
         // A purchase that went to another gateway and came back may be here twice.
         self.take(|it| Arc::ptr_eq(&it.prospect, &prospect)).map(|_| (nonce, prospect))
     }
@@ -148,7 +160,20 @@ pub struct Ticket {
     /// Whether the purchase may have been claimed already.
     pub is_retry: bool,
     prospect: Arc<Prospect>,
-    unfinished: Option<(PartyKey, Fingerprint, Arc<Mutex<State>>)>,
+    /// None if the request has a key, or has let go of its purchase.
+    open: Mutex<Option<Open>>,
+}
+
+/// A purchase with no key, while a request has it.
+#[derive(Debug)]
+struct Open {
+    user: PartyKey,
+    fingerprint: Fingerprint,
+    state: Arc<Mutex<State>>,
+    path: Option<PathBuf>,
+    hold: Arc<Hold>,
+    /// A new purchase has no order until it is saved. A retry that took up such a one could miss one that has.
+    may_be_ordered: bool,
 }
 
 impl Nonces {
@@ -162,7 +187,6 @@ impl Nonces {
             unfinished,
             counts,
             folder: None,
-            presence: None,
             is_stopping: false,
         })))
     }
@@ -182,30 +206,13 @@ impl Nonces {
     /// Their time starts again, since no retry could reach a gateway that was away.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
         disk::make_folder(&folder)?;
-        let entered = Presence::enter(&folder).inspect_err(|error| {
-            tracing::warn!(%error, "cannot lock the cache; a retry at another gateway pays again");
-        });
-        let is_alone = entered.as_ref().is_ok_and(|it| it.1);
+        if let Err(error) = sharing::enter(&folder) {
+            tracing::warn!(%error, "cannot share the cache; a retry at another gateway pays again");
+        }
         let records = saved::read(&folder)?;
         let mut state = self.0.lock();
-        state.presence = entered.ok().map(|it| Arc::new(it.0));
-        state.folder = Some(folder.clone());
-        let left_at_s = state.ran_for_s;
-        for (record @ (user, fingerprint, nonce), was_offered) in records {
-            let path = saved::path(&folder, &record);
-            let is_offered =
-                was_offered || is_alone && fs::rename(&path, saved::offered(&path)).is_ok();
-            let prospect = if is_offered { Prospect::offered().into() } else { Arc::default() };
-            let is_inherited = !is_offered;
-            state.remember(Unfinished {
-                user,
-                fingerprint,
-                nonce,
-                prospect,
-                left_at_s,
-                is_inherited,
-            });
-        }
+        state.folder = Some(folder);
+        records.into_iter().for_each(|record| state.find(record, None, false));
         Ok(())
     }
 
@@ -217,7 +224,20 @@ impl Nonces {
         self.0.lock().unfinished.len()
     }
 
-    /// If a request with no key could be a retry of several purchases, finds out which of them have been claimed.
+    /// Remembers the purchases for this request that are free in other gateways' folders.
+    async fn look_beside(&self, user: PartyKey, fingerprint: Fingerprint) {
+        let Some(folder) = self.0.lock().folder.clone() else { return };
+        let found = spawn_blocking(move || sharing::look_beside(&folder, user, fingerprint)).await;
+        let Some(found) = found.ok().filter(|found| !found.is_empty()) else { return };
+        let mut state = self.0.lock();
+        let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
+        let known = BTreeSet::from_iter(same.filter_map(|it| it.prospect.custody.found_at.clone()));
+        for (record, path, age) in found.into_iter().filter(|(_, path, _)| !known.contains(path)) {
+            state.find(record, Some(path), age >= saved::DATED_BACK);
+        }
+    }
+
+    /// If a request with no key could be a retry of several purchases, here or at other gateways, finds out which of them have been claimed.
     /// It gives up on a judge that is silent, and not on one that is working through many of them.
     pub async fn ask_about_claims<F: Future<Output = bool>>(
         &self,
@@ -226,9 +246,10 @@ impl Nonces {
         is_claimed: impl Fn(Nonce) -> F,
     ) -> Result<(), Elapsed> {
         let (fingerprint, since) = (secret_hash(user, "request", body), Instant::now());
+        self.0.lock().forget_old();
+        self.look_beside(user.key(), fingerprint).await;
         let same = {
             let mut state = self.0.lock();
-            state.forget_old();
             let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
             let same = Vec::from_iter(same.map(|it| (it.nonce, it.prospect.clone())));
             if same.len() > 1 {
@@ -254,45 +275,39 @@ impl Nonces {
         Ok(())
     }
 
-    /// A [`ticket`](Self::ticket) for a purchase that no other gateway has taken, or one for another's.
+    /// A [`ticket`](Self::ticket) for a purchase that no other request has, at any gateway.
     pub async fn take(
         &self,
         user: &Identity,
         idempotency_key: Option<&[u8]>,
         body: &[u8],
     ) -> Ticket {
+        let deadline = Instant::now() + HAND_OVER_TIMEOUT;
+        // These are remembered again, since the last gateway may yet let go of them.
+        let mut passed_over = vec![];
         loop {
             let mut ticket = self.ticket(user, idempotency_key, body);
-            let Some(path) = ticket.path() else { return ticket };
             if !ticket.is_retry {
-                let Some(taken) = self.take_anothers(user, body).await else { return ticket };
-                ticket.finish();
-                return taken;
-            }
-            if ticket.prospect.custody.clone().withdraw(path).await {
                 return ticket;
             }
-            ticket.finish();
+            let mut outcome = ticket.lock().await;
+            while outcome == Outcome::Held && Instant::now() < deadline {
+                sleep(HAND_OVER_POLL).await;
+                outcome = ticket.lock().await;
+            }
+            match outcome {
+                Outcome::Taken => return ticket,
+                Outcome::Held => passed_over.push(ticket),
+                Outcome::Gone => drop(ticket.finish()),
+            }
         }
-    }
-
-    /// The ticket is made on the disk's thread, so that it is remembered even if the request has gone.
-    async fn take_anothers(&self, user: &Identity, body: &[u8]) -> Option<Ticket> {
-        let (presence, state) = (self.0.lock().sharing()?, self.0.clone());
-        let (user, fingerprint) = (user.key(), fingerprint(user, body));
-        let take = move || {
-            let (_, _, nonce) = presence.take(user, fingerprint)?;
-            let unfinished = Some((user, fingerprint, state));
-            Some(Ticket { nonce, is_retry: true, prospect: Arc::default(), unfinished })
-        };
-        spawn_blocking(take).await.ok()?
     }
 
     /// What this gateway's memory has for a request.
     fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
         if let Some(key) = idempotency_key {
             let nonce = keyed_nonce(user, key);
-            return Ticket { nonce, is_retry: true, prospect: Arc::default(), unfinished: None };
+            return Ticket { nonce, is_retry: true, prospect: Arc::default(), open: None.into() };
         }
         let fingerprint = fingerprint(user, body);
         let mut state = self.0.lock();
@@ -302,8 +317,17 @@ impl Nonces {
         state.fresh.fill(&mut nonce);
         let is_retry = earlier.is_some();
         let (nonce, prospect) = earlier.unwrap_or_else(|| (nonce, Arc::default()));
-        let unfinished = Some((user.key(), fingerprint, self.0.clone()));
-        Ticket { nonce, is_retry, prospect, unfinished }
+        let user = user.key();
+        let path = state.folder.as_ref().map(|it| saved::path(it, &(user, fingerprint, nonce)));
+        let open = Open {
+            user,
+            fingerprint,
+            state: self.0.clone(),
+            may_be_ordered: is_retry || path.is_none(),
+            path,
+            hold: Arc::default(),
+        };
+        Ticket { nonce, is_retry, prospect, open: Some(open).into() }
     }
 }
 
@@ -315,63 +339,78 @@ impl Ticket {
 
     /// A try at the purchase begins.
     pub fn begin(&self) -> UnderWay {
-        UnderWay::new(self.prospect.clone(), self.path())
+        UnderWay::new(self.prospect.clone(), self.file().map(|(path, _)| path))
     }
 
     /// Whether a retry depends on what this gateway remembers.
     pub fn is_keyless(&self) -> bool {
-        self.unfinished.is_some()
+        self.open.lock().is_some()
+    }
+
+    /// Tries to make a purchase that was remembered this request's alone.
+    async fn lock(&self) -> Outcome {
+        let Some((path, hold)) = self.file() else { return Outcome::Taken };
+        let state = self.open.lock().as_ref().expect("it has a file").state.clone();
+        let may_move = !state.lock().is_stopping;
+        let outcome = self.prospect.custody.clone().take(path, may_move, hold).await;
+        if outcome == Outcome::Taken {
+            // It may be remembered from before it went to another gateway too. To forget that would remove its file.
+            while state.lock().take(|it| it.nonce == self.nonce).is_some() {}
+        }
+        outcome
     }
 
     /// The client has been sent how the purchase ended, so the same request again means a new one.
-    /// Gives its file, which is to be removed.
-    fn finish(&mut self) -> Option<PathBuf> {
-        let path = self.path();
-        self.unfinished = None;
-        path
+    /// Its file is still to be removed.
+    fn finish(&mut self) -> Option<Open> {
+        self.open.get_mut().take()
     }
 
-    /// Finishes the purchase, and gives a way to take that back if the response turns out to be lost.
+    /// Finishes the purchase, and gives a way to take that back if the response turns out to be lost. That keeps
+    /// the request's turn until the purchase is free.
     ///
     /// If that `is_in_doubt`, the file stays until the way is dropped unused. One that went and came back
     /// would be missed by a gateway that started in between, or lost if this one ended there.
-    pub fn finish_for_now(&mut self, is_in_doubt: bool) -> Option<impl FnOnce() + Send + use<>> {
-        let (nonce, unfinished) = (self.nonce, self.unfinished.clone()?);
-        let prospect = self.prospect.clone();
-        let (kept, file) = match self.finish() {
-            Some(path) if is_in_doubt => (Some(saved::Removal::new(path)), None),
-            path => (None, path.map(|path| (saved::remove(path.clone()), path))),
+    pub fn finish_for_now(
+        &mut self,
+        is_in_doubt: bool,
+    ) -> Option<impl FnOnce(Option<Turn>) + Send + use<>> {
+        let (nonce, prospect) = (self.nonce, self.prospect.clone());
+        let mut open = self.finish()?;
+        let hold = std::mem::take(&mut open.hold);
+        let custody = prospect.custody.clone();
+        let (kept, removal) = match open.path.clone() {
+            Some(path) if is_in_doubt => (Some(Removal::new(custody, path, hold)), None),
+            path => (None, path.map(|path| custody.remove(path, hold))),
         };
-        Some(move || {
-            let custody = prospect.custody.clone();
-            let mut ticket = Self { nonce, is_retry: true, prospect, unfinished: Some(unfinished) };
-            // A file that is on its way out and back is not offered.
-            ticket.leave(kept.is_some());
-            kept.into_iter().for_each(saved::Removal::call_off);
-            if let Some((removal, path)) = file {
-                tokio::spawn(async {
+        Some(move |turn| {
+            let ticket = Self { nonce, is_retry: true, prospect, open: Some(open).into() };
+            kept.into_iter().for_each(Removal::call_off);
+            match removal {
+                None => drop((ticket, turn)),
+                Some(removal) => drop(tokio::spawn(async {
                     removal.await;
-                    custody.save(path).await;
-                });
+                    ticket.save().await;
+                    drop((ticket, turn));
+                })),
             }
         })
     }
 
     /// Lets a retry take the purchase up even if the gateway restarts.
     pub async fn save(&self) {
-        if let Some(path) = self.path() {
-            self.prospect.custody.clone().save(path).await;
+        self.open.lock().iter_mut().for_each(|open| open.may_be_ordered = true);
+        if let Some((path, hold)) = self.file() {
+            self.prospect.custody.clone().save(path, hold).await;
         }
     }
 
-    /// Frees an unfinished purchase for a retry here, and elsewhere too if it `may_offer`.
-    fn leave(&mut self, may_offer: bool) {
-        let path = self.path();
-        let Some((user, fingerprint, state)) = self.unfinished.take() else { return };
+    /// Frees an unfinished purchase for a retry, at once and at every gateway.
+    pub fn leave(&self) {
+        let Some(open) = self.open.lock().take().filter(|it| it.may_be_ordered) else { return };
+        let Open { user, fingerprint, state, hold, .. } = open;
+        drop(hold);
         let mut state = state.lock();
-        if let Some(path) = path.filter(|_| may_offer && state.sharing().is_some()) {
-            self.prospect.custody.clone().offer(path);
-        }
         let (nonce, left_at_s) = (self.nonce, state.ran_for_s);
         let prospect = self.prospect.clone();
         state.remember(Unfinished {
@@ -380,19 +419,20 @@ impl Ticket {
             nonce,
             prospect,
             left_at_s,
-            is_inherited: false,
+            has_failed_elsewhere: false,
         });
     }
 
-    fn path(&self) -> Option<PathBuf> {
-        let (user, fingerprint, state) = self.unfinished.as_ref()?;
-        Some(saved::path(state.lock().folder.as_ref()?, &(*user, *fingerprint, self.nonce)))
+    fn file(&self) -> Option<(PathBuf, Weak<Hold>)> {
+        let open = self.open.lock();
+        let Open { path, hold, .. } = open.as_ref()?;
+        Some((path.clone()?, Arc::downgrade(hold)))
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.leave(true);
+        self.leave();
     }
 }
 
@@ -536,9 +576,12 @@ mod tests {
         delivered.save().await;
         cut_short.save().await;
         next.remember_in(folder.path().into()).unwrap();
-        saved::remove(delivered.finish().unwrap()).await;
+        let Open { path, hold, .. } = delivered.finish().unwrap();
+        delivered.prospect.custody.clone().remove(path.unwrap(), hold).await;
+        kill(&last);
 
-        let [retry, another] = [(); 2].map(|()| next.ticket(&ann, None, b"hi"));
+        let retry = request(&next, &ann, b"hi").await;
+        let another = request(&next, &ann, b"hi").await;
         assert!(!another.is_retry, "two requests were given one answer");
         assert_eq!(retry.nonce, cut_short.nonce);
     }
@@ -577,9 +620,20 @@ mod tests {
         nonces
     }
 
-    /// Ends a gateway as a kill would, which lets go of its lock and of nothing else.
+    /// Ends a gateway as a kill would, which lets go of its locks and of nothing else.
     fn kill(gateway: &Nonces) {
-        gateway.0.lock().presence = None;
+        let folder = gateway.0.lock().folder.clone().unwrap();
+        for entry in Vec::from_iter(folder.read_dir().unwrap().map(Result::unwrap)) {
+            let tried_at = entry.metadata().unwrap().modified().unwrap();
+            std::fs::remove_file(entry.path()).unwrap();
+            disk::open(&entry.path()).unwrap().set_modified(tried_at).unwrap();
+        }
+    }
+
+    /// The ticket of a request with no key, while no purchase has a claim.
+    async fn request(gateway: &Nonces, user: &Identity, body: &[u8]) -> Ticket {
+        gateway.ask_about_claims(user, body, |_| async { false }).await.unwrap();
+        gateway.take(user, None, body).await
     }
 
     /// W22.
@@ -589,19 +643,19 @@ mod tests {
         for is_restarted in [false, true] {
             let cache = tempfile::tempdir().unwrap();
             let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
-            let cut_short = first.take(&ann, None, b"hi").await;
+            let cut_short = request(&first, &ann, b"hi").await;
             cut_short.save().await;
-            let second_sample = other.take(&ann, None, b"hi").await;
+            let second_sample = request(&other, &ann, b"hi").await;
             assert!(!second_sample.is_retry);
 
             kill(&first);
             let next = is_restarted.then(|| beside(cache.path(), 11));
-            assert!(!other.take(&bob, None, b"hi").await.is_retry);
-            assert!(!other.take(&ann, None, b"ho").await.is_retry);
-            let retry = other.take(&ann, None, b"hi").await;
+            assert!(!request(&other, &bob, b"hi").await.is_retry);
+            assert!(!request(&other, &ann, b"ho").await.is_retry);
+            let retry = request(&other, &ann, b"hi").await;
             assert_eq!((retry.nonce, retry.is_retry), (cut_short.nonce, true));
             let next = next.unwrap_or_else(|| beside(cache.path(), 11));
-            assert!(!next.take(&ann, None, b"hi").await.is_retry, "two requests have one answer");
+            assert!(!request(&next, &ann, b"hi").await.is_retry, "two requests have one answer");
         }
     }
 
@@ -610,23 +664,23 @@ mod tests {
     async fn a_purchase_that_a_stopping_gateway_may_yet_finish_goes_to_no_other() {
         let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
         let [last, other] = [1, 2].map(|seed| beside(cache.path(), seed));
-        let under_way = last.take(&ann, None, b"hi").await;
+        let under_way = request(&last, &ann, b"hi").await;
         under_way.save().await;
         last.wind_down();
         let _next = beside(cache.path(), 11);
-        assert!(!other.take(&ann, None, b"hi").await.is_retry);
+        assert!(!request(&other, &ann, b"hi").await.is_retry);
     }
 
     #[tokio::test]
     async fn a_retry_takes_up_its_purchase_though_the_cache_was_wiped_under_its_gateway() {
         let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
         let last = beside(cache.path(), 1);
-        let cut_short = last.take(&ann, None, b"hi").await;
+        let cut_short = request(&last, &ann, b"hi").await;
         cut_short.save().await;
         kill(&last);
         let next = beside(cache.path(), 11);
         drop(cache);
-        assert_eq!(next.take(&ann, None, b"hi").await.nonce, cut_short.nonce);
+        assert_eq!(request(&next, &ann, b"hi").await.nonce, cut_short.nonce);
     }
 
     /// W22. It went to another gateway, and has come back before this one has noticed that it had gone.
@@ -634,17 +688,153 @@ mod tests {
     async fn a_purchase_that_is_remembered_twice_goes_to_one_request() {
         let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
         let last = beside(cache.path(), 1);
-        let cut_short = last.take(&ann, None, b"hi").await;
+        let cut_short = request(&last, &ann, b"hi").await;
         cut_short.save().await;
         kill(&last);
         let [next, other] = [11, 2].map(|seed| beside(cache.path(), seed));
-        let _elsewhere = other.take(&ann, None, b"hi").await;
+        let _elsewhere = request(&other, &ann, b"hi").await;
         kill(&other);
-        let mut back = next.take_anothers(&ann, b"hi").await.unwrap();
-        back.leave(false);
-        let retry = next.take(&ann, None, b"hi").await;
+        next.look_beside(ann.key(), fingerprint(&ann, b"hi")).await;
+        assert_eq!(next.unfinished(), 2);
+        let retry = request(&next, &ann, b"hi").await;
         assert_eq!(retry.nonce, cut_short.nonce);
-        assert!(!next.take(&ann, None, b"hi").await.is_retry, "two requests have one answer");
+        assert!(!request(&next, &ann, b"hi").await.is_retry, "two requests have one answer");
+    }
+
+    /// A purchase whose order has gone out.
+    async fn ordered(gateway: &Nonces, user: &Identity, body: &[u8]) -> Ticket {
+        let ticket = request(gateway, user, body).await;
+        ticket.save().await;
+        ticket
+    }
+
+    /// W22.
+    #[tokio::test(start_paused = true)]
+    async fn a_retry_that_a_stopping_gateway_refuses_leaves_its_purchase_for_the_next() {
+        let ann = Identity::from_secret([1; 32]);
+        for begun_at in [1, 2] {
+            let cache = tempfile::tempdir().unwrap();
+            let first = beside(cache.path(), begun_at);
+            let cut_short = ordered(&first, &ann, b"hi").await;
+            kill(&first);
+            let last = beside(cache.path(), 11);
+            last.wind_down();
+            let next = beside(cache.path(), 21);
+            drop(ordered(&last, &ann, b"hi").await);
+            assert_eq!(request(&next, &ann, b"hi").await.nonce, cut_short.nonce);
+        }
+    }
+
+    /// W22.
+    #[tokio::test]
+    async fn a_purchase_that_is_given_up_at_a_stopping_gateway_is_free_at_once() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [last, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        let abandoned = ordered(&last, &ann, b"hi").await;
+        let nonce = abandoned.nonce;
+        last.wind_down();
+        drop(abandoned);
+        assert_eq!(request(&other, &ann, b"hi").await.nonce, nonce);
+    }
+
+    /// W22. The order of a purchase that has failed stands, and may be claimed yet.
+    #[tokio::test]
+    async fn a_try_that_ordered_nothing_hides_no_purchase_at_another_gateway() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        drop(request(&first, &ann, b"hi").await);
+        let failed = ordered(&other, &ann, b"hi").await;
+        failed.begin().end_unserved().await;
+        kill(&other);
+        assert_eq!(request(&first, &ann, b"hi").await.nonce, failed.nonce);
+    }
+
+    /// W22 and W35.
+    #[tokio::test]
+    async fn a_retry_takes_up_the_purchase_that_is_paid_for_at_whichever_gateway() {
+        let ann = Identity::from_secret([1; 32]);
+        for paid in 0..3 {
+            let cache = tempfile::tempdir().unwrap();
+            let gateways = [1, 2, 3].map(|seed| beside(cache.path(), seed));
+            let mut tickets = vec![];
+            for gateway in &gateways {
+                tickets.push(ordered(gateway, &ann, b"hi").await);
+            }
+            let paid = tickets[paid].nonce;
+            drop(tickets);
+            let is_claimed = |nonce| std::future::ready(nonce == paid);
+            gateways[0].ask_about_claims(&ann, b"hi", is_claimed).await.unwrap();
+            assert_eq!(gateways[0].take(&ann, None, b"hi").await.nonce, paid);
+        }
+    }
+
+    /// W22. Each body has two purchases, so both gateways look at each.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn two_gateways_take_up_all_the_purchases_of_a_third_that_has_died() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let gateways = Arc::new([1, 2, 3].map(|seed| beside(cache.path(), seed)));
+        let mut cut_short = vec![];
+        for no in 0..60 {
+            cut_short.push(ordered(&gateways[2], &ann, &[no / 2]).await);
+        }
+        kill(&gateways[2]);
+        let retry = |no: u8| {
+            let (ann, gateways) = (ann.clone(), gateways.clone());
+            async move { request(&gateways[usize::from(no % 2)], &ann, &[no / 2]).await }
+        };
+        let retries = tokio::task::JoinSet::from_iter((0..60).map(retry)).join_all().await;
+        let nonces = |tickets: &[Ticket]| BTreeSet::from_iter(tickets.iter().map(|it| it.nonce));
+        assert!(nonces(&retries) == nonces(&cut_short), "a retry has paid again");
+    }
+
+    /// W22. The last gateway learns the fate of its response a second after the next request has come.
+    #[tokio::test(start_paused = true)]
+    async fn the_next_gateway_gives_out_the_last_ones_answer_only_if_its_response_was_lost() {
+        let ann = Identity::from_secret([1; 32]);
+        for is_lost in [false, true] {
+            let cache = tempfile::tempdir().unwrap();
+            let last = beside(cache.path(), 1);
+            let mut sent = ordered(&last, &ann, b"hi").await;
+            last.wind_down();
+            let next = beside(cache.path(), 11);
+            let reopen = sent.finish_for_now(true).unwrap();
+            let learn = async {
+                sleep(Duration::from_secs(1)).await;
+                if is_lost { reopen(None) } else { drop(reopen) }
+            };
+            let (ticket, ()) = tokio::join!(request(&next, &ann, b"hi"), learn);
+            assert_eq!(ticket.nonce == sent.nonce, is_lost);
+        }
+    }
+
+    /// W22.
+    #[tokio::test(start_paused = true)]
+    async fn the_next_gateway_takes_up_a_purchase_only_once_the_last_has_let_go_of_it() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let last = beside(cache.path(), 1);
+        let under_way = ordered(&last, &ann, b"hi").await;
+        last.wind_down();
+        let next = beside(cache.path(), 11);
+        let second_sample = request(&next, &ann, b"hi").await;
+        assert!(!second_sample.is_retry, "two requests have one answer");
+        let nonce = under_way.nonce;
+        drop(under_way);
+        assert_eq!(request(&next, &ann, b"hi").await.nonce, nonce);
+    }
+
+    /// A gateway of the last release locks no purchase, and renames those that no request has.
+    #[tokio::test]
+    async fn the_last_releases_purchases_are_taken_up_only_by_the_next_gateway_in_its_folder() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let folder = cache.path().join("127.0.0.1:1");
+        let path = |byte| saved::path(&folder, &(ann.key(), fingerprint(&ann, b"hi"), [byte; 16]));
+        disk::make_folder(&folder).unwrap();
+        disk::open(&path(1)).unwrap();
+        disk::open(&path(2).with_extension("free")).unwrap();
+        assert!(!request(&beside(cache.path(), 2), &ann, b"hi").await.is_retry);
+        let next = beside(cache.path(), 11);
+        let retries = [request(&next, &ann, b"hi").await, request(&next, &ann, b"hi").await];
+        assert!(retries.iter().all(|it| it.is_retry));
     }
 
     /// W22. Requests with one body come to three gateways, and most fail or are given up at some step.
@@ -659,7 +849,7 @@ mod tests {
                 for step in no..no + 40 {
                     let gateway = &gateways[step % 3];
                     drop(gateway.take(&ann, None, b"hi").now_or_never());
-                    let mut ticket = gateway.take(&ann, None, b"hi").await;
+                    let mut ticket = request(gateway, &ann, b"hi").await;
                     assert!(used.lock().insert(ticket.nonce), "two requests have one answer");
                     match step % 4 {
                         0 => drop(ticket.save().now_or_never()),

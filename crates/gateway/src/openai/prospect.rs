@@ -32,9 +32,9 @@ pub struct Prospect {
 pub struct UnderWay(Arc<Prospect>, Option<PathBuf>);
 
 impl Prospect {
-    /// Of a purchase whose file is found on offer.
-    pub fn offered() -> Self {
-        Self { custody: Custody::offered().into(), ..Self::default() }
+    /// Of a purchase that is known only by its file, which is in this gateway's folder unless it was `found_at` another.
+    pub fn of_file(found_at: Option<PathBuf>) -> Self {
+        Self { custody: Custody::of_file(found_at).into(), ..Self::default() }
     }
 
     /// A retry takes the highest.

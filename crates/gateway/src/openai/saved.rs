@@ -2,20 +2,24 @@
 //!
 //! Each is an empty file, whose name says all. It is there before the first order goes out, and until
 //! the response has. Its making is flushed and its removal is not: one that comes back after a power
-//! cut only gives an answer again, for nothing. It has another name while it is [offered](super::sharing).
+//! cut only gives an answer again, for nothing. The request that has the purchase [locks](super::sharing) it.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use tokio::runtime::Handle;
 use tollgate_protocol::PartyKey;
 
 use crate::disk;
 
 /// No client still waits for a purchase that was last tried so long ago.
 const STALE_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// How much older the file of a purchase that has failed is made.
+pub const DATED_BACK: Duration = Duration::from_secs(3600);
 
+/// The extension of a file that is being made.
+const DRAFT: &str = "new";
+/// The last release gave this extension to the files that no request had.
 const OFFERED: &str = "free";
 
 /// The user, the fingerprint of its request, and the nonce.
@@ -25,45 +29,47 @@ pub fn path(folder: &Path, (user, fingerprint, nonce): &Record) -> PathBuf {
     folder.join(hex::encode([&user.0[..], fingerprint, nonce].concat()))
 }
 
-pub fn offered(path: &Path) -> PathBuf {
-    path.with_extension(OFFERED)
+pub fn draft(path: &Path) -> PathBuf {
+    path.with_extension(DRAFT)
 }
 
-/// The purchase that a file is of, and whether it is offered.
-fn record(name: &Path) -> Option<(Record, bool)> {
-    let is_offered = name.extension().is_some_and(|it| it == OFFERED);
-    let stem = if is_offered { name.file_stem() } else { name.file_name() };
-    let bytes = hex::decode(stem?.as_encoded_bytes()).ok()?;
+fn record(name: &Path) -> Option<Record> {
+    let bytes = hex::decode(name.file_name()?.as_encoded_bytes()).ok()?;
     let (user, rest) = bytes.split_first_chunk()?;
     let (fingerprint, nonce) = rest.split_first_chunk()?;
-    Some(((PartyKey(*user), *fingerprint, nonce.try_into().ok()?), is_offered))
+    Some((PartyKey(*user), *fingerprint, nonce.try_into().ok()?))
 }
 
-/// The files in `folder` that are of this request, each with its [`record`].
-pub fn matching(
-    folder: &Path,
-    user: PartyKey,
-    fingerprint: [u8; 32],
-) -> Vec<(fs::DirEntry, Record, bool)> {
+/// The files in `folder` that are of this request.
+pub fn matching(folder: &Path, user: PartyKey, fingerprint: [u8; 32]) -> Vec<(PathBuf, Record)> {
     let start = hex::encode([user.0, fingerprint].concat());
     let matching = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok().filter(|it| it.starts_with(&start))?;
-        record(name.as_ref()).map(|(record, is_offered)| (entry, record, is_offered))
+        Some((entry.path(), record(name.as_ref())?))
     };
     fs::read_dir(folder).into_iter().flatten().flatten().filter_map(matching).collect()
 }
 
 /// Makes `folder` if need be, and reads what it holds. The one that was last tried comes last.
-pub fn read(folder: &Path) -> io::Result<Vec<(Record, bool)>> {
+pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
     disk::make_folder(folder)?;
     let mut records = vec![];
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let Some(record) = record(entry.file_name().as_ref()) else { continue };
+    for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
+        let path = entry.path().with_extension("");
+        let Some(record) = record(&path) else { continue };
         // One entry must not cost the rest. The last gateway may still be removing those that it finishes.
-        let Ok(tried_at) = entry.metadata().and_then(|it| it.modified()) else { continue };
+        match entry.path().extension() {
+            None => {}
+            Some(it) if it == OFFERED => _ = fs::rename(entry.path(), &path),
+            Some(it) if it == DRAFT => {
+                _ = fs::remove_file(entry.path());
+                continue;
+            }
+            Some(_) => continue,
+        }
+        let Ok(tried_at) = path.metadata().and_then(|it| it.modified()) else { continue };
         if tried_at.elapsed().is_ok_and(|age| age > STALE_AFTER) {
-            _ = fs::remove_file(entry.path());
+            _ = fs::remove_file(path);
         } else {
             records.push((tried_at, record));
         }
@@ -72,53 +78,10 @@ pub fn read(folder: &Path) -> io::Result<Vec<(Record, bool)>> {
     Ok(records.into_iter().map(|(_, record)| record).collect())
 }
 
-/// If the disk cannot say, it is taken to be there.
-pub fn is_gone(folder: &Path, record: &Record) -> bool {
-    let path = path(folder, record);
-    [&path, &offered(&path)].iter().all(|it| it.try_exists().is_ok_and(|exists| !exists))
-}
-
-/// It blocks. A disk that fails stops no purchase, since memory still serves until a restart.
-pub fn write(path: &Path) {
-    if let Err(error) = disk::update(path, |file| file.set_modified(SystemTime::now())) {
-        tracing::warn!(%error, "cannot save a purchase; its retry would pay again after a restart");
-    }
-}
-
-/// It goes ahead whether or not anyone waits for it.
-pub fn remove(path: PathBuf) -> impl Future + Send {
-    tokio::task::spawn_blocking(move || {
-        fs::remove_file(&path).or_else(|_| fs::remove_file(offered(&path)))
-    })
-}
-
 /// Has [`read`] give it before those whose tries were cut short. It goes ahead whether or not anyone waits for it.
 pub fn put_first(path: PathBuf) -> impl Future + Send {
-    let long_ago = SystemTime::now() - STALE_AFTER / 24;
-    tokio::task::spawn_blocking(move || {
-        fs::File::open(&path).or_else(|_| fs::File::open(offered(&path)))?.set_modified(long_ago)
-    })
-}
-
-/// Removes a file when it is dropped.
-pub struct Removal(Option<PathBuf>);
-
-impl Removal {
-    pub fn new(path: PathBuf) -> Self {
-        Self(Some(path))
-    }
-
-    pub fn call_off(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Removal {
-    fn drop(&mut self) {
-        if let (Some(path), Ok(_)) = (self.0.take(), Handle::try_current()) {
-            drop(remove(path));
-        }
-    }
+    let long_ago = SystemTime::now() - DATED_BACK;
+    tokio::task::spawn_blocking(move || fs::File::open(path)?.set_modified(long_ago))
 }
 
 #[cfg(test)]
@@ -135,7 +98,7 @@ mod tests {
             file.set_modified(SystemTime::now() - Duration::from_secs(600 - 60 * place as u64))
                 .unwrap();
         }
-        assert_eq!(read(folder.path()).unwrap(), records.map(|it| (it, false)));
+        assert_eq!(read(folder.path()).unwrap(), records);
     }
 
     #[test]
@@ -146,6 +109,6 @@ mod tests {
         let stuck = path(folder.path(), &stuck);
         fs::create_dir(&stuck).unwrap();
         fs::File::open(stuck).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        assert_eq!(read(folder.path()).unwrap(), [(sound, false)]);
+        assert_eq!(read(folder.path()).unwrap(), [sound]);
     }
 }

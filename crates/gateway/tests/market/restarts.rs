@@ -22,7 +22,7 @@ use tollgate_listener::Listener;
 use tollgate_protocol::{AnswerNo, By, Credits, Delivery, PlacedOrder, Settings, Status, Token};
 use tollgate_wire::market::Seller;
 
-use crate::hostile::{gateway, observed_gateway, post};
+use crate::hostile::{free_locks_as_a_kill_does, gateway, observed_gateway, post};
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually, purchase};
 
@@ -260,7 +260,9 @@ async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_writ
         let mut client = Some(ask(first.address, is_streamed, "\"token_logprobs\"").await);
         let balance = square.funds(&user).await.balance;
         let next = if is_restarted { Some(start().await) } else { None };
-        if !is_restarted {
+        if is_restarted {
+            free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
+        } else {
             client.take();
             eventually("the gateway has let go", async || (first.held_bytes)() == 0).await;
         }
@@ -347,6 +349,7 @@ async fn retry_after_an_unacknowledged_response(is_stopping: bool) -> Credits {
     write!(later, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
     spawn_blocking(move || later.read_exact(&mut [0])).await.unwrap().unwrap();
 
+    free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
     let balance = square.funds(&user).await.balance;
     let next = serve(start(Box::new(|_| {})).await).await;
     ask(next.address, false, "\"length\"").await;
@@ -460,6 +463,7 @@ async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 
+    free_locks_as_a_kill_does(&folder);
     let next = start().await;
     assert_eq!(next.unfinished(), 2);
     let (status, body) = post(next.clone().router(), "sk", None, json!({})).await;
