@@ -212,6 +212,7 @@ async fn complete(
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
+    let unmatched = gateway.nonces.unmatched(user.key());
     let mut permit = gateway.admit(user.key())?;
     let body = read_body(body).await?;
     let (reader, text) = (gateway.clone(), body.clone());
@@ -238,6 +239,7 @@ async fn complete(
         let taken = gateway.turns.take(nonces::fingerprint(&user, &body), tab).await;
         turn = Some(taken.ok_or_else(left)?);
     }
+    unmatched.call_off();
     if key.is_none() {
         let is_claimed = |nonce| gateway.buyer.is_spent(user.key(), nonce);
         let asking = gateway.nonces.ask_about_claims(&user, &body, is_claimed);

@@ -19,7 +19,7 @@ use tollgate_protocol::{Identity, PartyKey, encode};
 
 use super::prospect::{Prospect, UnderWay};
 use super::saved;
-use super::sharing::{self, Hold, Outcome, Removal};
+use super::sharing::{self, Hold, Outcome, Removal, TAKEN_WITHIN};
 use super::turns::Turn;
 use crate::buyer::JUDGE_PATIENCE;
 use crate::disk;
@@ -49,7 +49,7 @@ struct State {
     fresh: blake3::OutputReader,
     /// Seconds are counted, and not read from a clock, since retries wait in the sockets of a gateway that is paused.
     ran_for_s: u64,
-    /// The oldest first.
+    /// The oldest first, but for those that an [`Unmatched`] request has renewed.
     unfinished: VecDeque<Unfinished>,
     /// How many of those each user has, if any.
     counts: BTreeMap<PartyKey, usize>,
@@ -57,6 +57,10 @@ struct State {
     folder: Option<PathBuf>,
     /// A gateway that is stopping moves no file to its folder, since the next one may have read that.
     is_stopping: bool,
+    /// Whether other gateways' folders were beside that one at the last look.
+    has_twins: bool,
+    /// When each user last had a request that ended [unmatched](Unmatched), on the count of `ran_for_s`.
+    unmatched_at_s: BTreeMap<PartyKey, u64>,
 }
 
 #[derive(Debug)]
@@ -108,9 +112,18 @@ impl State {
     }
 
     fn forget_old(&mut self) {
+        // A retry may be waiting at a twin that is paused or full, which this gateway cannot see.
+        let limit_s = if self.has_twins { TAKEN_WITHIN.as_secs() } else { RETRIED_WITHIN_S };
         let now_s = self.ran_for_s;
-        while self.unfinished.front().is_some_and(|it| now_s - it.left_at_s > RETRIED_WITHIN_S) {
-            self.forget(|_| true);
+        let is_old = |at_s| now_s - at_s > limit_s;
+        while let Some(oldest) = self.unfinished.front_mut().filter(|it| is_old(it.left_at_s)) {
+            match self.unmatched_at_s.get(&oldest.user) {
+                Some(&at_s) if !is_old(at_s) => {
+                    oldest.left_at_s = at_s;
+                    self.unfinished.rotate_left(1);
+                }
+                _ => self.forget(|_| true),
+            }
         }
     }
 
@@ -153,6 +166,25 @@ impl Drop for Renewal<'_> {
     }
 }
 
+/// A request that has not yet been matched with any purchase. If it ends so, as when the gateway is full, it may
+/// have been a retry of any of its user's. So the time of all those starts again.
+pub struct Unmatched<'a>(&'a Mutex<State>, Option<PartyKey>);
+
+impl Unmatched<'_> {
+    pub fn call_off(mut self) {
+        self.1 = None;
+    }
+}
+
+impl Drop for Unmatched<'_> {
+    fn drop(&mut self) {
+        let Some(user) = self.1 else { return };
+        let mut state = self.0.lock();
+        let now_s = state.ran_for_s;
+        state.unmatched_at_s.insert(user, now_s);
+    }
+}
+
 /// One request's hold on a purchase. If it is dropped unfinished, a retry can take it up.
 #[derive(Debug)]
 pub struct Ticket {
@@ -188,6 +220,8 @@ impl Nonces {
             counts,
             folder: None,
             is_stopping: false,
+            has_twins: false,
+            unmatched_at_s: BTreeMap::new(),
         })))
     }
 
@@ -220,6 +254,10 @@ impl Nonces {
         self.0.lock().is_stopping = true;
     }
 
+    pub fn unmatched(&self, user: PartyKey) -> Unmatched<'_> {
+        Unmatched(&self.0, Some(user))
+    }
+
     pub fn unfinished(&self) -> usize {
         self.0.lock().unfinished.len()
     }
@@ -227,9 +265,16 @@ impl Nonces {
     /// Remembers the purchases for this request that are free in other gateways' folders.
     async fn look_beside(&self, user: PartyKey, fingerprint: Fingerprint) {
         let Some(folder) = self.0.lock().folder.clone() else { return };
-        let found = spawn_blocking(move || sharing::look_beside(&folder, user, fingerprint)).await;
-        let Some(found) = found.ok().filter(|found| !found.is_empty()) else { return };
+        let look = move || {
+            let twins = sharing::folders_beside(&folder);
+            (!twins.is_empty(), sharing::free_in(&twins, user, fingerprint))
+        };
+        let Ok((has_twins, found)) = spawn_blocking(look).await else { return };
         let mut state = self.0.lock();
+        state.has_twins = has_twins;
+        if found.is_empty() {
+            return;
+        }
         let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
         let known = BTreeSet::from_iter(same.filter_map(|it| it.prospect.custody.found_at.clone()));
         for (record, path, age) in found.into_iter().filter(|(_, path, _)| !known.contains(path)) {
@@ -237,8 +282,8 @@ impl Nonces {
         }
     }
 
-    /// If a request with no key could be a retry of several purchases, here or at other gateways, finds out which of them have been claimed.
-    /// It gives up on a judge that is silent, and not on one that is working through many of them.
+    /// If a request with no key could be a retry of several purchases, here or at other gateways, finds out which of
+    /// them have been claimed. It gives up on a judge that is silent, and not on one that is working through many.
     pub async fn ask_about_claims<F: Future<Output = bool>>(
         &self,
         user: &Identity,
@@ -246,10 +291,10 @@ impl Nonces {
         is_claimed: impl Fn(Nonce) -> F,
     ) -> Result<(), Elapsed> {
         let (fingerprint, since) = (secret_hash(user, "request", body), Instant::now());
-        self.0.lock().forget_old();
         self.look_beside(user.key(), fingerprint).await;
         let same = {
             let mut state = self.0.lock();
+            state.forget_old();
             let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
             let same = Vec::from_iter(same.map(|it| (it.nonce, it.prospect.clone())));
             if same.len() > 1 {
@@ -553,6 +598,39 @@ mod tests {
 
         sleep(Duration::from_secs(302)).await;
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
+    }
+
+    /// W39.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_waits_for_as_long_as_its_users_requests_are_refused_unread() {
+        let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
+        let nonces = Nonces::new([0; 32]);
+        tokio::spawn(nonces.count_seconds());
+        let [anns, bobs] = [&ann, &bob].map(|user| nonces.ticket(user, None, b"hi").nonce);
+        for _ in 0..3 {
+            sleep(Duration::from_secs(200)).await;
+            drop(nonces.unmatched(ann.key()));
+            nonces.unmatched(bob.key()).call_off();
+        }
+        assert_eq!(nonces.ticket(&ann, None, b"hi").nonce, anns);
+        assert_ne!(nonces.ticket(&bob, None, b"hi").nonce, bobs);
+
+        sleep(Duration::from_secs(302)).await;
+        assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, anns);
+    }
+
+    /// W39. The retry is in the socket of the other gateway, which is paused for ten minutes.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_waits_for_a_twin_that_is_paused() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        tokio::spawn(first.count_seconds());
+        let abandoned = ordered(&first, &ann, b"hi").await.nonce;
+        sleep(Duration::from_secs(600)).await;
+        drop(request(&first, &ann, b"ho").await);
+        // A paused clock waits for the disk's threads.
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(request(&other, &ann, b"hi").await.nonce, abandoned);
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub struct Prospect {
 pub struct UnderWay(Arc<Prospect>, Option<PathBuf>);
 
 impl Prospect {
-    /// Of a purchase that is known only by its file, which is in this gateway's folder unless it was `found_at` another.
+    /// Of a purchase that is known only by its file. That is in this gateway's folder, or was `found_at` another's.
     pub fn of_file(found_at: Option<PathBuf>) -> Self {
         Self { custody: Custody::of_file(found_at).into(), ..Self::default() }
     }

@@ -21,7 +21,7 @@ use super::saved::{self, Record};
 use crate::disk;
 
 /// Half an hour more than a failed purchase's file is [dated back](saved::put_first).
-const TAKEN_WITHIN: Duration = Duration::from_secs(90 * 60);
+pub const TAKEN_WITHIN: Duration = Duration::from_secs(90 * 60);
 /// The extension of a file beside each folder whose gateway follows the rule. Older releases do not.
 const MARK: &str = "shared";
 /// How long a look at a lock is waited out. Only a gateway that is paused takes longer over one.
@@ -83,23 +83,27 @@ pub fn enter(folder: &Path) -> io::Result<()> {
     fs::write(folder.with_added_extension(MARK), [])
 }
 
-/// The free purchases for a request in the folders beside `own`, each with its file and how long ago it was tried.
-/// The newest comes last. It blocks.
-pub fn look_beside(
-    own: &Path,
-    user: PartyKey,
-    fingerprint: Fingerprint,
-) -> Vec<(Record, PathBuf, Duration)> {
+/// The other gateways' folders. It blocks.
+pub fn folders_beside(own: &Path) -> Vec<PathBuf> {
     let entries = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
     let marks =
         entries.map(|it| it.path()).filter(|it| it.extension().is_some_and(|it| it == MARK));
-    let folders = marks.map(|mark| mark.with_extension("")).filter(|folder| folder != own);
+    marks.map(|mark| mark.with_extension("")).filter(|folder| folder != own).collect()
+}
+
+/// The free purchases for a request in `folders`, each with its file and how long ago it was tried.
+/// The newest comes last. It blocks.
+pub fn free_in(
+    folders: &[PathBuf],
+    user: PartyKey,
+    fingerprint: Fingerprint,
+) -> Vec<(Record, PathBuf, Duration)> {
     let if_free = |(path, record): (PathBuf, Record)| {
         let file = File::open(&path).ok().filter(|file| !is_held(file))?;
         let age = file.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
         (age <= TAKEN_WITHIN).then_some((record, path, age))
     };
-    let files = folders.flat_map(|folder| saved::matching(&folder, user, fingerprint));
+    let files = folders.iter().flat_map(|folder| saved::matching(folder, user, fingerprint));
     let mut free = Vec::from_iter(files.filter_map(if_free));
     free.sort_by_key(|(.., age)| std::cmp::Reverse(*age));
     free
