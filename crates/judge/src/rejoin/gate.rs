@@ -219,21 +219,42 @@ pub fn next_mark(own: &Report, peers: &[Option<Report>], is_settled: bool) -> Di
     let is_new = !is_founded
         && peers.iter().all(Option::is_some)
         && everyone(own, peers).all(|report| report.last == Position::default());
-    let others =
-        peers.iter().flatten().filter(|it| it.disk >= Disk::Whole && !is_newly_restored(it));
     match own.disk {
         Disk::Blank if is_new && is_settled => Disk::Founding,
         Disk::Founding if is_founded => Disk::Whole,
         Disk::Founding if is_new && disks().all(|disk| disk == Disk::Founding) => Disk::Whole,
         // It takes its epoch once all five have met, unless a judge that needs no restore is there without it.
         // To that judge it is an old copy, which may lack what this replica has acknowledged.
-        Disk::Source if is_newly_restored(own) => match others.count() > peers.len() / 2 {
+        Disk::Source if is_newly_restored(own) => match needs_no_restore(own, peers) {
             true => Disk::Blank,
             false => Disk::Source,
         },
         Disk::Source if has_whole_majority(own, peers) => Disk::Whole,
         disk => disk,
     }
+}
+
+/// Whether a majority of the cluster have whole disks without `own`'s backup, and have got as far as it.
+fn needs_no_restore(own: &Report, peers: &[Option<Report>]) -> bool {
+    let whole =
+        || peers.iter().flatten().filter(|it| it.disk >= Disk::Whole && !is_newly_restored(it));
+    whole().count() > peers.len() / 2 && whole().any(|it| it.last >= own.last)
+}
+
+/// The mark that this replica's disk earns by having a floor.
+///
+/// A newly restored disk can get one only by a barrier, and so from a judge that needs no restore.
+/// It must then stop being a source, or it would excuse the disks that this judge loses later.
+pub fn mark_with_floor(own: &Report, is_open: bool) -> Disk {
+    let disk = if is_newly_restored(own) { Disk::Blank } else { own.disk };
+    if is_open { disk.max(Disk::Whole) } else { disk }
+}
+
+/// The first term after the restore from which the judge goes on. Nobody goes on from a newly
+/// restored disk, and nobody may ever.
+pub fn restore_to_join(own: &Report, peers: &[Option<Report>]) -> u64 {
+    let reports = everyone(own, peers).filter(|report| !is_newly_restored(report));
+    reports.map(|report| report.restored).max().unwrap_or_default()
 }
 
 /// The first term after the last restore, if two peers have gone on from that. One might lie, or

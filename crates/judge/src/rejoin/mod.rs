@@ -21,7 +21,8 @@ pub use self::advice::refusal_to_salvage;
 use self::advice::{SUPERSEDED, describe, refusal_to_vouch};
 pub use self::gate::needs_salvage;
 use self::gate::{
-    Gate, barrier_leader, everyone, has_witnesses, last_restore, latest_leader, next_mark,
+    Gate, barrier_leader, everyone, has_witnesses, is_newly_restored, last_restore, latest_leader,
+    mark_with_floor, next_mark, restore_to_join,
 };
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Vote};
@@ -331,7 +332,8 @@ impl Rejoin {
 
     /// This replica's report and its peers'. The disk gets the mark that they earn it.
     ///
-    /// A restored disk takes its epoch here, when it first meets all four. None has a floor before.
+    /// A restored disk takes its epoch here, when it first meets all four, unless they need no restore.
+    /// None has a floor before.
     async fn call_roll(&self) -> io::Result<(Report, Vec<Option<Report>>)> {
         let ask = async |peer| {
             let report = timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?;
@@ -351,22 +353,21 @@ impl Rejoin {
             self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
         }
         self.halt.check()?;
-        if (own.disk, own.excused) == (Disk::Source, None)
+        let mark = next_mark(&own, &peers, self.gate().is_settled(&peers));
+        if is_newly_restored(&own) && mark != Disk::Source {
+            own.restored = restore_to_join(&own, &peers);
+        } else if is_newly_restored(&own)
             && let Some(disks) = all_disks(&own, &peers)
             && let Ok(clock_s) =
                 self.peers.middle_clock_s(others(self.id), Some(self.unix_time_s())).await
         {
-            // With a floor it has found a judge that needs no restore, and may be following its leader.
-            if self.gate().floor().is_none() {
-                let epoch = epoch_from(own.restored / TERMS_PER_EPOCH, clock_s);
-                own.restored = epoch.saturating_mul(TERMS_PER_EPOCH);
-                self.raise_term(own.restored).await?;
-                self.roster.mark(Disk::Source, own.restored)?;
-            }
+            let epoch = epoch_from(own.restored / TERMS_PER_EPOCH, clock_s);
+            own.restored = epoch.saturating_mul(TERMS_PER_EPOCH);
+            self.raise_term(own.restored).await?;
+            self.roster.mark(Disk::Source, own.restored)?;
             self.roster.make_source(disks)?;
         }
-        let is_settled = self.gate().is_settled(&peers);
-        self.roster.mark(next_mark(&own, &peers, is_settled), own.restored)?;
+        self.roster.mark(mark, own.restored)?;
         self.roster.flush().await?;
         Ok((own, peers))
     }
@@ -384,9 +385,10 @@ impl Rejoin {
         gate.handle_log(own.last.min(on_disk));
         if let Some(floor) = gate.floor() {
             self.raise_term(floor.term).await?;
-            let (disk, _) = self.roster.disk();
-            let disk = if gate.is_open() { disk.max(Disk::Whole) } else { disk };
-            self.roster.mark(disk, restore_to_join(own, peers))?;
+            // The roll call may have changed the mark since `own` was made.
+            let own = Report { disk: self.roster.disk().0, excused: self.roster.birth().1, ..*own };
+            let mark = mark_with_floor(&own, gate.is_open());
+            self.roster.mark(mark, restore_to_join(&own, peers))?;
             self.roster.adopt_disk()?;
             self.roster.flush().await?;
         }
@@ -428,9 +430,4 @@ pub fn epoch_from(least: u64, clock_s: u64) -> u64 {
 /// Every replica's disk, if all have answered.
 fn all_disks(own: &Report, peers: &[Option<Report>]) -> Option<[Boot; REPLICAS]> {
     Vec::from_iter(everyone(own, peers).map(|report| report.born)).try_into().ok()
-}
-
-/// The first term after the restore from which the judge goes on.
-fn restore_to_join(own: &Report, peers: &[Option<Report>]) -> u64 {
-    everyone(own, peers).map(|report| report.restored).max().unwrap_or_default()
 }

@@ -73,7 +73,11 @@ impl Record {
     /// What the record `saved` is worth on a copy of its disk, which may lack anything since.
     pub fn of_copy(saved: &[u8]) -> io::Result<Bytes> {
         let original: Self = borsh::from_slice(saved)?;
-        Ok(encode(&Self { disk: Disk::Blank, born: None, excused: None, ..original }).into())
+        // No judge has gone on from a restored disk that has yet to meet its peers.
+        let is_newly_restored = original.disk == Disk::Source && original.excused.is_none();
+        let restored = if is_newly_restored { 0 } else { original.restored };
+        let copy = Self { disk: Disk::Blank, restored, born: None, excused: None, ..original };
+        Ok(encode(&copy).into())
     }
 }
 
@@ -350,4 +354,15 @@ impl Roster {
         });
         written.map(|()| is_changed)
     }
+}
+
+/// L28. The others would take its term up, as that of a restore which has happened.
+#[test]
+fn a_copy_of_a_newly_restored_disk_has_been_through_no_restore() {
+    let restored_on_copy = |original: Record| {
+        let copy = Record::of_copy(&encode(&original)).unwrap();
+        borsh::from_slice::<Record>(&copy).unwrap().restored
+    };
+    assert_eq!(restored_on_copy(Record::of_backup(7)), 0);
+    assert_eq!(restored_on_copy(Record { disk: Disk::Whole, ..Record::of_backup(7) }), 7);
 }

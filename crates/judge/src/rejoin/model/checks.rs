@@ -12,6 +12,7 @@ const ONE_BOOT: Budget = Budget {
     power_cuts: 0,
     wipes: 0,
     copies: 0,
+    restores: 0,
     vouches: 0,
     replacements: 0,
     moves_back: 0,
@@ -243,4 +244,17 @@ fn copies_that_are_known_for_such_lose_nothing_however_many_they_are() {
     let scope = Scope { progress: false, ..three(budget) };
     holds(scope);
     breaks(Rule::TrustCopies, NO_LOSS, scope);
+}
+
+#[test]
+fn a_restored_disk_that_joins_a_living_judge_excuses_no_later_loss() {
+    let budget = Budget { boots: 0, barriers: 1, restores: 1, wipes: 2, ..ONE_BOOT };
+    let scope = Scope { progress: false, ..three(Budget { campaigns: 1, ..budget }) };
+    holds(scope);
+    breaks(Rule::KeepSource, NO_LOSS, scope);
+}
+
+#[test]
+fn a_living_judge_recovers_beside_a_restored_disk() {
+    holds(three(Budget { boots: 0, barriers: 1, restores: 1, power_cuts: 1, ..ONE_BOOT }));
 }

@@ -5,7 +5,7 @@
 
 use super::Rule;
 use super::log::Log;
-use crate::rejoin::gate::{Gate, next_mark};
+use crate::rejoin::gate::{Gate, mark_with_floor, next_mark};
 use crate::{Boot, Disk, Report, Standing};
 
 pub type Id = usize;
@@ -25,6 +25,8 @@ pub struct Cluster {
     won: u16,
     pub term_won_twice: bool,
     pub commits_diverged: bool,
+    /// Whether a restored disk has taken its epoch.
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -47,6 +49,8 @@ pub struct Replica {
     pub knows: bool,
     /// Whether it has the disk that it had at the salvage.
     pub is_excused: bool,
+    /// Whether it is a source that has yet to meet all its peers.
+    pub is_newly_restored: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +77,7 @@ impl Cluster {
             won: 0,
             term_won_twice: false,
             commits_diverged: false,
+            is_restored: false,
         }
     }
 
@@ -102,7 +107,7 @@ impl Cluster {
             disk: if self.rule == Rule::CountEmptyDisks { Disk::Whole } else { replica.disk },
             restored: 0,
             born: Boot((replica.is_excused || self.rule == Rule::ExcuseAnyDisk).into()),
-            excused: Some([Boot(1); _]),
+            excused: (!replica.is_newly_restored).then_some([Boot(1); _]),
         }
     }
 
@@ -163,7 +168,7 @@ impl Cluster {
                 replica.overwritten = replica.log;
             }
             replica.log = sent;
-            replica.settle();
+            self.settle(follower);
         }
 
         let [own, other] = [leader, follower].map(|id| self.place(id));
@@ -195,8 +200,16 @@ impl Cluster {
         let knows = remembers || self.replaced == Some(id);
         let (boot, overwritten) = (old.boot + 1, old.overwritten);
         let (is_excused, new) = (old.is_excused && is_intact, Replica::default());
+        let is_newly_restored = old.is_newly_restored && disk == Disk::Source;
         self.replicas[id] =
             Replica { term, log, overwritten, boot, lost, disk, knows, is_excused, ..new };
+        self.replicas[id].is_newly_restored = is_newly_restored;
+    }
+
+    /// Starts a new run of `id` on a backup that holds `log`.
+    pub fn restore(&mut self, id: Id, log: Log) {
+        self.boot(id, log.last_term(), log, Disk::Source);
+        self.replicas[id].is_newly_restored = true;
     }
 
     /// Empties a majority of the disks, and has the operator go on from `source`, which is not one.
@@ -219,7 +232,23 @@ impl Cluster {
         if let Some(floor) = replica.gate.floor().filter(|_| rule != Rule::KeepTerm) {
             replica.term = replica.term.max(floor.term as u8);
         }
-        replica.settle();
+        self.settle(id);
+    }
+
+    /// Shows `id`'s gate its log, and gives the disk the mark that a floor earns it.
+    fn settle(&mut self, id: Id) {
+        let own = self.report(id);
+        let replica = &mut self.replicas[id];
+        replica.gate.handle_log(own.last);
+        let is_open = replica.gate.is_open();
+        let is_kept = self.rule == Rule::KeepSource && replica.is_newly_restored;
+        if replica.gate.floor().is_some() && !is_kept {
+            replica.mark(mark_with_floor(&Report { disk: replica.disk, ..own }, is_open));
+        }
+        if is_open {
+            replica.lost = false;
+            replica.call.clear();
+        }
     }
 
     /// Gives `id` the answers to a roll call, as the driver does.
@@ -227,8 +256,13 @@ impl Cluster {
         let is_settled = self.replicas[id].gate.is_settled(answers);
         let mark = next_mark(&self.report(id), answers, is_settled);
         self.drive(id, |gate, own| gate.handle_roll_call(own, answers));
-        let disk = &mut self.replicas[id].disk;
-        *disk = if *disk == Disk::Source { mark } else { mark.max(*disk) };
+        let replica = &mut self.replicas[id];
+        replica.mark(if replica.disk == Disk::Source { mark } else { mark.max(replica.disk) });
+        if replica.is_newly_restored && answers.iter().all(Option::is_some) {
+            replica.is_newly_restored = false;
+            self.is_restored = replica.gate.floor().is_none();
+            self.replicas.iter_mut().for_each(|replica| replica.is_excused = true);
+        }
     }
 
     /// Hears `peer`, the next in `id`'s roll call, and ends the call after the last.
@@ -281,12 +315,8 @@ impl Replica {
         self.role = Role::Follower;
     }
 
-    fn settle(&mut self) {
-        self.gate.handle_log(self.log.last());
-        if self.gate.is_open() {
-            self.lost = false;
-            self.disk = self.disk.max(Disk::Whole);
-            self.call.clear();
-        }
+    fn mark(&mut self, disk: Disk) {
+        self.disk = disk;
+        self.is_newly_restored &= disk == Disk::Source;
     }
 }

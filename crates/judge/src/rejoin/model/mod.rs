@@ -56,6 +56,8 @@ enum Rule {
     ExcuseAnyDisk,
     /// Take a copy of a directory for the original.
     TrustCopies,
+    /// Leave a restored disk a source when it joins by a barrier.
+    KeepSource,
 }
 
 /// What may still happen.
@@ -72,6 +74,8 @@ struct Budget {
     wipes: u8,
     /// The same, on a copy of any age that is known for one.
     copies: u8,
+    /// Boots on a restored backup, beside a judge that needs none.
+    restores: u8,
     /// The operator's word for a disk, which is true unless that is an old copy.
     vouches: u8,
     /// Successors on empty disks, whose predecessors live on. One at most.
@@ -117,6 +121,10 @@ enum Step {
     Copy {
         id: Id,
         term: u8,
+        log: Log,
+    },
+    Restore {
+        id: Id,
         log: Log,
     },
     PowerCut,
@@ -189,6 +197,7 @@ impl Model for Scope {
                 let disk = if is_trusted { cluster.replicas[id].disk } else { Disk::Blank };
                 self.boot(&mut cluster, id, term, log, disk);
             }
+            Step::Restore { id, log } => cluster.restore(id, log),
             Step::PowerCut => cluster.ids().for_each(|id| {
                 let Replica { term, log, disk, .. } = cluster.replicas[id];
                 self.boot(&mut cluster, id, term, log, disk);
@@ -217,7 +226,8 @@ impl Model for Scope {
                 cluster.drive(id, |gate, own| gate.handle_vouch(own, &answers));
             }
         }
-        (cluster != state.0).then_some((cluster, budget))
+        // A restore that takes its epoch announces a loss, so the search ends there.
+        (cluster != state.0 && !cluster.is_restored).then_some((cluster, budget))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -260,18 +270,22 @@ impl Scope {
         if budget.copies > 0 && lost + 1 < self.replicas {
             steps.extend(disks(cluster, id, true).map(|(term, log)| Step::Copy { id, term, log }));
         }
+        if budget.restores > 0 && may_lose {
+            let backups = (1..=cluster.committed.len()).map(|len| cluster.committed.prefix(len));
+            steps.extend(backups.map(|log| Step::Restore { id, log }));
+        }
         if budget.replacements > 0 && may_lose {
             steps.push(Step::Replace(id));
         }
     }
 
     fn rejoin_steps(&self, cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) {
-        let Replica { gate, call, barrier, .. } = &cluster.replicas[id];
+        let Replica { gate, call, barrier, is_newly_restored, .. } = &cluster.replicas[id];
         if let Some(barrier) = barrier {
             steps.extend(cluster.committed.holds(*barrier).then_some(Step::PassBarrier(id)));
             return;
         }
-        if self.roll_calls && !gate.is_open() {
+        if self.roll_calls && (!gate.is_open() || *is_newly_restored) {
             let next = cluster.peers(id).nth(call.len());
             let peers = cluster.callees(id).filter(|&peer| Some(cluster.place(peer)) == next);
             steps.extend(peers.map(|peer| Step::Hear { id, peer }));
@@ -342,6 +356,7 @@ impl Budget {
             Step::PowerCut => self.power_cuts -= 1,
             Step::Wipe(_) => self.wipes -= 1,
             Step::Copy { .. } => self.copies -= 1,
+            Step::Restore { .. } => self.restores -= 1,
             Step::Vouch { .. } => self.vouches -= 1,
             Step::Replace(_) => self.replacements -= 1,
             Step::MoveBack => self.moves_back -= 1,

@@ -1,7 +1,7 @@
 //! Progress: from any state, once faults stop, the replicas that are left can finish rejoining.
 
 use super::Rule;
-use super::cluster::{Cluster, Id};
+use super::cluster::{Cluster, Id, Replica};
 use crate::rejoin::advice::refusal_to_vouch;
 use crate::rejoin::gate::barrier_leader;
 use crate::{Disk, Report};
@@ -37,9 +37,10 @@ impl Cluster {
     /// Runs `alive` without faults. Tells whether all then are open and hold a new committed entry.
     fn recover(&mut self, alive: &[Id], vouch: bool) -> bool {
         let term = self.replicas.iter().map(|replica| replica.term).max().unwrap_or(0) + 1;
-        // Founding takes two rounds of calls before the one that gives a floor.
-        let is_founding = alive.iter().any(|&id| self.replicas[id].disk < Disk::Whole);
-        for _ in 0..if is_founding { 3 } else { 1 } {
+        // Founding takes two rounds of calls before the one that gives a floor, and a restored disk one.
+        let is_beginning = |it: &Replica| it.disk < Disk::Whole || it.is_newly_restored;
+        let is_beginning = alive.iter().any(|&id| is_beginning(&self.replicas[id]));
+        for _ in 0..if is_beginning { 3 } else { 1 } {
             alive.iter().for_each(|&id| self.call_roll(id, alive, vouch));
         }
         let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open());

@@ -675,6 +675,148 @@ async fn a_restored_disk_that_joins_a_living_judge_is_not_whole_before_it_has_ca
     assert!(hosts.obstacle(all[0]).contains("operator salvage"));
 }
 
+impl Hosts {
+    async fn backup(&self, process: usize) -> Vec<u8> {
+        let (peers, mut backup) = (self.peers(process), vec![]);
+        peers.back_up(self[process].id, genesis().cluster, &mut backup).await.unwrap();
+        backup
+    }
+
+    /// Kills `process`, and starts another on `backup`.
+    async fn restore_one(&mut self, process: usize, backup: &[u8]) -> usize {
+        self.kill(process);
+        let start = Start::default();
+        restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
+        self.start(self[process].id as usize, start).await
+    }
+
+    /// The last is restored, and catches up while it reaches only the leader and the fourth.
+    async fn joined_by_a_barrier() -> (Self, [usize; 5]) {
+        let (mut hosts, [a, b, c, d, e]) = Self::founded().await;
+        let backup = hosts.backup(a).await;
+        let e = hosts.restore_one(e, &backup).await;
+        hosts.connect(&[a, b, c, d, e]);
+        for process in [b, c] {
+            hosts.hide(e, process);
+            hosts.hide(process, e);
+        }
+        // Its term deposes the leader, and any of the four may be the next.
+        sleep(A_WHILE).await;
+        hosts.assert_balance(&[e], 100).await;
+        (hosts, [a, b, c, d, e])
+    }
+}
+
+/// L28.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_joins_by_a_barrier_excuses_no_later_loss() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::joined_by_a_barrier().await;
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a, b, c], 5000).await);
+
+    let all = [hosts.wipe(a).await, hosts.wipe(b).await, hosts.wipe(c).await, d, e];
+    hosts.connect(&all);
+    assert_eq!(hosts.balance(d).await, None, "undone with no word of the operator's");
+    assert!(hosts.obstacle(all[0]).contains("operator salvage"));
+}
+
+/// L28.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_joins_by_a_barrier_is_whole_once_it_has_caught_up() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::joined_by_a_barrier().await;
+    hosts.connect(&[a, b, c, d, e]);
+    assert!(hosts.issue(&[a, b, c], 5000).await);
+    sleep(SECOND).await;
+
+    let [a, b] = [hosts.wipe(a).await, hosts.wipe(b).await];
+    let all = [a, b, hosts.restart(c).await, hosts.restart(d).await, hosts.restart(e).await];
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 5000).await;
+}
+
+/// L28. After a power cut one disk is restored, and three are vouched for while the fifth is down.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_nobody_goes_on_from_stops_no_replica() {
+    for meets_the_three in [true, false] {
+        let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+        let backup = hosts.backup(a).await;
+        assert!(hosts.issue(&[a], 5000).await);
+        let disk = hosts.kill(d);
+        let [a, b, c] = [hosts.restart(a).await, hosts.restart(b).await, hosts.restart(c).await];
+        let e = hosts.restore_one(e, &backup).await;
+        hosts.connect(&[a, b, c, e]);
+        if !meets_the_three {
+            hosts.hide(e, c);
+        }
+        sleep(SECOND).await;
+        for process in [a, b, c] {
+            hosts.vouch(process, false).await.unwrap();
+        }
+        hosts.assert_balance(&[a, b, c], 5000).await;
+
+        let all = [a, b, c, hosts.start(d, disk).await, e];
+        hosts.connect(&all);
+        hosts.assert_balance(&all, 5000).await;
+    }
+}
+
+/// L28. The disk's own term is in the next epoch, into which parties go on.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_does_not_take_a_living_judge_to_the_clocks_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let backup = hosts.backup(all[0]).await;
+    let wall_clock_s: Option<fn() -> u64> = Some(|| 1000);
+    for process in &mut all[..4] {
+        let disk = hosts.kill(*process);
+        *process = hosts.start(*process, Start { wall_clock_s, ..disk }).await;
+    }
+    all[4] = hosts.restore_one(all[4], &backup).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert_eq!(all.map(|it| hosts.epoch(it)), [1; 5]);
+}
+
+/// L28. Three of the disks are images from before the backup, so the judge goes on from the backup.
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_ahead_of_three_whole_disks_takes_the_clocks_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let wall_clock_s: Option<fn() -> u64> = Some(|| 1000);
+    let image = |it: usize| hosts[it].log.after_power_cut();
+    let images = all.map(|it| Start { log: image(it), wall_clock_s, ..Start::default() });
+    assert!(hosts.issue(&all, 5000).await);
+    let backup = hosts.backup(all[0]).await;
+    for (process, image) in all[..4].iter_mut().zip(images) {
+        hosts.kill(*process);
+        *process = hosts.start(*process, image).await;
+    }
+    all[4] = hosts.restore_one(all[4], &backup).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 5000).await;
+    assert_eq!(all.map(|it| hosts.epoch(it)), [1000; 5]);
+}
+
+/// L28. The judge has gone on from an earlier backup than this disk's.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_joins_a_living_judge_stops_if_its_entries_are_undone() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let earlier = hosts.backup(all[0]).await;
+    assert!(hosts.issue(&all, 5000).await);
+    let later = hosts.backup(all[0]).await;
+    all[0] = hosts.restore_one(all[0], &earlier).await;
+    for process in &mut all[1..] {
+        *process = hosts.wipe(*process).await;
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+
+    all[4] = hosts.restore_one(all[4], &later).await;
+    hosts.connect(&all);
+    let stopped = timeout(A_WHILE, hosts[all[4]].replica.stopped()).await;
+    assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
+    hosts.assert_balance(&all[..4], 100).await;
+}
+
 /// The first two acknowledge 5,000 with the third, go on for `afterwards`, and lose power. The third's
 /// old copy is vouched for without them. Says whether the first stops when it is started again.
 async fn stops_after_a_restart(afterwards: Duration) -> bool {
