@@ -26,10 +26,25 @@ With the command sent just before the three woke, none of 9 runs lost it, and 2 
 **Cost.** A pause of 2 s or more lasts one round trip longer. It lasts 3 s longer if every replica that answers was paused too, and one does not answer. If one of them turns all the others away then, as a [thief](bug-C2-stolen-key.md) can, they wait until it is stopped.
 The peers' protocol has one more question, `is_sure`. A release that does not know it counts as silent, so no format changes.
 
+## The fix forgot that it had been turned away
+
+A tester of the judge's core replaced three paused replicas under their own host names. They woke, were turned away, and confirmed nothing for 10 s. Then they missed the other two for 3 s.
+They elected a leader and confirmed a stake, and went on when they were turned away again.
+
+**Cause.** A refusal only moved the deadline. It comes at the port, so the three never saw the roster that supersedes them. Gossip did bring them the operator's relocations, but those named the same addresses.
+
+**Fix** (`AddressBook::replaced_in_place`). A process counts itself as superseded for good once two things hold together: it knows that the operator has signed its address anew since it started, and a peer has turned it away in the last 2 s.
+It then deals with no replica, answers no party, and says that it is shut out. One of the three is enough to leave them no quorum. It need not have stalled.
+The relocation alone would shut out a process that the operator chose to keep after a `replace`. The refusal alone would let a thief do so.
+
+**Tests.** judge `a_process_that_is_turned_away_and_hears_that_it_was_replaced_in_place_is_shut_out` fails without it. `a_process_is_replaced_in_place_only_by_the_operators_word_and_a_refusal_together` pins the two conditions.
+
+**Cost.** A process that is kept after a `replace`, or a newcomer that is started with the earlier file, is shut out if a peer then turns it away. It must be restarted with the new file.
+
 ## What is left
 
 Three old replicas that hear nothing from the rest go on after those 3 s. What they confirm is lost. The same holds for three that were only cut off, or whose hosts hid the stall from both clocks, until gossip reaches them.
-If their successors have taken over their very addresses, gossip moves nothing, and they go on for as long as their connections to each other last. The last two cases are from a reading.
+If successors take over their very addresses with no `replace`, gossip tells them nothing, and they go on once they have missed the others for 3 s. The last two cases are from a reading.
 
 No design can remove the cut. Three replicas and a party behind it see just what they would if the other two had died, and then they must serve.
 A lease that the operator waits out does not help, since any three must be able to renew it. So the old processes must be kept from running, and `salvage` and [the guide](../docs/guides/operator.md#three-or-four-disks-are-lost) say so.

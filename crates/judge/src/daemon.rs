@@ -225,6 +225,11 @@ fn run(
     let following = book.clone().follow(directory.clone(), secrets.clone());
     let halt = replica.halt.clone();
     consensus.spawn(async move { halt.stop(following.await) });
+    let (watched, roster) = (book.clone(), replica.roster.clone());
+    consensus.spawn(async move {
+        watched.replaced_in_place(&directory).await;
+        roster.give_way();
+    });
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
     let _ = started.send(replica.clone());

@@ -6,6 +6,7 @@
 //!
 //! It is sure once a peer that is sure has dealt with it, or all four have. Failing that, it waits for as
 //! long as any peer turns it away, and a little longer for those that are silent. Those may be dead.
+//! One that is turned away and also hears of the operator's `replace` [gives way](crate::roster::Roster::give_way) for good.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};

@@ -14,9 +14,9 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Identity;
-use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
+use tollgate_wire::{Addresses, Cluster, Directory, Relocation, ReplicaSecrets};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
@@ -35,6 +35,8 @@ pub const PASS: &str = "tollgate-pass";
 const REREAD: Duration = Duration::from_millis(500);
 /// Longer than a leader is believed in after its last heartbeat.
 const SHUT_OUT_FOR: Duration = Duration::from_secs(2);
+/// How often a process looks whether it has been [replaced in place](AddressBook::replaced_in_place).
+const LOOK: Duration = Duration::from_millis(100);
 
 /// The way to each replica.
 pub struct AddressBook {
@@ -42,6 +44,8 @@ pub struct AddressBook {
     turned_away: Mutex<Option<Instant>>,
     /// Whose key file this process holds, and where that replica was when it started.
     own: (ReplicaId, String),
+    /// The serial of that address.
+    serial: u64,
     pub passes: Passes,
 }
 
@@ -61,10 +65,12 @@ impl AddressBook {
         let routes = peers
             .map(|peer| connect_as(cluster, secrets, caller, peer))
             .collect::<io::Result<_>>()?;
+        let relocation = cluster.relocations.iter().find(|it| it.replica == secrets.replica);
         Ok(Self {
             routes: watch::Sender::new(routes),
             turned_away: Mutex::default(),
             own: (secrets.replica, cluster.replicas[secrets.replica as usize].parties.clone()),
+            serial: relocation.map_or(0, |it| it.serial),
             passes: Passes::draw(),
         })
     }
@@ -134,6 +140,21 @@ impl AddressBook {
         self.turned_away.lock().is_some_and(|at| at.elapsed() < SHUT_OUT_FOR)
     }
 
+    /// Ends once the operator has signed this process's address anew, and a peer turns the process away.
+    /// Such a peer never shows it the roster, and it may have a quorum of other predecessors.
+    ///
+    /// Neither sign is enough alone. The operator may never start a successor, and a thief can turn
+    /// anyone away.
+    pub async fn replaced_in_place(&self, directory: &Directory) {
+        let (id, address) = &self.own;
+        let is_signed_anew = |it: &Relocation| {
+            it.replica == *id && it.serial > self.serial && it.to.parties == *address
+        };
+        while !(self.is_shut_out() && directory.cluster().relocations.iter().any(is_signed_anew)) {
+            sleep(LOOK).await;
+        }
+    }
+
     pub fn route(&self, replica: ReplicaId) -> Option<Route> {
         self.routes.borrow().get(replica as usize).cloned()
     }
@@ -198,4 +219,28 @@ fn is_same(a: &Addresses, b: &Addresses) -> bool {
 
 fn lists(routes: &[Route], address: &str) -> bool {
     routes.iter().any(|route| route.at.parties == address)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_is_replaced_in_place_only_by_the_operators_word_and_a_refusal_together() {
+    let at = |port| format!("127.0.0.1:{port}");
+    let addresses = |id| Addresses { parties: at(10 + id), peers: at(20 + id), http: at(30 + id) };
+    let founding =
+        tollgate_wire::found((0..5).map(addresses).collect(), <_>::default(), <_>::default());
+    let founding = founding.unwrap();
+    let (first, mut later) = (founding.cluster.clone(), founding.cluster.clone());
+    later.relocate(&founding.operator, 0, addresses(0), std::time::UNIX_EPOCH).unwrap();
+    for (started_with, known, is_refused, is_replaced) in [
+        (&first, &later, true, true),
+        (&first, &later, false, false),
+        (&first, &first, true, false),
+        (&later, &later, true, false),
+    ] {
+        let book = AddressBook::new(started_with, &founding.replicas[0]).unwrap();
+        if is_refused {
+            book.handle_refusal();
+        }
+        let ending = timeout(SHUT_OUT_FOR, book.replaced_in_place(&known.clone().into())).await;
+        assert_eq!(ending.is_ok(), is_replaced);
+    }
 }

@@ -76,7 +76,9 @@ impl Call {
         // The operator speaks to a process, whatever number that takes meanwhile.
         let own = if self.other.get().is_some() { self.own } else { known.own };
         let mut ends = self.other.get().copied().into_iter().chain([(self.roster.config.id, own)]);
-        match ends.find(|&(replica, it)| known.latest(replica) > Some(it)) {
+        let has_given_way = |replica| known.has_given_way && replica == self.roster.config.id;
+        match ends.find(|&(replica, it)| known.latest(replica) > Some(it) || has_given_way(replica))
+        {
             Some((replica, _)) => Err(io::Error::other(format!(
                 "another process has taken the place of this one as replica {replica}"
             ))),

@@ -140,11 +140,17 @@ struct Known {
     own: Incarnation,
     /// How often the record has been saved.
     version: u64,
+    /// See [`Roster::give_way`].
+    has_given_way: bool,
 }
 
 impl Known {
     fn latest(&self, replica: ReplicaId) -> Option<Incarnation> {
         Some(self.record.latest.get(replica as usize)?.as_ref()?.incarnation())
+    }
+
+    fn is_superseded(&self, id: ReplicaId) -> bool {
+        self.has_given_way || self.latest(id) != Some(self.own)
     }
 
     /// Notes that the replica goes on with this process's disk, and says whether that is news.
@@ -180,7 +186,7 @@ impl Roster {
             relocation: host.relocation.clone(),
             log: host.log.clone(),
             halt: halt.clone(),
-            known: watch::Sender::new(Known { record, own, version: 0 }),
+            known: watch::Sender::new(Known { record, own, version: 0, has_given_way: false }),
             flushed: AtomicU64::new(0),
             strays: Strays::new(leadership),
         }))
@@ -224,14 +230,18 @@ impl Roster {
 
     /// Whether another process has taken this one's place.
     pub fn is_superseded(&self) -> bool {
-        let known = self.known.borrow();
-        known.latest(self.config.id) != Some(known.own)
+        self.known.borrow().is_superseded(self.config.id)
     }
 
     /// Ends once one has.
     pub async fn superseded(&self) {
         let mut known = self.known.subscribe();
-        drop(known.wait_for(|known| known.latest(self.config.id) != Some(known.own)).await);
+        drop(known.wait_for(|known| known.is_superseded(self.config.id)).await);
+    }
+
+    /// Counts this process as superseded for good, though no peer has shown it its successor.
+    pub fn give_way(&self) {
+        self.known.send_modify(|known| known.has_given_way = true);
     }
 
     /// Whether `boot` is the latest run of `replica` that this one has heard of.
@@ -334,7 +344,7 @@ impl Roster {
     /// The roster and its version, unless that is `told`. Fails if this process is superseded.
     fn stamp(&self, told: Option<u64>) -> io::Result<Option<(Bytes, u64)>> {
         let (known, sender) = (self.known.borrow(), self.config.id);
-        if known.latest(sender) != Some(known.own) {
+        if known.is_superseded(sender) {
             return Err(io::Error::other(format!("this is no longer replica {sender}")));
         }
         let stamp = || encode(&Stamp::of(sender, &known.record)).into();

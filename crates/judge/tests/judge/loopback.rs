@@ -10,12 +10,12 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tollgate_client::{Client, Party};
-use tollgate_judge::{LocalJudge, Peers, Stopped};
+use tollgate_judge::{Daemon, Listeners, LocalJudge, Peers, Setup, Stopped};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, Batch, ClusterId, Event, Query, Receipt, Refusal, Reply, Settings,
     Terms, Topics, encode,
 };
-use tollgate_wire::{Dial, Judge, ReplicaId};
+use tollgate_wire::{Addresses, Dial, Directory, Judge, ReplicaId};
 
 use crate::booth::{Booth, OUTPUT, PROMPT};
 
@@ -285,4 +285,41 @@ async fn only_the_operators_key_moves_the_lead() {
     // On a busy machine the lead may move by itself.
     let moving = async { while operator.hand_over(judge.ready().await, None).await.is_err() {} };
     tokio::time::timeout(Duration::from_secs(120), moving).await.unwrap();
+}
+
+/// L26. Its peers find another process at its address, so they never show it their roster.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_that_is_turned_away_and_hears_that_it_was_replaced_in_place_is_shut_out() {
+    let root = TempDir::new().unwrap();
+    let judge = LocalJudge::start(root.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    let any = || "127.0.0.1:0".to_owned();
+    let listeners = Listeners::bind(&Addresses { parties: any(), peers: any(), http: any() }, None);
+    let mut cluster = judge.cluster().clone();
+    let directory = Directory::from(cluster.clone());
+    let setup = Setup {
+        directory: directory.clone(),
+        secrets: judge.secrets(0).clone(),
+        data: root.path().join("old"),
+        log_retention_bytes: 1 << 20,
+    };
+    let old = Daemon::start(setup, listeners.unwrap()).unwrap();
+    let answers_a_call = async || {
+        let call = stream::iter([<_>::default()]).boxed();
+        let answer =
+            old.replica().exchange(tollgate_judge::host::Caller::Operator, call).next().await;
+        !format!("{answer:?}").contains("another process has taken")
+    };
+
+    let at = cluster.replicas[0].clone();
+    cluster.relocate(judge.operator(), 0, at, std::time::UNIX_EPOCH).unwrap();
+    directory.hear(&Directory::from(cluster).tell());
+    let shut_out = async {
+        while answers_a_call().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let shut_out = tokio::time::timeout(Duration::from_secs(60), shut_out).await;
+    assert!(shut_out.is_ok(), "it may yet vote");
+    assert!(old.replica().status().waiting_because.unwrap().contains("shut out"));
 }
