@@ -11,11 +11,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 use tollgate_protocol::Head;
 
 use crate::ReplicaId;
+use crate::contradiction::Contradictions;
 use crate::halt::{Halt, Stopped};
 use crate::host::{Anchor, Host, Pool};
 use crate::peer::{Made, Peers, QUORUM, Wanted, others};
@@ -54,21 +55,23 @@ impl Comparison {
     }
 
     /// Stops the replica, for good, once a quorum agrees on a hash that is not its own.
-    pub async fn run(self) {
-        let what = tokio::select! {
+    pub async fn run(self, contradictions: Contradictions) {
+        let why = tokio::select! {
             biased;
-            what = self.compare_hashes() => what,
-            Some(what) = self.compare_checkpoints() => what,
+            why = self.compare_hashes(&contradictions) => why,
+            Some(what) = self.compare_checkpoints() => Stopped::Deviant(what),
         };
-        let why = Stopped::Deviant(what);
-        // Or it would be started again, and serve until the next comparison.
-        let (state, words) = (self.host.state.clone(), why.to_string());
-        let _ = self.host.cpu.run(Pool::Disk, move || state.condemn(&words)).await;
+        if let Stopped::Deviant(_) = why {
+            // Or it would be started again, and serve until the next comparison.
+            let (state, words) = (self.host.state.clone(), why.to_string());
+            let _ = self.host.cpu.run(Pool::Disk, move || state.condemn(&words)).await;
+        }
         self.halt.stop(why);
     }
 
-    /// Ends with the hash on which this replica is outvoted.
-    async fn compare_hashes(&self) -> String {
+    /// Ends once this replica is outvoted on a hash. Entries that have been undone give other hashes
+    /// too, and the operator must then not be told that the quorum may be wrong.
+    async fn compare_hashes(&self, contradictions: &Contradictions) -> Stopped {
         loop {
             let wanted = self.latest();
             let own = self.answer(wanted);
@@ -80,10 +83,13 @@ impl Comparison {
                 outvoted(own.rows, theirs.iter().map(|it| it.rows))?;
                 Some(format!("the hash of its rows at entry {}", wanted.rows?))
             };
-            if dispute(self.ask_peers(wanted).await).is_some()
-                && let Some(what) = dispute(self.ask_peers_of_this_epoch(wanted).await)
-            {
-                break what;
+            if dispute(self.ask_peers(wanted).await).is_none() {
+                continue;
+            }
+            let undoing = contradictions.undoing(self.machine.applied());
+            let (theirs, undoing) = join(self.ask_peers_of_this_epoch(wanted), undoing).await;
+            if let Some(what) = dispute(theirs) {
+                break undoing.unwrap_or(Stopped::Deviant(what));
             }
         }
     }

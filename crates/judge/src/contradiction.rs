@@ -92,11 +92,17 @@ impl Contradictions {
     }
 
     async fn stop_if_undone(&self, committed: Position) -> io::Result<()> {
-        let answers = join_all(others(self.id).map(|peer| self.peers.contradicts(peer, committed)));
-        if answers.await.into_iter().flatten().filter(|&it| it).count() >= WITNESSES {
-            self.halt.stop(Stopped::Undone(lacks(committed)));
+        if let Some(why) = self.undoing(committed).await {
+            self.halt.stop(why);
         }
         self.halt.check()
+    }
+
+    /// The reason to stop, if enough peers' logs rule out `committed`.
+    pub async fn undoing(&self, committed: Position) -> Option<Stopped> {
+        let answers = join_all(others(self.id).map(|peer| self.peers.contradicts(peer, committed)));
+        let witnesses = answers.await.into_iter().flatten().filter(|&it| it).count();
+        (witnesses >= WITNESSES).then(|| Stopped::Undone(lacks(committed)))
     }
 
     /// Whether what is committed here rules out `entry`.

@@ -190,7 +190,7 @@ impl Replica {
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
         let comparison =
             Comparison { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
-        halt.spawn(comparison.clone().run());
+        halt.spawn(comparison.clone().run(contradictions.clone()));
 
         let parts = Arc::new(Parts {
             id,

@@ -868,3 +868,27 @@ async fn a_restarted_replica_does_not_stop_for_entries_that_were_never_committed
     hosts.connect(&[a, c, d, e]);
     hosts.assert_balance(&[a], 100).await;
 }
+
+/// X30. No leader can call it, so its peers' hashes are the first sign.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_outvoted_over_undone_entries_says_that_they_are_undone() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    sleep(3 * SECOND).await;
+    [a, c].into_iter().for_each(|it| drop(hosts.kill(it)));
+    hosts.connect(&[b]);
+
+    let c = hosts.start(c, copy).await;
+    hosts.connect(&[c, d, e]);
+    sleep(SECOND).await;
+    hosts.vouch(c, false).await.unwrap();
+    hosts.assert_balance(&[c, d, e], 100).await;
+    sleep(A_WHILE).await;
+    hosts.connect(&[b, c, d, e]);
+    hosts.connect(&[c, d, e]);
+    let stopped = timeout(A_WHILE, hosts[b].replica.stopped()).await;
+    assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
+}
