@@ -505,14 +505,20 @@ def audits(r):
             yield unless(end["audit"]["status"] == "passed", lambda: f"final without its audit: {r.tell(end)}")
 
 
-@check("25, 26")
+@check("25, 26, 66")
 def pays_once(r):
-    """A purchase pays for one answer, which is the one that it gets. Without a key, that is promised only at a gateway that stays up and has sent no response."""
+    """A purchase pays for one answer, which is the one that it gets. Without a key, only what the README's W22 and W42 admit is passed over."""
     latest, standing = Best(r.timed, lambda f: f["now"]), r.standing()
     for n, attempts in r.attempts.items():
         purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
         if not purchase["key"] and len(attempts) > 1:
-            if any(f["what"] != "copy" for f in r.faults(attempts[0]["sent"], attempts[-1]["back"], attempts[0]["gateway"])):
+            gateway = attempts[0]["gateway"]
+            suffered = lambda start, end: {f["what"] for f in r.faults(start, end) if gateway in f["on"]}
+            # The gateway has lost its cache.
+            if suffered(attempts[0]["sent"], attempts[-1]["back"]) & {"wipe", "old"}:
+                continue
+            # It was paused, and so still had the first connection. Or it was killed as that close crossed its last write.
+            if any(suffered(a["back"], a["back"] + 0.5) & {"pause", "kill"} for a in attempts[:-1] if a["outcome"] == "hung-up"):
                 continue
             # The gateway may have responded as its client hung up, unless the claim came well after that.
             moments = [(latest.before(a["back"] + 0.5) or {"now": 0})["now"] + 100 for a in attempts[:-1] if a["outcome"] == "hung-up"]

@@ -142,6 +142,23 @@ def _(r, events):
     r.claims[other["id"]]["n"] = attempt["n"]
 
 
+def pay_twice_across(how):
+    """A buyer with no key, who never hung up, retries across this fault of its gateway, and pays for a second answer."""
+    def spoil(r, events):
+        attempt = delivered(r, lambda a, p: not p["key"] and len(r.attempts[a["n"]]) == 1 and not r.ends[a["ids"][0]]["refunded"]
+                            and not r.faults(a["sent"] - 1, a["back"], a["gateway"]))
+        other = end_of(r, "server", "final", lambda e: not e["refunded"] and e["id"] != attempt["ids"][0])
+        r.claims[other["id"]]["n"], sent = attempt["n"], attempt["sent"]
+        events.insert(0, {**attempt, "sent": sent - 1, "back": sent - 0.9, "outcome": "broken", "status": None, "ids": [], "receipt": None})
+        events.append({"kind": "fault", "what": how, "on": [attempt["gateway"]], "minority": [],
+                       "begun": sent - 0.9, "start": sent - 0.9, "end": sent - 0.1, "lifted": sent - 0.1})
+    return spoil
+
+
+spoils("pays-once", "a retry with no key pays twice across a kill")(pay_twice_across("kill"))
+spoils("pays-once", "a retry with no key pays twice across a SIGTERM")(pay_twice_across("term"))
+
+
 @spoils("stalls", "log time runs through a stall")
 def _(r, events):
     fault = stall(r)

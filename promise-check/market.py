@@ -355,7 +355,9 @@ class Market:
             for node in nodes:
                 self.change_disk(node, how)
             self.start(nodes)
-        return self.fault(how, nodes, lambda: (self.terminate if how == "term" else self.kill)(nodes), lift, **expected)
+        fault = self.fault(how, nodes, lambda: (self.terminate if how == "term" else self.kill)(nodes), lift, **expected)
+        fault.may_drain = how == "term"
+        return fault
 
     def lose(self, nodes):
         with self.fault("lose", nodes, lambda: self.kill(nodes)):

@@ -3,7 +3,7 @@ and some watcher is at work for about a third of every window or more. So the ch
 import contextlib
 import random
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from time import sleep
 
 import damage
@@ -83,10 +83,26 @@ class Stage:
         self.note("recovery", start=start, end=now())
 
     def hold(self, seconds, *faults):
-        with contextlib.ExitStack() as stack:
-            for fault in faults:
-                stack.enter_context(fault)
+        """Applies the faults in order, and lifts them `seconds` later. A node may drain for 30 s after SIGTERM, and the other faults
+        must not last that much longer. So one that has not ended in half a second is kept down by itself, for `seconds` from its end."""
+        def hold_alone(fault, applying):
+            applying.result()
             sleep(seconds)
+            fault.__exit__(None, None, None)
+
+        alone = []
+        with ThreadPoolExecutor(2 * len(faults) + 1) as pool, contextlib.ExitStack() as stack:
+            for fault in faults:
+                if not getattr(fault, "may_drain", False):
+                    stack.enter_context(fault)
+                elif wait([applying := pool.submit(fault.__enter__)], 0.5).done:
+                    applying.result()
+                    stack.push(fault)
+                else:
+                    alone.append(pool.submit(hold_alone, fault, applying))
+            sleep(seconds)
+        for held in alone:
+            held.result()
         self.recover()
 
     def in_game(self):

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""The scenarios' own timing, with no market. See journal/bug-T11-drain-lengthens-a-pause.md."""
+import sys
+import threading
+import unittest
+from types import SimpleNamespace
+from unittest import mock
+
+sys.dont_write_bytecode = True
+from market import Market
+from scenarios import Stage
+
+
+class Hold(unittest.TestCase):
+    def test_a_node_that_drains_lengthens_no_other_fault(self):
+        for order in 1, -1:
+            woken, seen = threading.Event(), []
+            m = Market.__new__(Market)
+            m.note = m.freeze = m.change_disk = mock.Mock()
+            m.send = lambda nodes, number: woken.set()
+            m.terminate = lambda nodes: seen.append("drained" if woken.wait(30) else "the pause outlasted the drain")
+            m.start = lambda nodes: seen.append("started")
+            stage, node = SimpleNamespace(recover=lambda: seen.append("recovered")), SimpleNamespace(name="node")
+            Stage.hold(stage, 0, *[m.paused([node]), m.down([node], "term")][::order])
+            self.assertEqual(seen, ["drained", "started", "recovered"])
+
+
+if __name__ == "__main__":
+    unittest.main()
