@@ -271,6 +271,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X28](bug-X28-signatures-that-never-come.md) | A mirror waited two minutes for signatures that nobody could give | No |
 | [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | [Yes](../README.md#known-issues) |
 | [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | No |
+| [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
@@ -281,6 +282,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
 | [T10](bug-T10-inlining.md) | A check's count of instructions depended on how the build was split | No |
+| [T11](bug-T11-drain-lengthens-a-pause.md) | The outside check kept a party away for too long, and excused too many second payments | No |
 
 ## Decisions without a file of their own
 

@@ -31,5 +31,5 @@ The bound is long: about a week for each audit ahead, if the model has only dish
 
 ## An independent review
 
-Promise 134 first gave a flat 7 days. It has been reworded to allow these waits, which is no fix, so what is left is a known issue.
+Promise 134 first gave a flat 7 days. It was reworded to allow these waits, which is no fix. So it has its 7 days back, beside today's bound, and what is left is a known issue.
 The expected failure `an_audit_waits_a_bounded_time_though_a_former_seat_pays_to_stay_swamped` holds one audit for four weeks. By reading, no way was found to let a lie lapse beside a watcher that has only ever had one model.

@@ -34,6 +34,6 @@ The snapshot came at 145, 155 and 160 ms, and not at 150. Jitter lowers the limi
 Two more were not built. To send heartbeats ahead from below `openraft` would credit an answer to a later heartbeat, and reads rely on that time, so they could be stale.
 A lease that is chosen at `operator init` should work. It is a new setting, and the judge's other waits would have to follow it.
 
-**Meanwhile.** The operator's guide asks for 100 ms at most, and no longer advises long ticks for distance. That is no fix.
+**Meanwhile.** The operator's guide keeps its promise, says that it does not hold yet, asks for 100 ms at most, and warns against long ticks for distance. That is no fix.
 
 **Tests.** judge `with_two_replicas_down_a_snapshot_arrives_from_240_ms_away` and `with_long_ticks_a_leader_stays_240_ms_from_the_others` are expected to fail. The same two pass at 140 ms.
