@@ -11,9 +11,13 @@ An open game can burn a fee between the reading and the act. The judge then righ
 
 **The fix.** If an unstaking is refused for want of stake and the funds have changed, the command works out its amount again (`raise`). An amount that was given and is no longer free gets "only so many credits can be moved".
 
-If the act may have been sent more than once, another copy may yet be taken, and a second try could move the credits twice. The command then still fails. It says that it may have taken effect, and that less of the stake is free.
+If the act may have been sent more than once, another copy may yet be taken. The command then tries again only from the same total, since at most one raise from there is ever taken. If the total has moved, it says that it may have taken effect.
+A first fix gave up on every such act, and still failed once in 53 commands, among failing replicas.
 
-**Tests.** tollgate `an_unstaking_that_a_fee_has_overtaken_takes_what_is_then_free` and `an_unstaking_that_may_yet_be_taken_is_not_sent_again_and_asks_for_no_stake` fail without the fix. Their judge is a stand-in.
-`an_unstaking_is_not_sent_again_if_no_funds_have_changed` pins the end of the loop.
+**Tests.** tollgate `an_unstaking_that_a_fee_has_overtaken_takes_what_is_then_free`, `an_unstaking_that_may_have_been_taken_is_not_sent_again` and
+`an_unstaking_is_not_sent_again_if_no_funds_have_changed` fail without the fix. Their judge is a stand-in. In one more run of the tester's case, all 47 commands on that key succeeded.
 
 **Cost.** Two more queries and one more act for each such refusal.
+
+**What is left.** With two `verify --challenge` at a time on each key, one of 36 that ran to their end had its *challenge* refused in the same words. By reading, the other command took its stake back between this one's staking and its challenge.
+The words are then true, no game is open, and the command can be run again.
