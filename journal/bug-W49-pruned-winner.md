@@ -16,3 +16,16 @@ On an answer that had become final, the game stayed "in play".
 **Cost.** A game in the explorer's API has one more field, `is_outcome_unknown`. A game that had timed out before the gap loses its verdict too, since it may have been resumed.
 
 A second tester ran the script again, and the explorer named no winner. The script still fails, since it wants the verdict that was pruned.
+
+## The fix took back a verdict after a second gap
+
+**How it showed.** A mirror had copied an overturned answer with its whole game. After a second gap and a pruning, the explorer said that the game's outcome was unknown. A tester found it.
+
+**Cause.** A gap has every answer from the oldest pending one copied again, and each that had been pruned since was marked so.
+
+**Fix.** An answer that an earlier copy found settled is not marked. Its row shows that: it is settled, with no time. Only a copy now writes such a row.
+
+**Tests.** `a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap` failed without it.
+`a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_written` guards the rule that only a copy writes such a row.
+
+**Cost.** One more read for each pruned answer that is copied.

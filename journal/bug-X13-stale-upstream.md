@@ -23,3 +23,30 @@ It now also takes the epoch from each replica's first pulse. `nor_does_it_before
 A new mirror now keeps no head from before the present epoch. `it_does_so_however_long_the_old_epoch_was` failed without that.
 
 An upstream that stopped in a *higher* epoch is still followed: see [L17](bug-L17-epoch-from-one-clock.md#what-is-left).
+
+## A mirror that is not new
+
+**How it showed.** A mirror was down from entry 137. A salvage went on from entry 253, and the mirror's upstream, which had got further, stopped.
+The mirror came back, took the undone entries from that upstream, showed a balance of 300 where the judge had 21, and stopped for good. A tester found it.
+
+**Cause.** Only a mirror with no entry asked for the present epoch.
+
+**Fix.** Every mirror asks whenever it turns to its upstream, and its next stretch must end in that epoch. That also covers one that was cut off and not restarted.
+It keeps the old epoch's heads up to its own last, since they may prove a fork.
+
+**Tests.** `a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream` and `nor_does_one_that_was_cut_off` failed without it.
+`a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in` guards the heads that are kept.
+
+**Cost.** A mirror that cannot reach three replicas waits 5 s each time that it turns to its upstream, and then follows it as it is.
+A mirror with an upstream that is behind a new epoch needs one source with all the entries from its own last to that epoch's first head. If none has them for 8 s, it stops with `restored`.
+It does not check the signatures on the old epoch's heads in that stretch, so it misses a replica that dissented only there.
+
+## Lag behind entries that were undone
+
+**How it showed.** A sound mirror with a stale upstream said `signed` 2,570 and a lag of 47 s while the judge was at entry 452, and was not ready. A tester found it.
+
+**Cause.** `signed` was the highest index that three replicas had signed in any epoch.
+
+**Fix.** A head of a later epoch is later, whatever its index, and one from before the mirror's own epoch does not count. So `signed` can fall at a restore.
+
+**Test.** `what_was_signed_and_undone_does_not_count_as_lag` failed without it.

@@ -62,6 +62,30 @@ pub async fn run(parts: &Parts) -> io::Result<()> {
     }
 }
 
+/// What a mirror that has stopped does at a start. Its archive may have been made anew, from a
+/// checkpoint that lacks the last entries which it verified. Those may be the ones that were undone.
+pub async fn complete_archive(parts: &Parts) -> io::Result<()> {
+    let Some(history) = &parts.history else { return Ok(()) };
+    // An archive that is ahead of the state copies nothing from it.
+    let last = parts.status.borrow().verified.max(history.last_index()).min(parts.tip().index);
+    while parts.learner.applied() < last {
+        let (after, genesis) = (parts.learner.applied(), parts.genesis.clone());
+        let stored = parts.read_log(move |log| log.read(after, last)).await?;
+        let group = parts.host.cpu.run(Pool::Signatures, move || check(&genesis, stored)).await?;
+        if group.entries.is_empty() {
+            return Err(base::damaged("an entry of the log"));
+        }
+        parts.learner.apply(group.entries).await?;
+    }
+    loop {
+        parts.learner.flush_witness().await?;
+        let history = history.clone();
+        if !parts.on_disk(move || history.has_backlog_once_written()).await? {
+            return Ok(());
+        }
+    }
+}
+
 /// The log from the first entry that has not been applied, as it becomes signed.
 fn groups(parts: &Parts) -> impl Stream<Item = io::Result<Vec<Stored>>> {
     let read = move |after: u64| async move {

@@ -77,20 +77,17 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let count = sources.all.len();
     let (mut misses, mut is_compacted) = (0_usize, false);
     let mut dead_end = DeadEnd::default();
-    // An upstream may have stopped at a restore. A new mirror that took even the first second of that
-    // log could not show that it leads to this epoch, so its first stretch must end in this one.
-    let least_epoch = match sources.has_upstream && parts.tip().index == 0 {
-        true => sources.present_epoch(parts).await.unwrap_or(0),
-        false => 0,
-    };
-    parts.tally.send_modify(|tally| tally.begin_in(least_epoch));
     for (turn, source) in sources.all.iter().enumerate().cycle() {
         let before = parts.tip();
         let is_standing_in = sources.has_upstream && turn > 0;
         let until = is_standing_in.then(|| Instant::now() + UPSTREAM_PAUSE);
+        if sources.has_upstream && turn == 0 {
+            require_present_epoch(parts, sources).await;
+        }
         let mut miss = follow(parts, source, until).await?;
         let fell_back = miss.is_none();
         if fell_back {
+            require_present_epoch(parts, sources).await;
             miss = follow(parts, &sources.all[0], None).await?;
         }
         if parts.tip() != before {
@@ -120,6 +117,7 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
             );
         }
         if is_compacted && dead_end.since.is_none() && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
+            let least_epoch = parts.tally.borrow().least_epoch();
             snapshots::join(parts, sources, least_epoch).await?;
             (misses, is_compacted) = (0, false);
         } else if misses.is_multiple_of(count) {
@@ -127,6 +125,17 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// An upstream may have stopped at a restore, with entries that were signed and then undone. Only the
+/// hash in a head of the present epoch tells those from the rest, so the next stretch must end in one.
+async fn require_present_epoch(parts: &Parts, sources: &Sources) {
+    // An answer from before a long wait would be stale.
+    next_target(parts, &parts.tip()).await;
+    if let Some(epoch) = sources.present_epoch(parts).await {
+        let tip = parts.tip();
+        parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
+    }
 }
 
 /// Returns once the judge works in a lower epoch than the mirror's log ends in, as it may after a restore

@@ -21,6 +21,17 @@ impl History {
         self.0.lock().signed(replica, index);
     }
 
+    pub(crate) fn last_index(&self) -> u64 {
+        self.0.lock().last_index()
+    }
+
+    /// Blocks until the last flush is durable, and says whether another would write more.
+    pub(crate) fn has_backlog_once_written(&self) -> io::Result<bool> {
+        let flush = self.0.lock().last_flush();
+        flush.wait()?;
+        Ok(self.0.lock().has_backlog())
+    }
+
     /// Blocks.
     pub(crate) fn note_deviation(&self, finding: String, has_stopped: bool) -> io::Result<()> {
         let flush = self.0.lock().deviation(Deviation { finding, has_stopped });

@@ -101,6 +101,9 @@ impl Mirror {
     pub async fn run(&self) -> io::Result<()> {
         let Self { parts, sources } = self;
         let mut status = self.status();
+        if status.borrow().stopped {
+            return checking::complete_archive(parts).await;
+        }
         tokio::select! {
             biased;
             _ = status.wait_for(|status| status.stopped) => {}

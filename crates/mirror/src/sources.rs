@@ -201,9 +201,9 @@ impl Source {
 
     fn add_head(&self, signed: Signed<Head>, parts: &Parts) -> Option<()> {
         let (replica, head) = (parts.genesis.replica_that_signed(&signed)?, signed.body);
-        let mut has_quorum = false;
-        parts.tally.send_modify(|it| has_quorum = it.add_head(self.no, Vote { replica, signed }));
-        if has_quorum && head.index > parts.status.borrow().signed {
+        let mut is_latest = false;
+        parts.tally.send_modify(|it| is_latest = it.add_head(self.no, Vote { replica, signed }));
+        if is_latest && head.epoch() >= parts.tip().epoch() {
             parts.status.send_modify(|status| {
                 status.signed = head.index;
                 status.signed_log_time_ms = head.now.0;

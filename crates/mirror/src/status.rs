@@ -22,7 +22,7 @@ pub struct Status {
     pub log_time_ms: u64,
     /// How many of those entries it has not run, because it took a signed snapshot in their place.
     pub skipped: u64,
-    /// The last entry that it has heard three replicas sign since it started.
+    /// The last entry that it has heard three replicas sign since it started, in the latest epoch.
     pub signed: u64,
     /// The log time there.
     pub signed_log_time_ms: u64,

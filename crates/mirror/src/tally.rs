@@ -28,8 +28,12 @@ pub struct Tally {
     snapshots: BTreeMap<usize, VecDeque<Vote<Snapshot>>>,
     /// Replicas that have signed something wrong. They no longer count.
     shunned: BTreeSet<usize>,
-    /// Heads of an earlier epoch are not kept.
+    /// Heads of an earlier epoch are kept only up to `reached`.
     least_epoch: u64,
+    /// The number of the mirror's last head, when it was told that epoch.
+    reached: u64,
+    /// The epoch and the index of the latest head that a quorum has signed.
+    latest: (u64, u64),
 }
 
 impl Tally {
@@ -37,10 +41,11 @@ impl Tally {
         self.counts.get(&source).is_none_or(|&count| count < HEADS_PER_SOURCE)
     }
 
-    /// Says whether a quorum has signed that log.
+    /// Says whether that head has become the latest that a quorum has signed. A later epoch's is later,
+    /// even if a restore has given it a lower index.
     pub fn add_head(&mut self, source: usize, vote: Vote<Head>) -> bool {
         let head = vote.signed.body;
-        if head.epoch() < self.least_epoch {
+        if head.epoch() < self.least_epoch && head.number > self.reached {
             return false;
         }
         let votes = self.heads.entry(head.number).or_default();
@@ -51,7 +56,12 @@ impl Tally {
             votes.push((source, vote));
             *self.counts.entry(source).or_default() += 1;
         }
-        self.signatures_on(&head).len() >= QUORUM
+        let place = (head.epoch(), head.index);
+        let is_latest = place > self.latest && self.signatures_on(&head).len() >= QUORUM;
+        if is_latest {
+            self.latest = place;
+        }
+        is_latest
     }
 
     pub fn add_snapshot(&mut self, source: usize, vote: Vote<Snapshot>) {
@@ -71,12 +81,18 @@ impl Tally {
         });
     }
 
-    /// Drops the heads from before `epoch`, now and later. An upstream may have more of them than there
-    /// is room for, and its connection is given up while there is none.
-    pub fn begin_in(&mut self, epoch: u64) {
-        self.least_epoch = epoch;
+    pub fn least_epoch(&self) -> u64 {
+        self.least_epoch
+    }
+
+    /// Drops the heads after `tip` that are from before `epoch`, now and later. An upstream may have more
+    /// of them than there is room for, and its connection is given up while there is none. Those up to
+    /// `tip` lead the mirror nowhere, and may prove a fork.
+    pub fn go_on_in(&mut self, epoch: u64, tip: &Head) {
+        (self.least_epoch, self.reached) = (epoch, tip.number);
+        let is_dropped = |head: &Head| head.epoch() < epoch && head.number > tip.number;
         self.heads.retain(|_, votes| {
-            for (source, _) in votes.extract_if(.., |it| it.1.signed.body.epoch() < epoch) {
+            for (source, _) in votes.extract_if(.., |it| is_dropped(&it.1.signed.body)) {
                 *self.counts.entry(source).or_default() -= 1;
             }
             !votes.is_empty()

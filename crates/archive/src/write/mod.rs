@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_protocol::{
-    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal, StoryRound,
+    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal, Status,
+    StoryRound,
 };
 
 use self::changes::{Changes, Fact};
@@ -43,6 +44,8 @@ pub struct Recorder {
     head: Head,
     /// Whether the state is as of [`Head::last_entry`]. After a restart it is older for a while.
     is_current: bool,
+    /// Whether the last flush may have left changed accounts for the next.
+    has_accounts_left: bool,
     models: Vec<Manifest>,
     /// The answers that may have changed since the last flush, and when each was settled.
     touched: BTreeMap<AnswerNo, Option<LogTime>>,
@@ -63,6 +66,7 @@ impl Recorder {
             flushed_at: (head.now, Instant::now()),
             head,
             is_current: false,
+            has_accounts_left: false,
             models: Vec::new(),
             touched: BTreeMap::new(),
             facts: Vec::new(),
@@ -73,6 +77,16 @@ impl Recorder {
     /// The index of the last entry that it has been given.
     pub fn last_index(&self) -> u64 {
         self.head.last_entry
+    }
+
+    /// All that has been handed to the writing thread.
+    pub fn last_flush(&self) -> Flush {
+        self.writer.latest()
+    }
+
+    /// Whether the last flush has left accounts or answers for later ones, which need no new entry.
+    pub fn has_backlog(&self) -> bool {
+        self.is_current && (self.has_accounts_left || !self.head.uncopied.is_empty())
     }
 
     /// Says that `state` is as of entry `index`, because it has been opened or taken from a snapshot.
@@ -211,9 +225,14 @@ impl Recorder {
             self.models = models;
         }
         let accounts = state.changed_accounts(FLUSH_ACCOUNTS);
+        self.has_accounts_left = accounts.len() == FLUSH_ACCOUNTS;
         changes.accounts = accounts.into_iter().map(Account::from).collect();
         for (answer, settled_at) in std::mem::take(&mut self.touched) {
-            changes.answers.extend(state::answer(state, answer, u64::MAX).zip(Some(settled_at)));
+            // Only a copy may tell of an answer that was settled in a gap, since it brings the games too.
+            let awaits_copy = settled_at.is_none() && self.head.uncopied.contains(&answer.0);
+            let view = state::answer(state, answer, u64::MAX)
+                .filter(|view| !awaits_copy || view.status == Status::Pending);
+            changes.answers.extend(view.zip(Some(settled_at)));
         }
         changes.facts = std::mem::take(&mut self.facts);
         self.fact_bytes = 0;

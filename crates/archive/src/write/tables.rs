@@ -36,7 +36,7 @@ impl<'a> Tables<'a> {
         }
         accounts.iter().try_for_each(|account| self.write_account(account))?;
         answers.iter().try_for_each(|(view, settled_at)| self.write_answer(view, *settled_at))?;
-        copies.iter().try_for_each(|view| self.write_answer(view, None))?;
+        copies.iter().try_for_each(|view| self.write_copy(view))?;
         facts
             .iter()
             .try_for_each(|(at, fact)| self.write_fact(at.map(|at| integer(at.0)), fact))?;
@@ -48,10 +48,6 @@ impl<'a> Tables<'a> {
         }
         // An answer that was not copied yet had no row in which to count its new games.
         for view in copies {
-            if view.is_pruned {
-                let update = "UPDATE answers SET was_pruned = true WHERE number = ?";
-                self.run(update, [integer(view.receipt.answer.0)])?;
-            }
             self.run(
                 "UPDATE answers SET (games, lost_games) =
                  (SELECT count(*), count(lost_by) FROM games WHERE answer = ?1)
@@ -111,6 +107,19 @@ impl<'a> Tables<'a> {
                 "UPDATE accounts SET name = ?1, folded_name = ?2 WHERE id = ?3 AND name IS NOT ?1",
                 (name, fold(name), id),
             )?;
+        }
+        Ok(())
+    }
+
+    /// Pruning takes nothing from an answer that an earlier copy has found settled.
+    fn write_copy(&mut self, view: &AnswerView) -> Result<()> {
+        let number = [integer(view.receipt.answer.0)];
+        let copied =
+            "SELECT 1 FROM answers WHERE number = ? AND status != 0 AND settled_at IS NULL";
+        let was_pruned = view.is_pruned && !self.db.prepare_cached(copied)?.exists(number)?;
+        self.write_answer(view, None)?;
+        if was_pruned {
+            self.run("UPDATE answers SET was_pruned = true WHERE number = ?", number)?;
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! What the archive keeps of a log that it has read from the start.
 
 use tollgate_archive::{Answers, Archive, Deviation, Error, Recorder, Tokens};
-use tollgate_protocol::{AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status};
+use tollgate_protocol::{Act, AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status};
 
 use crate::courtroom::WATCHER;
-use crate::script::{CAUGHT, Mirror, QUIET, Script, contents};
+use crate::script::{CAUGHT, Entry, Mirror, QUIET, Script, contents};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 #[test]
@@ -128,6 +128,42 @@ fn a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner() {
         games += usize::from(was_open);
     }
     assert!(games > 0);
+}
+
+/// W49. An older answer is pending at the second gap, so the settled one is copied again.
+#[test]
+fn a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap() {
+    let script = Script::with_pruning();
+    let (mut cases, end) = (0, script.entries.len());
+    let verdict = |archive: Archive| {
+        let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap()?;
+        archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap()?.game.verdict(&answer)
+    };
+    for joined in 0..end {
+        let mut mirror = Mirror::open(&script, tempfile::tempdir().unwrap(), joined);
+        let Some(before) = verdict(mirror.archive()) else { continue };
+        let older = mirror.archive().answer(AnswerRef::No(QUIET)).unwrap().unwrap();
+        cases += usize::from(older.status == Status::Pending);
+        assert_eq!(verdict(mirror.restart(end).finish()), Some(before), "joined at {joined}");
+    }
+    assert!(cases > 0);
+}
+
+/// W49. The mirror lives through the gap, with changes to the answer that it has not yet written.
+#[test]
+fn a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_written() {
+    let script = Script::with_pruning();
+    let end = script.entries.len();
+    let is_challenge = |it: &Entry| matches!(it, Entry::Act(_, Act::Challenge { .. }));
+    let mut mirror = Mirror::new(&script);
+    mirror.run_to(script.entries.iter().position(is_challenge).unwrap() + 1);
+    let mut later = Mirror::open(&script, tempfile::tempdir().unwrap(), end);
+    mirror.recorder.resume(end as u64, &mut later.rules).unwrap();
+    std::mem::swap(&mut mirror.rules, &mut later.rules);
+    let archive = mirror.archive();
+    let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
+    let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
+    assert!(story.game.is_outcome_unknown(&answer));
 }
 
 /// X25.

@@ -5,18 +5,19 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::time::timeout;
 use tollgate_archive::Archive;
 use tollgate_protocol::{Head, RowHasher, TERMS_PER_EPOCH, encode};
-use tollgate_wire::{Dial, LogPart};
+use tollgate_wire::{Dial, Judge, LogPart};
 
-use super::judge::{Script, Scripted, issue, issue_to, sign};
+use super::judge::{Script, Scripted, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
-use crate::Status;
-use crate::tally::HEADS_PER_SOURCE;
+use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
+use crate::{Kind, QUORUM, Status};
 
 /// A mirror that has a base, and entries after it.
 async fn based() -> (Scripted, Running) {
@@ -183,6 +184,117 @@ async fn it_does_so_however_long_the_old_epoch_was() {
     assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
 }
 
+/// What a judge was, and what it is since it went back to its third second in a new epoch. It has
+/// forgotten all its heads but the last.
+async fn salvaged() -> (Scripted, Scripted) {
+    let (lost, mut judge) = (Scripted::after(9).await, Scripted::after(3).await);
+    judge.term = TERMS_PER_EPOCH;
+    for total in 200..203 {
+        judge.second(issue(total)).await;
+    }
+    judge.edit(|script| script.signed.iter_mut().for_each(|it| drop(it.drain(..it.len() - 1))));
+    judge.edit(|script| script.pulsed_term = Some(TERMS_PER_EPOCH));
+    (lost, judge)
+}
+
+/// What an upstream serves that has stopped at the end of `lost`.
+fn stale(lost: &Scripted) -> Script {
+    let mut script = lost.script.borrow().clone();
+    let heads = script.signed[0].iter().flat_map(|part| match part {
+        LogPart::Heads(heads) => (0..QUORUM).map(|replica| sign(replica, heads[0].body)),
+        _ => unreachable!("it has made no snapshot"),
+    });
+    script.signed[0] = vec![LogPart::Heads(heads.collect())];
+    script
+}
+
+async fn upstream_with(script: Script) -> (Scripted, Option<Arc<dyn Judge>>) {
+    let upstream = Scripted::new().await;
+    upstream.script.send_replace(script);
+    let line = upstream.network().dial(0).await.ok();
+    (upstream, line)
+}
+
+/// A mirror that has the first second of any of these judges.
+async fn early(upstream: Option<Arc<dyn Judge>>) -> (Scripted, Running) {
+    let judge = Scripted::after(1).await;
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, upstream).await;
+    mirror.until_level_with(&judge).await;
+    (judge, mirror)
+}
+
+async fn assert_follows(mirror: &Running, judge: &Scripted) {
+    // Each second of the scripted log has two entries, and three seconds are common to both.
+    mirror.until(|it| it.stopped || it.verified > 6).await;
+    let tip = mirror.mirror.parts.tip();
+    assert_eq!((tip.epoch(), tip.index), (1, judge.last_index()), "it has taken the undone log");
+}
+
+/// X13.
+#[tokio::test]
+async fn a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream() {
+    let (lost, judge) = salvaged().await;
+    let (_stale, upstream) = upstream_with(stale(&lost)).await;
+    let data = early(None).await.1.kill().await;
+    assert_follows(&Running::start_in(data, &judge, upstream).await, &judge).await;
+}
+
+/// X13. The upstream's heads come first, and the mirror has not been restarted.
+#[tokio::test]
+async fn nor_does_one_that_was_cut_off() {
+    let (lost, judge) = salvaged().await;
+    let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
+    let (seen, mirror) = early(line).await;
+    upstream.script.send_replace(Script { boots: 1, ..stale(&lost) });
+    seen.script.send_replace(Script { boots: 1, ..judge.script.borrow().clone() });
+    assert_follows(&mirror, &judge).await;
+}
+
+/// X13.
+#[tokio::test]
+async fn a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in() {
+    let data = early(None).await.1.kill().await;
+    let mut judge = Scripted::new().await;
+    judge.second(issue(100)).await;
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    let upstream = Some(judge.network().dial(0).await.unwrap());
+    let (finding, _) = Running::start_in(data, &judge, upstream).await.evidence().await;
+    assert_eq!(finding.kind, Kind::Fork);
+
+    // It makes no difference whether such a head is heard before the epoch is, or after.
+    let (mut tally, head) = (Tally::default(), Scripted::after(1).await.last_head());
+    let vote = |replica| Vote { replica, signed: sign(replica, head) };
+    tally.add_head(0, vote(0));
+    tally.go_on_in(1, &head);
+    tally.add_head(1, vote(1));
+    assert_eq!(tally.take_up_to(head.number).len(), 2);
+}
+
+/// X13. The mirror hears its upstream before it hears any replica.
+#[tokio::test]
+async fn what_was_signed_and_undone_does_not_count_as_lag() {
+    let (lost, judge) = salvaged().await;
+    let (_stale, upstream) = upstream_with(stale(&lost)).await;
+    let first = Running::start(&judge).await;
+    first.until_level_with(&judge).await;
+    let data = first.kill().await;
+    judge.edit(|script| script.down = 0..5);
+    let mirror = Running::start_in(data, &judge, upstream).await;
+    let mut tally = mirror.mirror.parts.tally.subscribe();
+    let last = lost.last_head();
+    tally.wait_for(|it| it.signatures_on(&last).len() >= QUORUM).await.map(drop).unwrap();
+    assert_eq!(mirror.mirror.status().borrow().lag_ms(), 0);
+
+    // A new mirror cannot know better until it hears the replicas.
+    let mut tally = Tally::default();
+    let mut hear = |head: Head| {
+        let votes = (0..QUORUM).map(|replica| Vote { replica, signed: sign(replica, head) });
+        votes.filter(|vote| tally.add_head(0, vote.clone())).count() > 0
+    };
+    assert_eq!([last, judge.last_head(), last].map(&mut hear), [true, true, false]);
+}
+
 /// A judge that was restored by clocks that were behind, and what it was before.
 async fn restored_into_a_lower_epoch() -> (Scripted, Scripted) {
     let (mut lost, judge) = (Scripted::after(1).await, restored().await);
@@ -225,11 +337,53 @@ async fn an_archive_that_is_made_anew_still_says_why_its_mirror_has_stopped() {
     let data = mirror.kill().await;
     let notice = |data: &TempDir| Archive::open(data.path()).unwrap().head.deviation;
     let before = notice(&data).expect("it has been told");
+    remove_archive(&data);
+    let mirror = Running::start_in(data, &judge, None).await;
+    assert_eq!(notice(&mirror.data), Some(before));
+}
+
+/// X20. The state's last checkpoint is older than that.
+#[tokio::test]
+async fn an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verified() {
+    let (mut judge, mirror) = based().await;
+    judge.deviants = 0..5;
+    judge.second_as(issue(200), [issue(200), issue(201)]).await;
+    let before = mirror.until(|it| it.stopped).await;
+    let data = mirror.kill().await;
+    remove_archive(&data);
+    let mut mirror = Running::start_in(data, &judge, None).await;
+    (&mut mirror.task).await.unwrap();
+    assert_eq!(Archive::open(mirror.data.path()).unwrap().head.last_entry, before.verified);
+    assert_eq!(mirror.mirror.status().borrow().verified, before.verified);
+}
+
+/// X20.
+#[tokio::test]
+async fn it_has_every_account_though_they_take_several_flushes() {
+    let (mut judge, parties) = (Scripted::new().await, 30_000);
+    let mirror = Running::start(&judge).await;
+    for first in (0..parties).step_by(10_000) {
+        judge.second(issue_to_each(first..first + 10_000)).await;
+    }
+    mirror.until_level_with(&judge).await;
+    let at = judge.snapshot().await.head.index;
+    mirror.until_base_is_at(at).await;
+    judge.deviants = 0..5;
+    judge.second_as(issue(200), [issue(200), issue(201)]).await;
+    mirror.until(|it| it.stopped).await;
+    let data = mirror.kill().await;
+    remove_archive(&data);
+    let mut mirror = Running::start_in(data, &judge, None).await;
+    (&mut mirror.task).await.unwrap();
+    let archive = Archive::open(mirror.data.path()).unwrap();
+    let missing = (0..parties).filter(|&no| archive.account(party(no)).unwrap().is_none());
+    assert_eq!(missing.count(), 0);
+}
+
+fn remove_archive(data: &TempDir) {
     let is_archive =
         |it: &PathBuf| it.file_name().unwrap().to_str().unwrap().starts_with("archive");
     files_under(data.path()).into_iter().filter(is_archive).try_for_each(fs::remove_file).unwrap();
-    let mirror = Running::start_in(data, &judge, None).await;
-    assert_eq!(notice(&mirror.data), Some(before));
 }
 
 fn files_under(directory: &Path) -> Vec<PathBuf> {

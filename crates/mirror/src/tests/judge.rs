@@ -48,6 +48,21 @@ pub fn issue_to(party: u8, total: u64) -> Vec<u8> {
     issue_signed_by(OPERATOR, party, total)
 }
 
+pub fn party(no: u32) -> PartyKey {
+    let mut secret = [0xff; 32];
+    secret[..4].copy_from_slice(&no.to_le_bytes());
+    Identity::from_secret(secret).key()
+}
+
+pub fn issue_to_each(parties: Range<u32>) -> Vec<u8> {
+    let acts = Vec::from_iter(parties.map(|no| Act::Issue { to: party(no), total: Credits(1) }));
+    let command = |acts: &[Act]| {
+        let batch = key(OPERATOR).sign_batch(CLUSTER, Batch { acts: acts.to_vec() }).for_the_log();
+        encode(&(RULES, Entry::Acts { batch, skipped: vec![] }))
+    };
+    acts.chunks(50).flat_map(command).collect()
+}
+
 /// It names the operator, and a replica has signed it.
 pub fn forged_issue(total: u64) -> Vec<u8> {
     issue_signed_by(0, 20, total)
@@ -126,6 +141,11 @@ impl Scripted {
 
     pub fn last_index(&self) -> u64 {
         self.script.borrow().records.len() as u64
+    }
+
+    pub fn last_head(&self) -> Head {
+        let learner = &self.machines[0].learner;
+        learner.head(learner.latest_head()).unwrap()
     }
 
     pub fn edit(&self, change: impl FnOnce(&mut Script)) {
