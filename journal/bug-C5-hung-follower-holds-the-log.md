@@ -36,3 +36,19 @@ One that hangs, recovers, and hangs again in its next install holds the log for 
 A second review read this, and ran no new attack. The grace had no upper limit, so a follower that answered each install only just in time could hold the log twice as long every time.
 It is now at most a minute: `a_follower_that_was_very_slow_to_install`. A follower whose every install takes over 80 s, while a whole retention is written, never catches up; a longer retention cures that.
 A third review held an install up for five minutes while the judge needed that follower. It finished, with one snapshot: `with_two_replicas_down_an_install_of_five_minutes`.
+
+## A slow disk never got its snapshot
+
+**How it showed.** A follower whose disk took 120 ms a flush was sent a snapshot of 22 MiB six times or more, and installed none. With two other replicas down, the judge confirmed nothing until that disk was mended.
+
+**Found by** a tester of the judge's core.
+
+**Cause.** The limit of 20 s above. A receiver first makes an empty database, which takes about 200 flushes, and reads no part meanwhile. The sender gave up, and the next transfer began from nothing.
+
+**Fix.** The limit doubles each time that a follower runs out of it, and is 20 s again once that follower answers an install. The other limit, of a whole retention, is as it was, and still bounds the log.
+To keep the empty database for the next transfer would be quicker, but would cure only that one pause. The receiver also pauses whenever it writes 32 MiB of rows.
+
+**Test.** `a_follower_that_is_slow_to_begin_every_transfer_gets_its_snapshot`. In the tester's case the follower now serves after 53 s, or 78 s with two replicas down, in one run each.
+
+**Cost.** The first transfers are still wasted, and each leader counts for itself. A hung follower now holds up to a whole retention more of a quiet judge's log, as it already did of a busy one's.
+A follower that pauses for as long as a whole retention takes to write is still given up every time; a longer retention cures that.

@@ -27,7 +27,7 @@ use crate::state::{Command, ENTRY_OVERHEAD_BYTES, Machine};
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
 const KEPT_AFTER: Duration = Duration::from_secs(2);
-/// How long a follower may take no part of its snapshot. The whole may take any time.
+/// How long a follower may at first take no part of its snapshot. The whole may take any time.
 const STALLED_TRANSFER: Duration = Duration::from_secs(20);
 /// The same if a whole retention is written meanwhile.
 const COSTLY_STALL: Duration = Duration::from_secs(1);
@@ -50,6 +50,10 @@ pub struct Transfers {
     wanted: watch::Sender<Purge>,
     /// How long each follower took to install its last snapshot, once it had been sent.
     install_times: Arc<Mutex<[Duration; REPLICAS]>>,
+    /// How often each follower has run out of time since its last install. Each doubles the time.
+    ///
+    /// A slow disk is as slow at the next try, and looks like a hung one until it has finished.
+    stalls: Arc<Mutex<[u32; REPLICAS]>>,
     /// The pause after each follower's last snapshot.
     rests: Arc<Mutex<[Duration; REPLICAS]>>,
     /// A follower needs rows that its peers have hashed.
@@ -76,6 +80,7 @@ impl Transfers {
     /// Gives nothing once it has stalled, and its `grace` is over too.
     pub async fn keep_during<T>(
         &self,
+        follower: ReplicaId,
         kept: Arc<u64>,
         halt: &Halt,
         progress: &Notify,
@@ -85,7 +90,7 @@ impl Transfers {
         let outcome = tokio::select! {
             biased;
             outcome = transfer => outcome,
-            () = self.stall(progress).then(|()| sleep(grace())) => return None,
+            () = self.stall(follower, progress).then(|()| sleep(grace())) => return None,
         };
         halt.spawn(async move {
             sleep(KEPT_AFTER).await;
@@ -114,9 +119,11 @@ impl Transfers {
 
     pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
         self.install_times.lock()[follower as usize] = took;
+        self.stalls.lock()[follower as usize] = 0;
     }
 
-    async fn stall(&self, progress: &Notify) {
+    async fn stall(&self, follower: ReplicaId, progress: &Notify) {
+        let limit = STALLED_TRANSFER * 2u32.saturating_pow(self.stalls.lock()[follower as usize]);
         let mut wanted = self.wanted.subscribe();
         loop {
             let began = wanted.borrow().last;
@@ -127,7 +134,10 @@ impl Transfers {
             tokio::select! {
                 biased;
                 () = progress.notified() => {}
-                _ = timeout(STALLED_TRANSFER, outgrown) => return,
+                outcome = timeout(limit, outgrown) => {
+                    self.stalls.lock()[follower as usize] += u32::from(outcome.is_err());
+                    return;
+                }
             }
         }
     }

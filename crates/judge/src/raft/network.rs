@@ -252,7 +252,7 @@ impl Connection {
         let mut responses = peers.exchange(self.peer, Link::Bulk, parts);
         let (Sending { progress, done_at }, peer) = (&*sending, self.peer);
         let grace = || done_at.get().map(|_| transfers.install_grace(peer)).unwrap_or_default();
-        let transfer = transfers.keep_during(kept, &halt, progress, grace, responses.next());
+        let transfer = transfers.keep_during(peer, kept, &halt, progress, grace, responses.next());
         let response = match transfer.await {
             Some(response) => response,
             // To begin again would not hasten an install, and this holds nothing any more.

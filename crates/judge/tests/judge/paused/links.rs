@@ -1,6 +1,7 @@
 //! Links that are half broken: open one way only, or to small packets only.
 
 use prost::Message;
+use tokio::time::Instant;
 use tollgate_judge::host::{Link, Network};
 use tollgate_judge::{Request, Response};
 use tollgate_wire::Pace;
@@ -15,8 +16,9 @@ pub struct Packet {
     caller: ReplicaId,
     pub from: ReplicaId,
     pub to: ReplicaId,
-    link: Link,
+    pub link: Link,
     bytes: usize,
+    pub called_at: Instant,
 }
 
 /// Says which messages are lost.
@@ -43,7 +45,8 @@ impl<N: Network> Network for Lossy<N> {
         link: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, std::io::Result<Response>> {
-        let there = Packet { caller: self.id, from: self.id, to: peer, link, bytes: 0 };
+        let called_at = Instant::now();
+        let there = Packet { caller: self.id, from: self.id, to: peer, link, bytes: 0, called_at };
         let loss = self.loss.clone();
         let requests = requests
             .then(move |it| arrival(loss.clone(), Packet { bytes: it.encoded_len(), ..there }, it));
@@ -224,7 +227,7 @@ async fn install_slowly(bench: &Bench, leader: &Node, slow: &Node, delay: Durati
         if it.link != Link::Bulk || it.from != id {
             return false;
         }
-        let now = tokio::time::Instant::now();
+        let now = Instant::now();
         due.set(Some(due.get().unwrap_or(now + delay)).filter(|&due| due > now));
         due.get().is_some()
     }));

@@ -1,6 +1,6 @@
 //! Whose word a snapshot is taken on, as fewer and fewer replicas hold the state.
 
-use tollgate_judge::host::{Caller, LogDisk, StateDisk};
+use tollgate_judge::host::{Caller, Link, LogDisk, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, SnapshotPart, Vote, snapshot_part};
 use tollgate_judge::{Disk, Peers, Position, Request};
@@ -341,6 +341,23 @@ async fn with_two_replicas_down_an_install_of_five_minutes_is_waited_for() {
     bench.nodes[laggard].cpu.resume();
     bench.assert_recovered([leader, witness, laggard]).await;
     assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
+}
+
+/// C5. A slow disk takes that long to make the empty store into which the rows go.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_is_slow_to_begin_every_transfer_gets_its_snapshot() {
+    for delay in [25 * SECOND, 200 * SECOND] {
+        let (bench, [leader, witness, down, also_down, laggard]) = Bench::with_laggards(1).await;
+        [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+        bench.lose(move |it| it.link == Link::Bulk && it.called_at.elapsed() < delay);
+        bench.replug(laggard);
+        let began_at = tokio::time::Instant::now();
+        while bench.nodes[laggard].reading("snapshots_installed") == 0 {
+            assert!(began_at.elapsed() < 3 * delay, "each transfer is given up");
+            sleep(SECOND).await;
+        }
+        bench.assert_recovered([leader, witness, laggard]).await;
+    }
 }
 
 /// The leader waits for the silent ones once, and each laggard asks them twice.
