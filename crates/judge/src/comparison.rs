@@ -88,6 +88,7 @@ impl Comparison {
             }
             let undoing = contradictions.undoing(self.machine.applied());
             let (theirs, undoing) = join(self.ask_peers_of_this_epoch(wanted), undoing).await;
+            let undoing = undoing.or_else(|| superseded(own.head?, &theirs));
             if let Some(what) = dispute(theirs) {
                 break undoing.unwrap_or(Stopped::Deviant(what));
             }
@@ -170,6 +171,14 @@ impl Comparison {
         };
         join_all(others(self.id).map(ask)).await.into_iter().flatten().collect()
     }
+}
+
+/// The reason to stop, if a quorum made the head with the number of `own` in a later epoch. Heads
+/// outlast the entries that would rule out those of `own`.
+fn superseded(own: Head, theirs: &[Made]) -> Option<Stopped> {
+    let later = theirs.iter().map(|it| it.head.filter(|head| head.epoch() > own.epoch()));
+    outvoted(Some(own), later)?;
+    Some(Stopped::Undone(format!("a later epoch has replaced its head at entry {}", own.index)))
 }
 
 /// Gives `own` back if a quorum agrees on something else.

@@ -188,6 +188,62 @@ async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_bac
     }
 }
 
+async fn restart_with_short_logs(hosts: &mut Hosts, three: &mut [usize; 3]) {
+    for process in &mut *three {
+        let disk = Start { keeps_short_log: true, ..hosts.kill(*process) };
+        *process = hosts.start(hosts[*process].id as usize, disk).await;
+    }
+    hosts.connect(three);
+    sleep(SECOND).await;
+    for &process in &*three {
+        hosts.vouch(process, false).await.unwrap();
+    }
+    hosts.assert_balance(three, 100).await;
+}
+
+/// X30. Its peers have hashed their rows at the index where it did, or have purged the entries that
+/// replaced its own and restarted.
+#[tokio::test(start_paused = true)]
+async fn a_replica_with_undone_entries_is_not_called_deviant_whatever_its_peers_did_since() {
+    for hashes_rows in [true, false] {
+        let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+        let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+        hosts.connect(&[a, b, c]);
+        hosts.connect(&[d, e]);
+        assert!(hosts.issue(&[a], 5000).await);
+        sleep(A_WHILE).await;
+        let index = hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+        sleep(A_WHILE).await;
+        [b, c].into_iter().for_each(|it| drop(hosts.kill(it)));
+        hosts.connect(&[a]);
+
+        let c = hosts.start(c, copy).await;
+        hosts.connect(&[c, d, e]);
+        sleep(SECOND).await;
+        hosts.vouch(c, true).await.unwrap();
+        hosts.assert_balance(&[c, d, e], 100).await;
+        let mut rest = [c, d, e];
+        if hashes_rows {
+            let leader = rest.into_iter().find(|&it| hosts.leads(it)).unwrap();
+            while hosts[leader].log.state().last.index + 1 < index {
+                sleep(MOMENT / 300).await;
+            }
+            assert_eq!(hosts.peers(leader).hash_state(hosts[leader].id).await.unwrap(), index);
+        } else {
+            restart_with_short_logs(&mut hosts, &mut rest).await;
+            sleep(4 * A_WHILE).await;
+            let last = hosts[a].log.state().last.index;
+            assert!(rest.iter().all(|&it| hosts[it].log.state().purged.index > last));
+            restart_with_short_logs(&mut hosts, &mut rest).await;
+        }
+        // It can call them, and they cannot call it.
+        hosts.connect(&[&[a], &rest[..]].concat());
+        hosts.connect(&rest);
+        let why = timeout(6 * A_WHILE, hosts[a].replica.stopped()).await;
+        assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_whose_entries_are_undone_takes_no_snapshot_in_their_place() {
     let (hosts, [a, b, c, d, e]) = vouch_falsely(false).await;
