@@ -168,7 +168,7 @@ nobody, and catches up later. The price is a second forward pass, held to the fi
 cheap nodes for sixteen would cost more than the meetings (reasoned). Larger batches use the first design, without reading ahead.
 
 With 32 threads on 2 busy cores it decoded 33 to 71 tokens a second, and the old engine 10 to 17. With 8 it was 65 to 98 against 57
-to 69.
+to 69. When other processes keep the cores busy, the caller [goes on alone](bug-X32-threads-on-a-busy-machine.md) for a while.
 
 ### Smaller things
 

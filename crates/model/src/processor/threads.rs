@@ -2,10 +2,14 @@
 //!
 //! A decoding pass is some hundreds of steps of a few microseconds each, and waking a thread takes
 //! longer than a step. So during a pass the helpers poll for work, and soon after it they sleep.
+//!
+//! On a busy machine a step *stalls*: its caller waits for a thread that has no core, or gives its own
+//! away. So once a pass has mostly stalled, work goes on alone until it has taken as long as the stalls.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
@@ -24,6 +28,11 @@ const POLLS: usize = 64;
 /// between two batches.
 const LINGERING_POLLS: usize = 4096;
 
+/// A wait that is longer than this is a stall.
+const STALL: Duration = Duration::from_millis(1);
+
+thread_local!(static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+
 /// The caller's thread, and any helpers.
 #[derive(Clone)]
 pub struct Threads(Option<Arc<Helpers>>);
@@ -31,6 +40,8 @@ pub struct Threads(Option<Arc<Helpers>>);
 struct Helpers {
     pool: ThreadPool,
     signals: Arc<Signals>,
+    /// A pass that begins before this does without them.
+    rest_until: Mutex<Instant>,
 }
 
 /// What helpers poll. If they polled the pool's queues, each job put there would have to take the
@@ -52,7 +63,8 @@ impl Threads {
         let builder =
             ThreadPoolBuilder::new().thread_name(move |index| format!("engine-{index}-{maker}"));
         let pool = (count > 1).then(|| builder.num_threads(count - 1).build().ok()).flatten();
-        Self(pool.map(|pool| Arc::new(Helpers { pool, signals: Arc::default() })))
+        let rest_until = Mutex::new(Instant::now());
+        Self(pool.map(|pool| Arc::new(Helpers { pool, signals: Arc::default(), rest_until })))
     }
 
     pub fn count(&self) -> usize {
@@ -61,17 +73,34 @@ impl Threads {
 
     /// Begins work of about this many cycles in all.
     pub fn begin_pass(&self, cycles: usize) -> Pass<'_> {
-        Pass(self.0.as_deref().filter(|_| cycles >= WORTH_WAKING_CYCLES).inspect(|h| h.wake()))
+        Pass(self.0.as_deref().filter(|_| cycles >= WORTH_WAKING_CYCLES).and_then(Helpers::engage))
     }
 }
 
 /// A series of steps, and the helpers that poll for them for as long as it lives.
-pub struct Pass<'a>(Option<&'a Helpers>);
+pub struct Pass<'a>(Option<Help<'a>>);
 
-impl Drop for Pass<'_> {
+/// The helpers of one pass. It stays on the thread that began it.
+struct Help<'a> {
+    helpers: &'a Helpers,
+    begun_at: Instant,
+    stalled_before: Duration,
+}
+
+impl Help<'_> {
+    /// When the pass will have worked for as long as it has stalled, unless it has already.
+    fn even_at(&self) -> Option<Instant> {
+        let stalled = STALLED.get().saturating_sub(self.stalled_before);
+        let even_at = self.begun_at + 2 * stalled;
+        (!stalled.is_zero() && even_at > Instant::now()).then_some(even_at)
+    }
+}
+
+impl Drop for Help<'_> {
     fn drop(&mut self) {
-        if let Some(helpers) = self.0 {
-            helpers.signals.passes.fetch_sub(1, Ordering::Relaxed);
+        self.helpers.signals.passes.fetch_sub(1, Ordering::Relaxed);
+        if let Some(even_at) = self.even_at() {
+            *self.helpers.rest_until.lock().expect("no holder panics") = even_at;
         }
     }
 }
@@ -79,7 +108,7 @@ impl Drop for Pass<'_> {
 impl Pass<'_> {
     /// The caller's thread and its helpers.
     pub fn threads(&self) -> usize {
-        self.0.map_or(1, Helpers::count_with_caller)
+        self.0.as_ref().map_or(1, |help| help.helpers.count_with_caller())
     }
 
     /// How many threads a step of about this many cycles gets.
@@ -95,7 +124,7 @@ impl Pass<'_> {
         pieces: impl IntoIterator<Item = T>,
         work: impl Fn(T) + Sync,
     ) {
-        if self.threads_for(cycles) == 1 {
+        if self.threads_for(cycles) == 1 || self.0.as_ref().and_then(Help::even_at).is_some() {
             return pieces.into_iter().for_each(work);
         }
         let pieces: Vec<_> = pieces.into_iter().map(|piece| Mutex::new(Some(piece))).collect();
@@ -111,7 +140,7 @@ impl Pass<'_> {
     /// Calls `work` up to `calls` times at once, each with the number of its thread, and returns
     /// the result on the caller's, which is 0. A helper may be called again when it is done.
     pub fn on_each_thread<T>(&self, calls: usize, work: impl Fn(usize) -> T + Sync) -> T {
-        let Some(Helpers { pool, signals }) = self.0 else {
+        let Some(Help { helpers: Helpers { pool, signals, .. }, .. }) = &self.0 else {
             return work(0);
         };
         // Each helper drops its clone when it is done, even by a panic.
@@ -136,6 +165,16 @@ impl Pass<'_> {
 impl Helpers {
     fn count_with_caller(&self) -> usize {
         self.pool.current_num_threads() + 1
+    }
+
+    /// Wakes them for a pass, unless they are resting.
+    fn engage(&self) -> Option<Help<'_>> {
+        let rest_until = *self.rest_until.lock().expect("no holder panics");
+        let begun_at = Instant::now();
+        (begun_at >= rest_until).then(|| {
+            self.wake();
+            Help { helpers: self, begun_at, stalled_before: STALLED.get() }
+        })
     }
 
     fn wake(&self) {
@@ -169,15 +208,26 @@ impl Signals {
 
 /// Polls, and now and then offers the core to another thread.
 pub fn wait_until(mut is_over: impl FnMut() -> bool) {
-    loop {
+    let mut first_offered_at = None;
+    'waiting: loop {
         for _ in 0..POLLS {
             if is_over() {
-                return;
+                break 'waiting;
             }
             std::hint::spin_loop();
         }
+        first_offered_at.get_or_insert_with(Instant::now);
         std::thread::yield_now();
     }
+    if let Some(stall) = first_offered_at.map(|at| at.elapsed()).filter(|&wait| wait > STALL) {
+        STALLED.set(STALLED.get() + stall);
+    }
+}
+
+#[cfg(test)]
+fn pass_with_helpers(threads: &Threads) -> Pass<'_> {
+    let mut passes = std::iter::repeat_with(|| threads.begin_pass(usize::MAX));
+    passes.find(|pass| pass.threads() > 1).unwrap()
 }
 
 /// A server's panic hook spares the threads whose names end in `lane`.
@@ -192,11 +242,38 @@ fn a_helpers_panic_is_handed_to_the_caller_and_leaves_the_helpers_fit_for_work()
                 names.lock().unwrap().extend(std::thread::current().name().map(str::to_owned));
                 assert!(!panics || thread == 0);
             };
-            let pass = || threads.begin_pass(usize::MAX).on_each_thread(3, work);
+            let pass = || pass_with_helpers(&threads).on_each_thread(3, work);
             assert_eq!(catch_unwind(AssertUnwindSafe(pass)).is_err(), panics);
         }
         names.into_inner().unwrap()
     });
     let names = lane.unwrap().join().unwrap();
     assert!(names.len() == 6 && names.iter().all(|name| name.ends_with("lane")), "{names:?}");
+}
+
+/// The only helper is kept from each step for a while. A try fails if the caller loses its own core for as long.
+#[test]
+fn after_a_pass_has_mostly_stalled_its_next_step_and_the_next_pass_wait_for_no_helper() {
+    let threads = Threads::new(2);
+    let waits_for_helper = |pass: &Pass| {
+        let hold = Arc::new(());
+        let held = hold.clone();
+        threads.0.as_ref().unwrap().pool.spawn(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            drop(held);
+        });
+        let sum = AtomicUsize::new(0);
+        pass.for_each(usize::MAX, 1..=4, |piece| _ = sum.fetch_add(piece, Ordering::Relaxed));
+        assert_eq!(sum.into_inner(), 10);
+        Arc::strong_count(&hold) == 1
+    };
+    let goes_alone = |_| {
+        let pass = pass_with_helpers(&threads);
+        assert!(waits_for_helper(&pass), "a new pass shares its first step");
+        let has_waited_again = waits_for_helper(&pass);
+        drop(pass);
+        !has_waited_again && threads.begin_pass(usize::MAX).threads() == 1
+    };
+    assert!((0..100).any(goes_alone));
+    assert!(waits_for_helper(&pass_with_helpers(&threads)), "the helper is called back");
 }
