@@ -284,6 +284,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
 | [T10](bug-T10-inlining.md) | A check's count of instructions depended on how the build was split | No |
 | [T11](bug-T11-drain-lengthens-a-pause.md) | The outside check kept a party away for too long, and excused too many second payments | No |
+| [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
 
 ## Decisions without a file of their own
 

@@ -12,6 +12,7 @@ use tollgate_protocol::{
     Act, AuditStatus, By, MILLION, Permit, Refusal, Settings, Status, Terms, Transcript,
 };
 
+use crate::resent::ActOnce;
 use crate::town::{TINY, Town, setup};
 use crate::{BRISK, ByHand, PLOT};
 
@@ -141,7 +142,7 @@ async fn a_watcher_checks_an_answer_whose_audit_was_taken_from_it() {
     let (_server, lie) = (town.defend(setup()), town.sell(0..1).await.remove(0));
     town.until("it owed the audit", async || advocate.stats().backlog == 1).await;
     let permit = Permit { version: 1, is_granted: false };
-    town.operator.act(Act::Permit { to: auditor.key(), permit }).await.unwrap();
+    town.operator.act_once(Act::Permit { to: auditor.key(), permit }).await.unwrap();
     town.until("the audit was gone", async || advocate.stats().backlog == 0).await;
 
     tokio::spawn(async move {

@@ -9,6 +9,7 @@ use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{Act, Course, Credits, Root, Settings, Terms, Transcript};
 
 use crate::PLOT;
+use crate::resent::ActOnce;
 use crate::town::{TINY, Town, setup};
 
 /// Plays honestly, and notes each answer that it replays.
@@ -107,7 +108,7 @@ async fn a_watcher_does_no_work_on_games_that_it_could_not_afford_to_start() {
     accomplice.act_all(decoys.collect()).await;
     let stake = scene.town.client.account(accomplice.key()).await.unwrap().funds.total_staked;
     let terms = Box::new(Terms { bond: Credits(stake.0 / 3 * 2), ..Terms::default() });
-    scene.town.operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    scene.town.operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
     scene.challenge(&[5]);
     scene.until_games(6).await;
     scene.challenge(&[0, 1, 2, 3, 4]);

@@ -16,6 +16,7 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 
+use crate::resent::ActOnce;
 use crate::town::{TINY, Town, setup};
 
 /// The most acts that a key has on their way.
@@ -152,7 +153,7 @@ async fn a_cheater_with_a_drain_sends_no_garbage_on_the_connection_of_its_defenc
     let [own, drain] = [(); 2].map(|()| Client::connect(town.judge.cluster()));
     let setup = town.cheat.setup_with_drain(setup(), Some(drain.clone()));
     let _server = Advocate::defend(&own, vec![own.party(town.server.identity().clone())], setup);
-    town.enlist(1).await[0].act(Act::challenge(answer)).await.unwrap();
+    town.enlist(1).await[0].act_once(Act::challenge(answer)).await.unwrap();
     town.until("it sent garbage", async || own.stats().batches + drain.stats().batches > 0).await;
     assert_eq!(own.stats().batches, 0);
 }

@@ -7,6 +7,7 @@ use tollgate_advocate::{Advocate, Notice, Setup};
 use tollgate_protocol::{Act, Settings};
 use tollgate_watcher::{Checked, Watcher};
 
+use crate::resent::ActOnce;
 use crate::town::{Town, setup};
 use crate::{BRISK, PLOT};
 
@@ -36,7 +37,7 @@ async fn a_watcher_with_an_empty_disk_replays_no_answer_that_is_overturned_alrea
 async fn a_restarted_watcher_finds_again_only_the_lies_that_the_judge_has_not_heard_of() {
     let town = Town::new(UNHURRIED, vec![PLOT; 3]).await;
     let (lies, parties) = (town.sell(0..3).await, town.enlist(1).await);
-    parties[0].act(Act::challenge(lies[1].answer)).await.unwrap();
+    parties[0].act_once(Act::challenge(lies[1].answer)).await.unwrap();
     let (sender, mut notices) = mpsc::unbounded_channel();
     let notify = Arc::new(move |notice| _ = sender.send(notice));
     let advocate = Advocate::prosecute(&town.client, parties.clone(), Setup { notify, ..setup() });

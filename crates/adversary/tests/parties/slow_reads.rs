@@ -23,6 +23,7 @@ use tollgate_wire::{
     random,
 };
 
+use crate::resent::ActOnce;
 use crate::town::{TINY, Town, setup};
 
 /// The server claims so many right answers at no price. Steering makes their transcripts long.
@@ -116,7 +117,7 @@ async fn a_server_makes_its_move_though_followers_take_eleven_seconds_over_a_que
     let (answer, leader) = (town.sell(0..1).await[0].answer, town.judge.ready().await);
     let wait = move |replica| Duration::from_secs(if replica == leader { 0 } else { 11 });
     let _server = defend_through(&town, Arc::new(move |replica, _| sleep(wait(replica)).boxed()));
-    town.enlist(1).await[0].act(Act::challenge(answer)).await.unwrap();
+    town.enlist(1).await[0].act_once(Act::challenge(answer)).await.unwrap();
     assert_eq!(overturned_once_it_owes_nothing(&town).await, 0);
 }
 

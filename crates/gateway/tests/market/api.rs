@@ -130,7 +130,9 @@ async fn an_error_names_the_order_that_stands_and_not_the_lie_before_it() {
     });
     server.await;
     let user = square.party(PLENTY).await;
-    let reply = post(gateway(&square, &user).await, None, json!({"audit": true})).await;
+    // Unless it is named, the server gets no second order once the gateway has read of its lie.
+    let extra = json!({"audit": true, "provider": {"only": ["server"]}});
+    let reply = post(gateway(&square, &user).await, None, extra).await;
 
     let orders = orders.lock().unwrap();
     let (lie, standing) = (orders[0], orders[orders.len() - 1]);

@@ -13,6 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::market::Seller;
 
+use crate::resent::ActOnce;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase};
 
 const LENGTHS: Lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
@@ -134,7 +135,7 @@ async fn a_server_loses_its_share_when_it_is_challenged_and_its_place_when_it_is
     let answer = square.buyer.buy(purchase(&user, &[&liar])).await.unwrap().receipt.answer;
     let watcher = square.client.party(square.party(PLENTY).await);
     watcher.stake(PLENTY).await.unwrap();
-    watcher.act(Act::challenge(answer)).await.unwrap();
+    watcher.act_once(Act::challenge(answer)).await.unwrap();
 
     let directory = square.directory(2).await;
     let first_choice = |_| {

@@ -21,6 +21,7 @@ use tollgate_vm::{MAX_STEERING, tokens_root};
 use tollgate_wire::market::Seller;
 use tollgate_wire::new_identity;
 
+use crate::resent::ActOnce;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase, run};
 
 /// Hands each job to the test, which decides when it runs.
@@ -252,7 +253,7 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
     let answer = buy().await.unwrap().receipt.answer;
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act(Act::challenge(answer)).await.unwrap();
+    challenger.act_once(Act::challenge(answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     assert!(matches!(buy().await, Err(Failure::Declined(Decline::Busy { .. }))));
 
@@ -283,7 +284,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     let (second, job) = (sell(), runs.next().await);
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act(Act::challenge(receipt.body.answer)).await.unwrap();
+    challenger.act_once(Act::challenge(receipt.body.answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     eventually("the run is paused", async || job.is_paused.load(Ordering::Relaxed)).await;
     // The lanes go on with other work, and leave alone whatever is paused.
@@ -361,7 +362,7 @@ async fn an_offer_is_renewed_while_its_server_lives_and_lapses_when_it_is_gone()
     let square = Square::open().await;
     let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
     let provider = square.provider("server").await;
     let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
 
@@ -392,7 +393,7 @@ async fn a_server_does_not_undo_its_keys_change_of_model() {
     let square = Square::open().await;
     let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
     let (provider, witness) = (square.provider("first").await, square.provider("witness").await);
     let (party, key) = (square.client.party(provider.identity.clone()), provider.identity.key());
     let witness_key = witness.identity.key();
@@ -421,7 +422,7 @@ async fn a_server_that_is_stopping_renews_no_offer() {
     let square = Square::open().await;
     let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
     let provider = square.provider("server").await;
     let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
     server.stop_renewing();

@@ -6,17 +6,18 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, TryFutureExt};
-use tollgate_client::Client;
+use tollgate_client::{Client, Party};
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query, Receipt, Reply,
-    Settings, Status, Topics,
+    Act, AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query,
+    Receipt, Reply, Settings, Status, Topics,
 };
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
 };
 
-use crate::square::{PLENTY, PRICE, Square, purchase};
+use crate::resent::ActOnce;
+use crate::square::{PLENTY, PRICE, Square, eventually, purchase};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_receipt() {
@@ -88,12 +89,17 @@ impl Square {
 
     /// One whose only auditor never moves.
     async fn with_idle_auditor() -> Self {
+        Self::with_auditor().await.0
+    }
+
+    /// One whose only auditor is played by the test.
+    async fn with_auditor() -> (Self, Party) {
         let settings = Settings { response_window_ms: 600_000, ..Settings::default() };
         let square = Self::open_with(settings).await;
         let auditor = square.client.party(square.party(PLENTY).await);
         auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
         auditor.seat(square.manifest.root(), true).await.unwrap();
-        square
+        (square, auditor)
     }
 }
 
@@ -229,15 +235,19 @@ impl Dial for Restored {
 }
 
 /// W52. Once the answer is challenged, the judge shows another one under its number, which has passed.
+/// A real restore wakes the buyer with a gap in its feed. Of all challenges, only the auditor's wakes it.
 #[tokio::test(flavor = "multi_thread")]
 async fn another_answers_pass_under_the_same_number_delivers_nothing() {
-    let square = Square::with_idle_auditor().await;
+    let (square, auditor) = Square::with_auditor().await;
     let (user, server) = (square.party(PLENTY).await, square.plain_server("server").await);
-    let challenger = square.client.party(square.party(PLENTY).await);
-    challenger.stake(PLENTY).await.unwrap();
     let hasty = Purchase { audit: Some(Duration::ZERO), ..purchase(&user, &[&server]) };
     let overdue = square.buyer.buy(hasty.clone()).await;
     assert!(matches!(overdue, Err(Failure::AuditOverdue { .. })), "{overdue:?}");
+    eventually("the audit is owed", async || {
+        let view = square.client.answer(AnswerRef::No(AnswerNo(0))).await;
+        view.and_then(|it| it.audit).is_some_and(|it| it.status == AuditStatus::Owed)
+    })
+    .await;
 
     let cluster = square.judge.cluster();
     let restored = Restored(cluster.clone(), |reply| {
@@ -254,7 +264,7 @@ async fn another_answers_pass_under_the_same_number_delivers_nothing() {
     let retry = Purchase { audit: Some(Duration::from_secs(120)), stream: Some(sender), ..hasty };
     let restore = async {
         tokens.recv().await.unwrap();
-        challenger.act(Act::Challenge { answer: AnswerNo(0), refunds: false }).await.unwrap();
+        auditor.act_once(Act::Challenge { answer: AnswerNo(0), refunds: false }).await.unwrap();
     };
     assert_eq!(tokio::join!(buyer.buy_again(retry), restore).0, Err(Failure::Unserved));
 }

@@ -10,13 +10,14 @@ use tollgate_cluster::Layout;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::respond;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Outcome, Receipt,
-    Refusal, Root, Sampling, Scope, Tariff, Task, Token, Turn,
+    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Receipt, Refusal,
+    Root, Sampling, Scope, Tariff, Task, Token, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 
 use crate::local::{Local, eventually};
+use crate::resent::ActOnce;
 
 const PROMPT: &[Token] = &[1, 2, 3, 4, 5, 6, 7, 8];
 
@@ -56,7 +57,7 @@ impl Hand {
         let (client, id) = (self.party.client(), id.parse().unwrap());
         let transcript = self.runtime.block_on(async {
             let answer = client.answer(AnswerRef::Id(id)).await.unwrap().receipt.answer;
-            self.party.act(Act::challenge(answer)).await.unwrap();
+            self.party.act_once(Act::challenge(answer)).await.unwrap();
             client.transcripts_of(vec![answer]).await.remove(0)
         });
         let trace = Replay::new(
@@ -133,7 +134,7 @@ impl Game {
         self.try_move(duty).unwrap();
     }
 
-    fn try_move(&mut self, duty: &Duty) -> Outcome {
+    fn try_move(&mut self, duty: &Duty) -> Result<(), Refusal> {
         let Hand { party, model, runtime } = &self.hand;
         let course = Course::new(model.graph(), party.client().genesis().settings.arity);
         let mut act = respond(course, &mut self.trace, duty).unwrap();
@@ -141,7 +142,7 @@ impl Game {
         if let Act::Pick { segment, .. } = &mut act {
             *segment /= 2;
         }
-        runtime.block_on(party.act(act))
+        runtime.block_on(party.act_once(act)).map(drop)
     }
 
     /// Makes every further move as soon as it is due, until the game has a winner.

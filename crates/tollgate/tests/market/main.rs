@@ -20,6 +20,8 @@ mod obligations;
 mod people;
 mod protocol;
 mod refunds;
+#[path = "../../../gateway/tests/market/resent.rs"]
+mod resent;
 mod restores;
 mod sdks;
 mod seats;

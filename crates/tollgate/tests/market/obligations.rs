@@ -15,6 +15,7 @@ use tollgate_wire::{Cluster, Founding, random, read_key};
 use crate::by_hand::Hand;
 use crate::local::{Local, eventually};
 use crate::newcomers::{Service, join, run};
+use crate::resent::ActOnce;
 
 const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
 
@@ -63,7 +64,7 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
     watcher.stake(Credits(5_000_000)).await.unwrap();
     let claim = Claim::new(order, &image, &tokens, prompt_root);
     let answer = server.claim(&claim, &tokens, &tokens).await?.body.answer;
-    watcher.act(Act::challenge(answer)).await.map(drop)
+    watcher.act_once(Act::challenge(answer)).await.map(drop)
 }
 
 pub fn seller(listen: impl std::fmt::Display) -> String {

@@ -9,6 +9,7 @@ use tollgate_wire::read_key;
 use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get, signal};
+use crate::resent::ActOnce;
 use crate::restores::wait_for_bookmark;
 
 fn hand_of(local: &Local, node: &str) -> Hand {
@@ -117,7 +118,7 @@ fn a_watcher_that_loses_a_game_from_before_its_start_goes_on_challenging() {
     local.kill("watcher-0");
     local.kill("server-0");
     runtime
-        .block_on(party.act(Act::challenge(view(right.parse().unwrap()).receipt.answer)))
+        .block_on(party.act_once(Act::challenge(view(right.parse().unwrap()).receipt.answer)))
         .unwrap();
     local.restart("watcher-0", &[]);
     local.restart("server-0", &[]);

@@ -10,6 +10,7 @@ use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get};
 use crate::newcomers::{Service, join};
+use crate::resent::ActOnce;
 
 const SERVER: &str = "server-0";
 
@@ -89,7 +90,8 @@ fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up()
         for owed in runtime.block_on(liar.client().duties(server, Scope::Only(vec![duty.answer]))) {
             let roots = course.cuts(owed.interval).map(|_| Root::from([7; 32])).collect();
             let lie = Act::Dissect { answer: owed.answer, interval: owed.interval, roots };
-            assert_eq!(runtime.block_on(liar.act(lie)), Ok(Done::Lodged));
+            let outcome = runtime.block_on(liar.act_once(lie));
+            assert!(matches!(outcome, Ok(Some(Done::Lodged) | None)), "{outcome:?}");
             lies += 1;
         }
         local.restart(SERVER, &["--standby", &liar.key().to_string()]);
