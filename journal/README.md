@@ -121,7 +121,7 @@ and [rejoining](rejoining.md).
 | [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md), [tenth](tenth-check.md) and [eleventh](eleventh-check.md) checks | Recorded histories held against each promise, independently |
-| The [twelfth](twelfth-check.md) check | Testers attacked every part, and then the fixes |
+| The [twelfth](twelfth-check.md) and [thirteenth](thirteenth-check.md) checks | Testers attacked every part, and then the fixes |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs
@@ -213,7 +213,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
 | [W51](bug-W51-late-move-frees-the-lie.md) | A move that was refused as late took a lie off the watcher's bookmark | No |
 | [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
-| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | No |
+| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | [Yes](../README.md#known-issues) |
 | [W54](bug-W54-start-on-a-slow-link.md) | On a slow link a watcher with a bookmark never finished its start | No |
 | [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |

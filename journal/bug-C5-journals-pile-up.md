@@ -17,3 +17,5 @@
 ## An independent review
 
 [The store's 446 kills](bug-L4-journal-rot.md#an-independent-review) had disputes that came, were all deleted and stayed away while journals turned. No digest was upset. The journals were not counted there.
+
+A tester then attacked the longer limit for a slow disk. With two replicas down, a follower at 120 ms a flush served after 52 s. With none down, one at 250 ms served after 129 s.

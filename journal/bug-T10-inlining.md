@@ -8,8 +8,10 @@
 
 **What failed.** To force `write_all` inline left a call inside the vector's own append, and 1,091,709 instructions.
 
-**Fix.** The buffer is an array that each thread keeps, so a field is one copy of a known length. That takes 801,494 instructions with that setting. No hash changes.
+**Fix.** The buffer is an array that each thread keeps, so a field is one copy of a known length. That takes 801,494 instructions with that setting, and 843,239 without. No hash changes.
 
 **Test.** rules `among_many_games_no_check_takes_many_instructions_or_more_than_it_paid_for` is unchanged. It fails without the fix under that setting.
 
 **Cost.** 8 KiB for each thread.
+
+A tester read the change, and found nothing.

@@ -30,3 +30,11 @@ It now passes over only what the README admits under [W22](bug-W22-refused-and-c
 So a client that never hangs up is excused only by a lost cache. [T7's stale readings](bug-T7-false-alarms-of-the-outside-check.md#what-is-left) can now raise their false alarm beside a cut too.
 
 **Test.** `--doctor` has two more cases, a second payment across a kill and across a SIGTERM. The old check misses both.
+
+## An independent check
+
+A reviewer found three places where this was looser than before, and each is mended as that reviewer said.
+
+- A kill or a pause that began after the retry had been answered excused a second payment. It no longer does.
+- The 30 s for the judge to recover began only after a slow drain. They now also run from the end of the other faults.
+- No drain was blocked to its end any more. The new scenario `blocked-drain` does that.

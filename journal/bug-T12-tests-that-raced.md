@@ -19,3 +19,5 @@ Fixed. In each the test was wrong, and the system right.
 Other tests of the gateway, of the market and of the parties also unwrapped the outcome of a challenge, a move or an amendment. They too use `act_once`.
 
 **What is left.** Of eight runs with both new tests on two cores, stopped for five sixths of the time at a load of 260, one failed with `JudgeAway`, as in [T9](bug-T9-gateway-tests-on-a-starved-machine.md).
+
+A reviewer read the replacements. Each asserts what it did, and `act_once` excuses only `Repeated`, and only after a second batch.

@@ -126,3 +126,12 @@ door `log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_in_d
 A crowd holds the clock for 12 s or more, and then lets it run for the rest of a round of 2.5 s. The test read log time after each 500 ms on the meter `door_held_clock_ms`, and expected at most two spans in a row to see it move.
 But that meter also counts the holds of the leader's probe, which begin whenever a dial takes 300 ms. On a starved machine those fill span after span while the clock rightly runs between them. A gain of 593 ms is well within a round.
 It now counts only the crowd's holds, and so does `of_too_many_parties`, whose one failure may have had the same cause.
+
+Both still fail if the crowd's hold does not stop the clock. A reviewer found that they no longer read the operator's meter, and they now do.
+
+### Processes that ended with no word
+
+`verify` once ended in silence in restores `a_challenger_does_not_take_the_answer`, which then passed 40 runs of 40. A process of the adversary's tests once did so too, at a load of 260.
+Neither left an exit status. A tester saw a paused process get SIGHUP when the shell that had started it ended, which would explain both and the [gateway that vanished](twelfth-check.md#not-traced). That was not shown.
+
+Six tests of the gateway also failed on two shared cores that were being stopped again and again, at a load of 260. They left no detail, and passed in every later run.

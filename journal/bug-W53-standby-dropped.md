@@ -1,6 +1,6 @@
 # W53: an old process dropped the standby that its successor had named
 
-**Fixed.** [X16's last fix](bug-X16-displaced-offer.md) caused it.
+**Fixed,** at the cost of a harmless case that is open. [X16's last fix](bug-X16-displaced-offer.md) caused it.
 
 **Found by** a tester of the parties, on real processes.
 
@@ -14,3 +14,10 @@
 Each fails without the fix. In the tester's scenario the standby then stayed named, and no right answer fell.
 
 **Cost.** A stand-in's standby stays named after it has gone, if the first server has none, until that is started again. No format or protocol changed.
+
+## A tester's attack
+
+The first case held. But a standby that a new process has dropped comes back if the old one, which has it, lives for 15 s more. It then stays named until the next start, though the guide says that a drop holds at once. No verdict or credit is affected.
+
+A server cannot tell that old process from a successor that has just added the standby, since the judge has the same acts from both. To drop it again would bring this bug back for up to 15 s, and that costs right answers. So it stays named.
+`a_standby_that_a_server_has_dropped_stays_dropped` is expected to fail.

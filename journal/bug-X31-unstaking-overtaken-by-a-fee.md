@@ -21,3 +21,5 @@ A first fix gave up on every such act, and still failed once in 53 commands, amo
 
 **What is left.** With two `verify --challenge` at a time on each key, one of 36 that ran to their end had its *challenge* refused in the same words. By reading, the other command took its stake back between this one's staking and its challenge.
 The words are then true, no game is open, and the command can be run again.
+
+**A tester's attack.** About 3,650 commands ran on a selling server's key, most while replicas were killed and paused, and every total was exact. None ended with "may have taken effect", so only a unit test covers that.

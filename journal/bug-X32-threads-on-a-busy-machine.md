@@ -33,7 +33,7 @@ Seconds for one purchase from a restarted cheater, with a development build. Bus
 
 **What it cost.** A pass reads the clock and takes a lock once, and a wait that offers its core reads the clock twice. A stall that is most of a pass is followed by as long again on one thread.
 On four cores with few other users, 80 alternating runs of smollm2 had medians of 2,376 prompt tokens a second before and 2,308 after, and of 427 and 410 output tokens.
-That is 3 and 4% less, among runs that differed by a factor of four or more. The benchmarks were not run again, for want of a quiet machine.
+That is 3 and 4% less, among runs that differed by a factor of four or more. An earlier 25 pairs gave 9 and 7% less. The benchmarks were not run again, for want of a quiet machine.
 On a busy one, a test of several threads may do part of its work on one.
 
 **The limit.** A machine that is too busy for one thread still loses its buyers.

@@ -518,7 +518,7 @@ def pays_once(r):
             if suffered(attempts[0]["sent"], attempts[-1]["back"]) & {"wipe", "old"}:
                 continue
             # It was paused, and so still had the first connection. Or it was killed as that close crossed its last write.
-            if any(suffered(a["back"], a["back"] + 0.5) & {"pause", "kill"} for a in attempts[:-1] if a["outcome"] == "hung-up"):
+            if any(suffered(a["back"], min(a["back"] + 0.5, attempts[-1]["back"])) & {"pause", "kill"} for a in attempts[:-1] if a["outcome"] == "hung-up"):
                 continue
             # The gateway may have responded as its client hung up, unless the claim came well after that.
             moments = [(latest.before(a["back"] + 0.5) or {"now": 0})["now"] + 100 for a in attempts[:-1] if a["outcome"] == "hung-up"]

@@ -90,18 +90,24 @@ class Stage:
             sleep(seconds)
             fault.__exit__(None, None, None)
 
-        alone = []
-        with ThreadPoolExecutor(2 * len(faults) + 1) as pool, contextlib.ExitStack() as stack:
-            for fault in faults:
-                if not getattr(fault, "may_drain", False):
-                    stack.enter_context(fault)
-                elif wait([applying := pool.submit(fault.__enter__)], 0.5).done:
-                    applying.result()
-                    stack.push(fault)
-                else:
-                    alone.append(pool.submit(hold_alone, fault, applying))
-            sleep(seconds)
-        for held in alone:
+        alone = {}
+        with ThreadPoolExecutor(2 * len(faults) + 1) as pool:
+            with contextlib.ExitStack() as stack:
+                for fault in faults:
+                    if not getattr(fault, "may_drain", False):
+                        stack.enter_context(fault)
+                    elif wait([applying := pool.submit(fault.__enter__)], 0.5).done:
+                        applying.result()
+                        stack.push(fault)
+                    else:
+                        alone[fault] = pool.submit(hold_alone, fault, applying)
+                sleep(seconds)
+            # The judge has no longer to recover because a party is still draining.
+            if alone and not any(fault.has_replica for fault in alone):
+                start = now()
+                self.m.ready(self.m.judges)
+                self.note("recovery", start=start, end=now())
+        for held in alone.values():
             held.result()
         self.recover()
 
@@ -957,3 +963,15 @@ def starved(s):
     s.m.ready(s.servers[:1])
     s.pest.besiege(s.servers[0])
     s.hold(60, s.m.throttled(s.servers[:1], 0.05))
+
+
+@scenario(allowance=10, pests=0.5)
+def blocked_drain(s):
+    """A besieged server gets SIGTERM while a gateway's packets are lost. It must defend for as long as it drains, and then end."""
+    server = s.servers[0]
+    sleep(5)
+    with s.m.cut(s.gateways[1:], way="packets"):
+        s.pest.besiege(server)
+        with s.m.down([server], "term"):
+            pass
+    s.recover()

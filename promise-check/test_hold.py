@@ -17,12 +17,14 @@ class Hold(unittest.TestCase):
             woken, seen = threading.Event(), []
             m = Market.__new__(Market)
             m.note = m.freeze = m.change_disk = mock.Mock()
+            m.judges, m.ready = [], mock.Mock()
             m.send = lambda nodes, number: woken.set()
             m.terminate = lambda nodes: seen.append("drained" if woken.wait(30) else "the pause outlasted the drain")
             m.start = lambda nodes: seen.append("started")
-            stage, node = SimpleNamespace(recover=lambda: seen.append("recovered")), SimpleNamespace(name="node")
+            stage, node = SimpleNamespace(m=m, note=m.note, recover=lambda: seen.append("recovered")), SimpleNamespace(name="node")
             Stage.hold(stage, 0, *[m.paused([node]), m.down([node], "term")][::order])
             self.assertEqual(seen, ["drained", "started", "recovered"])
+            m.ready.assert_called_once()
 
 
 if __name__ == "__main__":

@@ -123,3 +123,15 @@ async fn a_server_names_its_standby_again_though_its_offer_is_untouched() {
     wait_for_renewals(&town).await;
     assert_eq!(account(&town).await.standby, NEW);
 }
+
+/// W53. The older process has named its standby again, and has then been stopped.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the standby that it dropped is named")]
+async fn a_standby_that_a_server_has_dropped_stays_dropped() {
+    let (town, _) = town().await;
+    town.server.name_standby(OLD).await.unwrap();
+    let _server = open(&town, confine(&town, None).await).await;
+    confine(&town, OLD).await;
+    wait_for_renewals(&town).await;
+    assert!(account(&town).await.standby.is_none(), "the standby that it dropped is named");
+}

@@ -158,12 +158,14 @@ impl Bench {
     /// The same for a crowd, which lets the clock run for a while after each 12 s or more.
     /// A slow probe's holds do not count, since the clock rightly runs between those.
     async fn assert_clock_stands_still_between_rounds(&self) {
+        let metered_before = self.held_clock_ms();
         let time = || self.time_after_hold(Self::crowd_held_clock_ms);
         let times = [time().await, time().await, time().await];
         // One round may lie in the first span, in the second, or across the reading between them.
         if times[0] != times[1] && times[1] != times[2] {
             assert_eq!(time().await, time().await);
         }
+        until(|| self.held_clock_ms() >= metered_before + 1500).await;
     }
 
     async fn wait_for_clock(&self) {
