@@ -219,7 +219,7 @@ Only a local disk was tried. Gateways on several hosts must not share a file sys
 - To let go is one system call, which the kernel makes for a gateway that dies. A request that fails lets go before its error is sent. One that succeeds keeps the lock until its file has been removed.
 - A request looks for free files in the other folders, with a shared lock, which cannot be mistaken for a request's. It ranks those together with its gateway's own, as in [W35](bug-W35-retry-took-an-unpaid-purchase.md).
 - A new purchase that was never saved has no order, and is not remembered.
-- A request waits up to three seconds for a file that is locked in its own gateway's folder, since the last gateway may be about to see a close or a lost response. It then buys its own answer.
+- A request waits up to three seconds for a file that is locked in its own gateway's folder, since the last gateway may be about to see a close or a lost response. It then bought its own answer, and [now gets 503](#a-testers-attack-on-the-locks).
   To share that purchase could give one answer to two requests, which is worse than to pay twice. `the_next_gateway_takes_up_a_purchase_only_once_the_last_has_let_go_of_it` pins that.
 
 Each of these tests failed on the first design. The tester's six scripts then passed, in one run each at a load of about 200. Nobody paid twice, and none of 80 clients in a hand-over got one answer twice.
@@ -235,8 +235,40 @@ One that finds several purchases asks the judge about them, and so gets 503 whil
 A file `ADDRESS.shared` beside a folder says that its gateway locks its purchases. So gateways of the two designs take nothing from each other's folders, and a retry that passes between them pays again.
 The next gateway in the same folder reads the old names. After a downgrade, delete that file, or a newer gateway beside it would take purchases that are under way.
 
-**Limits.** A gateway that is paused, or has not yet seen its client's close, keeps the purchase, and a twin does not wait for it. That is the third case of [the table](#what-has-no-cure). It now holds too for a gateway that is paused while it stops.
+**Limits.** A gateway that is paused, or has not yet seen its client's close, keeps the purchase, and a twin does not wait for it. That is the third case of [the table](#what-has-no-cure).
 A gateway does not read its own folder again after its start. So it misses a file that the last one puts there later, which takes a thread that stalls for the whole start, or a close that crossed a write just before the stop.
+
+## A tester's attack on the locks
+
+**Found by** a tester, on real processes, at loads of 80 to 420. The locks had caused the first four. No request had a key.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A disk hung for 315 s, and three retries that had come at once paid again | A request now waits for the disk before it is matched | [W39](bug-W39-pause-counted-against-a-retry.md#a-disk-that-hangs) | `a_purchase_waits_for_a_request_that_came_in_time` |
+| The last gateway was paused while it stopped, and a retry at the same address paid again, 5 times of 6 | After three seconds, a request passed over a locked purchase | It gets 503, and the purchase is kept | `a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck`, `the_next_gateway_takes_up_a_purchase_only_once` |
+| With 1,024 files, 510 requests left 18 purchases unsaved. After a kill, 528 were paid for | Connections took half of the files, and locks the rest | There are places for at most a quarter as many requests as files. A purchase that cannot be saved for want of files gets 503 before it orders | `requests_and_connections_leave_a_quarter_of_the_files` |
+| Out of files, a gateway gave out an answer that its twin had delivered, and missed a twin's purchase | Any error counted as a wiped disk, or as an empty folder | A want of files or memory gives 503, and no purchase is forgotten or removed for it | `a_gateway_that_is_out_of_files_neither_takes_up` |
+| With a read-only cache, a retry at a twin paid again, and a delivered answer was given out again later | The lock needed a write and a rename. A removal that failed freed it | A file is locked read-only if need be, and where it is. One that cannot be removed stays locked, and is tried again each second | `a_purchase_whose_file_cannot_be_moved_or_removed` |
+| In a rolling upgrade, two samples got one answer, 3 times of 3 | The next gateway shared its folder while the last, which locks no purchase, still served from it | It shares the folder only once the last one's `ADDRESS.lock` is free | `no_twin_takes_a_purchase_from_a_gateway_of_the_last_release` |
+
+Each test failed with its fix turned off. The tester's six scripts were then run once each, at loads of 90 to 230. No answer was given twice. The only double payments were of retries that pass between the two designs, as above.
+The script that ran a gateway out of files no longer can, so only the test covers that 503.
+
+**Cost.** While the last gateway has a purchase, the next refuses every request of that user with that body, after three seconds each. That lasts for the 30 s of a drain, or until a paused gateway wakes or is killed.
+The same holds while a twin has a purchase that it could not move or remove. A hard limit of under 4,096 files gives fewer places, to requests with a key too.
+
+**Held.**
+
+- 35,538 answers at one to three gateways, through 212 stops, kills and pauses. None was paid for twice or given twice, and no file was left.
+- 3,794 tries of clients that gave up at random, through hand-overs, kills and pauses. Each run paid for its 12 answers. With twins and no gap before a retry, one run paid for 13, which fits a late close.
+- A kill, with 200 retries at the twin as each connection broke, paid for 200 in four runs of four. The first design paid for 201 and 216.
+- A full disk, and one gateway that is stopped and then upgraded.
+
+**The tests that had changed.** The tester read them. Those that free a living gateway's locks had come to cover only a kill, which hid the second fault above. One test now keeps that gateway alive and stuck.
+`free_locks_as_a_kill_does` keeps each file's date, and the test of three gateways also gives up requests in their look at other folders.
+
+**Not followed up.** A file is dated when its try begins. So after a try of over 90 minutes, a retry at a twin would pay again. The tester saw that in both designs, but only by dating a file back.
+A gateway that is out of files accepts no connection, so a retry in its backlog renews nothing. That was not tried.
 
 ## A gateway that has lost its cache
 

@@ -28,3 +28,15 @@ The tester saw six retries of six pay again in each case. With the fixes none of
 **Cost.** More purchases are remembered, within the same limit of 16,384. So more requests match several, and ask the judge about them. A later request with the same body may get an answer that was bought long before and never delivered.
 
 **Limit.** A twin takes a purchase within 90 minutes of its last try, or 30 if no server had taken its order. A longer wait there still makes the retry pay again.
+
+## A disk that hangs
+
+**Found by** a tester of [the purchases' locks](bug-W22-refused-and-charged.md#a-testers-attack-on-the-locks), which had caused it. One gateway's disk hung for 315 s, and three retries that had come at once paid again. After 240 s none did.
+
+**The cause.** A request lists the other gateways' folders before it is matched, and nothing renewed its purchase meanwhile.
+
+**The fix.** The gateway knows when each request came that is not yet matched. It keeps a purchase while a request of its user waits that came before the purchase's time was up.
+
+**Test.** gateway `a_purchase_waits_for_a_request_that_came_in_time_however_long_that_is_held_up`.
+
+**Cost.** A purchase whose time ends during any such wait of its user's may get five more minutes.

@@ -50,3 +50,10 @@ Two older tests asserted that the tokens go with the settlement. `tokens_are_pru
   Both rows are deleted singly, and [the store may be slow to free such rows](backlog.md#pruned-tokens-never-left-the-disk). That was not measured.
 - A tick reads one more row while the queue is not empty.
 - A page of all transcripts still leaves out a settled answer that is behind the cursor. Its tokens are given to a query that names it, as a buyer's does.
+
+## A tester's attack
+
+**Held,** in one run on real processes. 44 audits passed late, 40 of them after the retention. Their tokens were served at no more cost after the pass, after a replica was wiped, after all five restarted, and after a backup and a restore.
+They went after 44 to 46 s of a retention of 45 s. `operator hashes` passed at five points. Three mirrors found no deviation, of which one was restarted and one began from a snapshot.
+
+A long game, and an audit that is given up, were only read.

@@ -5,6 +5,18 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use rustix::io::Errno;
+
+/// Whether the process or its host is out of files or memory. That passes, and says nothing of what is on the disk.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// What is on a disk that has failed counts as missing. So the only error is a [shortage](is_shortage).
+pub fn if_readable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })
+}
+
 /// Makes `folder` and those above it, if need be.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     let missing = folder.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.exists());
@@ -39,6 +51,36 @@ fn flush_name(path: &Path) -> io::Result<()> {
     #[cfg(test)]
     power::FLUSHED.lock().push(path.to_owned());
     Ok(())
+}
+
+#[cfg(test)]
+pub mod few_files {
+    use std::fs::File;
+    use std::process::Command;
+
+    use rustix::process::{Resource, Rlimit, setrlimit};
+
+    pub const LIMIT: usize = 256;
+
+    /// Runs the calling test in a process of its own, which may open [`LIMIT`] files. It is true only there.
+    pub fn is_limited() -> bool {
+        const MARK: &str = "TOLLGATE_TEST_FEW_FILES";
+        if std::env::var_os(MARK).is_some() {
+            let limit = Some(LIMIT as u64);
+            setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
+            return true;
+        }
+        let mut test = Command::new(std::env::current_exe().unwrap());
+        test.args(["--exact", std::thread::current().name().unwrap()]).env(MARK, "1");
+        let said = String::from_utf8(test.output().unwrap().stdout).unwrap();
+        assert!(said.contains(" 1 passed"), "{said}");
+        false
+    }
+
+    /// All the files that the process may still open.
+    pub fn use_up() -> Vec<File> {
+        Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()))
+    }
 }
 
 #[cfg(test)]

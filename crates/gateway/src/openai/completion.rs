@@ -83,7 +83,9 @@ impl Completion {
             Err(error) if ticket.is_retry => (gateway.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
-        ticket.save().await;
+        if !ticket.save().await {
+            return Err(ApiError::out_of_files());
+        }
         // The next gateway may have read the saved purchases already, and would not know this one's retry.
         if ticket.is_keyless() && gateway.is_stopping.load(Ordering::SeqCst) {
             return Err(ApiError::stopping());

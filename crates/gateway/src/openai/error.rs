@@ -51,6 +51,11 @@ impl ApiError {
         Self::unavailable("stopping", "the gateway is stopping; try again")
     }
 
+    /// A 503, for a request that could neither find its purchase nor save it.
+    pub fn out_of_files() -> Self {
+        Self::unavailable("overloaded", "the gateway is out of open files; try again shortly")
+    }
+
     /// What a failed purchase of answer `id` is to an HTTP client.
     pub fn of_purchase(id: AnswerId, failure: &Failure) -> Self {
         let id = match *failure {

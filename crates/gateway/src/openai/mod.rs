@@ -239,15 +239,13 @@ async fn complete(
         let taken = gateway.turns.take(nonces::fingerprint(&user, &body), tab).await;
         turn = Some(taken.ok_or_else(left)?);
     }
-    unmatched.call_off();
     if key.is_none() {
         let is_claimed = |nonce| gateway.buyer.is_spent(user.key(), nonce);
-        let asking = gateway.nonces.ask_about_claims(&user, &body, is_claimed);
-        let is_away = |_| ApiError::unavailable("unserved", Failure::JudgeAway);
-        asking.await.map_err(is_away)?;
+        gateway.nonces.ask_about_claims(&user, &body, is_claimed).await?;
     }
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    let ticket = gateway.nonces.take(&user, key, &body).await;
+    let ticket = gateway.nonces.take(&user, key, &body).await?;
+    unmatched.call_off();
     let mut dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
     // The judge may have dropped the tokens of a purchase that was left long ago. Such a one is passed over.
     while key.is_none() && dispatch.ticket.is_retry {
@@ -265,7 +263,7 @@ async fn complete(
             response => return Ok(dispatch.send(response.into_response())),
         }
         permit = gateway.admit(user.key())?;
-        let next = gateway.nonces.take(&user, key, &body).await;
+        let next = gateway.nonces.take(&user, key, &body).await?;
         Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
     }
     let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);

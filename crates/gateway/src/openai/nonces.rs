@@ -13,15 +13,15 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Identity, PartyKey, encode};
 
+use super::error::ApiError;
 use super::prospect::{Prospect, UnderWay};
 use super::saved;
 use super::sharing::{self, Hold, Outcome, Removal, TAKEN_WITHIN};
 use super::turns::Turn;
-use crate::buyer::JUDGE_PATIENCE;
+use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::disk;
 
 /// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
@@ -32,13 +32,14 @@ const RETRIED_WITHIN_S: u64 = 300;
 /// How many of its purchases one request asks the judge about at a time.
 const ASKED_AT_ONCE: usize = 16;
 /// How long a request waits for a purchase that the last gateway still has. That one knows within two seconds
-/// whether a response has arrived. A purchase that it keeps for longer is taken to be another request's.
+/// whether a response has arrived. If it keeps the purchase for longer, the request is told to try again.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nothing wakes a task when a lock is freed.
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
 
 type Nonce = [u8; 16];
 pub type Fingerprint = [u8; 32];
+type Arrival = (PartyKey, u64, u64);
 
 /// The source of all nonces.
 #[derive(Debug)]
@@ -61,6 +62,9 @@ struct State {
     has_twins: bool,
     /// When each user last had a request that ended [unmatched](Unmatched), on the count of `ran_for_s`.
     unmatched_at_s: BTreeMap<PartyKey, u64>,
+    /// The requests that are not yet matched: each one's user, when it came on that count, and its number.
+    waiting: BTreeSet<Arrival>,
+    arrivals: u64,
 }
 
 #[derive(Debug)]
@@ -117,13 +121,20 @@ impl State {
         let now_s = self.ran_for_s;
         let is_old = |at_s| now_s - at_s > limit_s;
         while let Some(oldest) = self.unfinished.front_mut().filter(|it| is_old(it.left_at_s)) {
-            match self.unmatched_at_s.get(&oldest.user) {
-                Some(&at_s) if !is_old(at_s) => {
-                    oldest.left_at_s = at_s;
-                    self.unfinished.rotate_left(1);
-                }
-                _ => self.forget(|_| true),
+            let user = oldest.user;
+            let unmatched_at_s = self.unmatched_at_s.get(&user).copied().unwrap_or(0);
+            let tried_at_s = oldest.left_at_s.max(unmatched_at_s);
+            // A request that came in time may be its retry, however long a disk or a queue holds that up.
+            let in_time = (user, 0, 0)..=(user, tried_at_s + limit_s, u64::MAX);
+            if !is_old(tried_at_s) {
+                oldest.left_at_s = tried_at_s;
+            } else if self.waiting.range(in_time).next().is_some() {
+                oldest.left_at_s = now_s;
+            } else {
+                self.forget(|_| true);
+                continue;
             }
+            self.unfinished.rotate_left(1);
         }
     }
 
@@ -167,21 +178,29 @@ impl Drop for Renewal<'_> {
 }
 
 /// A request that has not yet been matched with any purchase. If it ends so, as when the gateway is full, it may
-/// have been a retry of any of its user's. So the time of all those starts again.
-pub struct Unmatched<'a>(&'a Mutex<State>, Option<PartyKey>);
+/// have been a retry of any of its user's. So the time of all those starts again. None that it came in time for is
+/// forgotten while it waits.
+pub struct Unmatched<'a> {
+    state: &'a Mutex<State>,
+    arrival: Arrival,
+    is_called_off: bool,
+}
 
 impl Unmatched<'_> {
     pub fn call_off(mut self) {
-        self.1 = None;
+        self.is_called_off = true;
     }
 }
 
 impl Drop for Unmatched<'_> {
     fn drop(&mut self) {
-        let Some(user) = self.1 else { return };
-        let mut state = self.0.lock();
-        let now_s = state.ran_for_s;
-        state.unmatched_at_s.insert(user, now_s);
+        let mut state = self.state.lock();
+        state.waiting.remove(&self.arrival);
+        if !self.is_called_off {
+            let (user, ..) = self.arrival;
+            let now_s = state.ran_for_s;
+            state.unmatched_at_s.insert(user, now_s);
+        }
     }
 }
 
@@ -222,6 +241,8 @@ impl Nonces {
             is_stopping: false,
             has_twins: false,
             unmatched_at_s: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            arrivals: 0,
         })))
     }
 
@@ -255,7 +276,11 @@ impl Nonces {
     }
 
     pub fn unmatched(&self, user: PartyKey) -> Unmatched<'_> {
-        Unmatched(&self.0, Some(user))
+        let mut state = self.0.lock();
+        state.arrivals += 1;
+        let arrival = (user, state.ran_for_s, state.arrivals);
+        state.waiting.insert(arrival);
+        Unmatched { state: &self.0, arrival, is_called_off: false }
     }
 
     pub fn unfinished(&self) -> usize {
@@ -263,23 +288,25 @@ impl Nonces {
     }
 
     /// Remembers the purchases for this request that are free in other gateways' folders.
-    async fn look_beside(&self, user: PartyKey, fingerprint: Fingerprint) {
-        let Some(folder) = self.0.lock().folder.clone() else { return };
+    async fn look_beside(&self, user: PartyKey, fingerprint: Fingerprint) -> Result<(), ApiError> {
+        let Some(folder) = self.0.lock().folder.clone() else { return Ok(()) };
         let look = move || {
-            let twins = sharing::folders_beside(&folder);
-            (!twins.is_empty(), sharing::free_in(&twins, user, fingerprint))
+            let twins = sharing::folders_beside(&folder)?;
+            io::Result::Ok((!twins.is_empty(), sharing::free_in(&twins, user, fingerprint)?))
         };
-        let Ok((has_twins, found)) = spawn_blocking(look).await else { return };
+        let seen = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
+        let (has_twins, found) = seen.map_err(|_| ApiError::out_of_files())?;
         let mut state = self.0.lock();
         state.has_twins = has_twins;
         if found.is_empty() {
-            return;
+            return Ok(());
         }
         let same = state.unfinished.iter().filter(|it| it.fingerprint == fingerprint);
         let known = BTreeSet::from_iter(same.filter_map(|it| it.prospect.custody.found_at.clone()));
         for (record, path, age) in found.into_iter().filter(|(_, path, _)| !known.contains(path)) {
             state.find(record, Some(path), age >= saved::DATED_BACK);
         }
+        Ok(())
     }
 
     /// If a request with no key could be a retry of several purchases, here or at other gateways, finds out which of
@@ -289,9 +316,9 @@ impl Nonces {
         user: &Identity,
         body: &[u8],
         is_claimed: impl Fn(Nonce) -> F,
-    ) -> Result<(), Elapsed> {
+    ) -> Result<(), ApiError> {
         let (fingerprint, since) = (secret_hash(user, "request", body), Instant::now());
-        self.look_beside(user.key(), fingerprint).await;
+        self.look_beside(user.key(), fingerprint).await?;
         let same = {
             let mut state = self.0.lock();
             state.forget_old();
@@ -310,7 +337,8 @@ impl Nonces {
             };
             let mut answers = stream::iter(same).map(refresh).buffer_unordered(ASKED_AT_ONCE);
             let mut renewed_at = since;
-            while timeout(JUDGE_PATIENCE, answers.next()).await?.is_some() {
+            let is_away = |_| ApiError::unavailable("unserved", Failure::JudgeAway);
+            while timeout(JUDGE_PATIENCE, answers.next()).await.map_err(is_away)?.is_some() {
                 if renewed_at.elapsed() > JUDGE_PATIENCE {
                     self.0.lock().renew(fingerprint);
                     renewed_at = Instant::now();
@@ -326,14 +354,12 @@ impl Nonces {
         user: &Identity,
         idempotency_key: Option<&[u8]>,
         body: &[u8],
-    ) -> Ticket {
+    ) -> Result<Ticket, ApiError> {
         let deadline = Instant::now() + HAND_OVER_TIMEOUT;
-        // These are remembered again, since the last gateway may yet let go of them.
-        let mut passed_over = vec![];
         loop {
             let mut ticket = self.ticket(user, idempotency_key, body);
             if !ticket.is_retry {
-                return ticket;
+                return Ok(ticket);
             }
             let mut outcome = ticket.lock().await;
             while outcome == Outcome::Held && Instant::now() < deadline {
@@ -341,8 +367,13 @@ impl Nonces {
                 outcome = ticket.lock().await;
             }
             match outcome {
-                Outcome::Taken => return ticket,
-                Outcome::Held => passed_over.push(ticket),
+                Outcome::Taken => return Ok(ticket),
+                // To share it could give one answer to two requests, and to buy another could pay twice.
+                Outcome::Held => {
+                    let message = "a gateway that is stopping still has a purchase for this request; try again";
+                    return Err(ApiError::unavailable("stopping", message));
+                }
+                Outcome::OutOfFiles => return Err(ApiError::out_of_files()),
                 Outcome::Gone => drop(ticket.finish()),
             }
         }
@@ -442,12 +473,12 @@ impl Ticket {
         })
     }
 
-    /// Lets a retry take the purchase up even if the gateway restarts.
-    pub async fn save(&self) {
+    /// Lets a retry take the purchase up even if the gateway restarts. If this is false, the gateway is out of files,
+    /// and nothing may be ordered.
+    pub async fn save(&self) -> bool {
         self.open.lock().iter_mut().for_each(|open| open.may_be_ordered = true);
-        if let Some((path, hold)) = self.file() {
-            self.prospect.custody.clone().save(path, hold).await;
-        }
+        let Some((path, hold)) = self.file() else { return true };
+        self.prospect.custody.clone().save(path, hold).await
     }
 
     /// Frees an unfinished purchase for a retry, at once and at every gateway.
@@ -504,6 +535,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::disk::few_files;
 
     #[test]
     fn only_the_same_users_same_request_takes_up_an_unfinished_purchase() {
@@ -557,10 +589,12 @@ mod tests {
         let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
         tokio::spawn(nonces.count_seconds());
         drop([(); 2].map(|()| nonces.ticket(&ann, None, b"hi")));
+        let began_at = Instant::now();
         for _ in 0..20 {
             let asking = nonces.ask_about_claims(&ann, b"hi", |_| std::future::pending());
             assert!(asking.await.is_err());
         }
+        assert!(began_at.elapsed() >= Duration::from_secs(600));
         sleep(Duration::from_secs(285)).await;
         let retries = [(); 2].map(|()| nonces.ticket(&ann, None, b"hi"));
         assert!(retries.iter().all(|it| it.is_retry));
@@ -617,6 +651,21 @@ mod tests {
 
         sleep(Duration::from_secs(302)).await;
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, anns);
+    }
+
+    /// W39. Ann's retry came in time, and has waited for the disk. Bob's request comes too late.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_waits_for_a_request_that_came_in_time_however_long_that_is_held_up() {
+        let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
+        let nonces = Nonces::new([0; 32]);
+        tokio::spawn(nonces.count_seconds());
+        let [anns, bobs] = [&ann, &bob].map(|user| nonces.ticket(user, None, b"hi").nonce);
+        let _retry = nonces.unmatched(ann.key());
+        sleep(Duration::from_secs(315)).await;
+        let _late = nonces.unmatched(bob.key());
+        assert_ne!(request(&nonces, &bob, b"hi").await.nonce, bobs);
+        sleep(Duration::from_secs(315)).await;
+        assert_eq!(request(&nonces, &ann, b"hi").await.nonce, anns);
     }
 
     /// W39. The retry is in the socket of the other gateway, which is paused for ten minutes.
@@ -710,7 +759,15 @@ mod tests {
 
     /// The ticket of a request with no key, while no purchase has a claim.
     async fn request(gateway: &Nonces, user: &Identity, body: &[u8]) -> Ticket {
-        gateway.ask_about_claims(user, body, |_| async { false }).await.unwrap();
+        try_request(gateway, user, body).await.unwrap()
+    }
+
+    async fn try_request(
+        gateway: &Nonces,
+        user: &Identity,
+        body: &[u8],
+    ) -> Result<Ticket, ApiError> {
+        gateway.ask_about_claims(user, body, |_| async { false }).await?;
         gateway.take(user, None, body).await
     }
 
@@ -772,7 +829,7 @@ mod tests {
         let [next, other] = [11, 2].map(|seed| beside(cache.path(), seed));
         let _elsewhere = request(&other, &ann, b"hi").await;
         kill(&other);
-        next.look_beside(ann.key(), fingerprint(&ann, b"hi")).await;
+        next.look_beside(ann.key(), fingerprint(&ann, b"hi")).await.unwrap();
         assert_eq!(next.unfinished(), 2);
         let retry = request(&next, &ann, b"hi").await;
         assert_eq!(retry.nonce, cut_short.nonce);
@@ -842,7 +899,7 @@ mod tests {
             drop(tickets);
             let is_claimed = |nonce| std::future::ready(nonce == paid);
             gateways[0].ask_about_claims(&ann, b"hi", is_claimed).await.unwrap();
-            assert_eq!(gateways[0].take(&ann, None, b"hi").await.nonce, paid);
+            assert_eq!(gateways[0].take(&ann, None, b"hi").await.unwrap().nonce, paid);
         }
     }
 
@@ -893,8 +950,8 @@ mod tests {
         let under_way = ordered(&last, &ann, b"hi").await;
         last.wind_down();
         let next = beside(cache.path(), 11);
-        let second_sample = request(&next, &ann, b"hi").await;
-        assert!(!second_sample.is_retry, "two requests have one answer");
+        let too_soon = try_request(&next, &ann, b"hi").await;
+        assert!(too_soon.is_err_and(|it| it.status == 503), "it is shared, or bought again");
         let nonce = under_way.nonce;
         drop(under_way);
         assert_eq!(request(&next, &ann, b"hi").await.nonce, nonce);
@@ -915,6 +972,69 @@ mod tests {
         assert!(retries.iter().all(|it| it.is_retry));
     }
 
+    /// W22.
+    #[tokio::test]
+    async fn no_twin_takes_a_purchase_from_a_gateway_of_the_last_release_that_is_stopping() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let folder = cache.path().join("127.0.0.1:1");
+        disk::make_folder(&folder).unwrap();
+        disk::open(&saved::path(&folder, &(ann.key(), fingerprint(&ann, b"hi"), [1; 16]))).unwrap();
+        let last = disk::open(&folder.with_added_extension("lock")).unwrap();
+        last.lock_shared().unwrap();
+        let [_next, other] = [11, 2].map(|seed| beside(cache.path(), seed));
+        assert!(!request(&other, &ann, b"hi").await.is_retry, "two requests have one answer");
+        last.unlock().unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !request(&other, &ann, b"hi").await.is_retry {
+            assert!(Instant::now() < deadline, "the folder is never shared");
+            sleep(HAND_OVER_POLL).await;
+        }
+    }
+
+    /// W22.
+    #[tokio::test]
+    async fn a_gateway_that_is_out_of_files_neither_takes_up_a_purchase_nor_buys_another() {
+        if !few_files::is_limited() {
+            return;
+        }
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        drop(ordered(&first, &ann, b"taken").await);
+        let _taken = ordered(&other, &ann, b"taken").await;
+        let seen = ordered(&other, &ann, b"seen").await.nonce;
+        first.look_beside(ann.key(), fingerprint(&ann, b"seen")).await.unwrap();
+        let unseen = ordered(&other, &ann, b"unseen").await.nonce;
+        let unsaved = request(&first, &ann, b"new").await;
+
+        let files = few_files::use_up();
+        let refusals = [
+            first.take(&ann, None, b"taken").await.is_err(),
+            first.take(&ann, None, b"seen").await.is_err(),
+            try_request(&first, &ann, b"unseen").await.is_err(),
+            !unsaved.save().await,
+        ];
+        drop(files);
+        assert_eq!(refusals, [true; 4]);
+        assert!(!request(&first, &ann, b"taken").await.is_retry, "two requests have one answer");
+        assert_eq!(request(&first, &ann, b"seen").await.nonce, seen);
+        assert_eq!(request(&first, &ann, b"unseen").await.nonce, unseen);
+    }
+
+    /// W22. A folder stands for a file on a read-only disk, since not even root can write it or unlink it.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_whose_file_cannot_be_moved_or_removed_is_taken_up_once() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [_first, second, third] = [1, 2, 3].map(|seed| beside(cache.path(), seed));
+        let record = (ann.key(), fingerprint(&ann, b"hi"), [1; 16]);
+        disk::make_folder(&saved::path(&cache.path().join("127.0.0.1:1"), &record)).unwrap();
+        std::fs::remove_dir(cache.path().join("127.0.0.1:2")).unwrap();
+        let mut retry = request(&second, &ann, b"hi").await;
+        assert_eq!(retry.nonce, [1; 16], "the retry has paid again");
+        drop(retry.finish_for_now(false));
+        sleep(Duration::from_secs(5)).await;
+        assert!(!request(&third, &ann, b"hi").await.is_retry, "two requests have one answer");
+    }
+
     /// W22. Requests with one body come to three gateways, and most fail or are given up at some step.
     #[tokio::test(flavor = "multi_thread")]
     async fn gateways_that_share_a_cache_never_give_two_requests_one_purchase() {
@@ -927,11 +1047,17 @@ mod tests {
                 for step in no..no + 40 {
                     let gateway = &gateways[step % 3];
                     drop(gateway.take(&ann, None, b"hi").now_or_never());
-                    let mut ticket = request(gateway, &ann, b"hi").await;
+                    drop(try_request(gateway, &ann, b"hi").now_or_never());
+                    // A purchase that is remembered twice may be locked by another request here.
+                    let mut ticket = loop {
+                        if let Ok(ticket) = try_request(gateway, &ann, b"hi").await {
+                            break ticket;
+                        }
+                    };
                     assert!(used.lock().insert(ticket.nonce), "two requests have one answer");
                     match step % 4 {
                         0 => drop(ticket.save().now_or_never()),
-                        _ => ticket.save().await,
+                        _ => assert!(ticket.save().await),
                     }
                     match step % 5 {
                         0 => drop(ticket.finish_for_now(step % 2 == 0)),

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_protocol::PartyKey;
 
 /// The most requests under way, unless there are over half as many users.
 const PLACES: usize = 1024;
+/// A request's lock is an open file. Connections take half of the process's files, and locks half of the rest.
+const FILES_PER_PLACE: u64 = 4;
 
 pub struct Places {
     own: BTreeMap<PartyKey, Arc<Semaphore>>,
@@ -17,11 +20,14 @@ pub struct Places {
 
 impl Places {
     pub fn new(users: impl Iterator<Item = PartyKey>) -> Self {
+        // The listener raises the limit to this.
+        let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+        let most = (files / FILES_PER_PLACE).min(PLACES as u64) as usize;
         let own: BTreeMap<_, _> = users.map(|user| (user, Arc::new(Semaphore::new(0)))).collect();
-        let each = (PLACES / 2 / own.len().max(1)).max(1);
+        let each = (most / 2 / own.len().max(1)).max(1);
         own.values().for_each(|places| places.add_permits(each));
         let reserved = each * own.len();
-        let shared = PLACES - reserved.min(PLACES / 2);
+        let shared = most - reserved.min(most / 2);
         Self { own, shared: Arc::new(Semaphore::new(shared)), total: reserved + shared }
     }
 
@@ -33,5 +39,22 @@ impl Places {
     pub fn taken(&self) -> usize {
         let all = self.own.values().chain([&self.shared]);
         self.total - all.map(|places| places.available_permits()).sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::few_files;
+
+    /// W22.
+    #[test]
+    fn requests_and_connections_leave_a_quarter_of_the_files() {
+        if few_files::is_limited() {
+            let user = PartyKey([1; 32]);
+            let places = Places::new([user].into_iter());
+            let taken = Vec::from_iter(std::iter::from_fn(|| places.take(user)));
+            assert_eq!(taken.len(), few_files::LIMIT / 4);
+        }
     }
 }

@@ -41,13 +41,18 @@ fn record(name: &Path) -> Option<Record> {
 }
 
 /// The files in `folder` that are of this request.
-pub fn matching(folder: &Path, user: PartyKey, fingerprint: [u8; 32]) -> Vec<(PathBuf, Record)> {
+pub fn matching(
+    folder: &Path,
+    user: PartyKey,
+    fingerprint: [u8; 32],
+) -> io::Result<Vec<(PathBuf, Record)>> {
     let start = hex::encode([user.0, fingerprint].concat());
     let matching = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok().filter(|it| it.starts_with(&start))?;
         Some((entry.path(), record(name.as_ref())?))
     };
-    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(matching).collect()
+    let entries = disk::if_readable(fs::read_dir(folder))?;
+    Ok(entries.into_iter().flatten().flatten().filter_map(matching).collect())
 }
 
 /// Makes `folder` if need be, and reads what it holds. The one that was last tried comes last.

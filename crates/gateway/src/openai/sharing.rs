@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 
 use super::nonces::Fingerprint;
@@ -26,6 +27,8 @@ pub const TAKEN_WITHIN: Duration = Duration::from_secs(90 * 60);
 const MARK: &str = "shared";
 /// How long a look at a lock is waited out. Only a gateway that is paused takes longer over one.
 const LOOK_TIMEOUT_MS: u32 = 1000;
+/// How often a file that could not be removed is tried again.
+const REMOVAL_POLL: Duration = Duration::from_secs(1);
 
 /// A purchase's file, which no other request can have until this is dropped.
 #[derive(Debug)]
@@ -37,14 +40,15 @@ pub type Hold = OnceLock<Lock>;
 impl Lock {
     /// None if a request has it. It blocks.
     pub fn take(path: &Path) -> io::Result<Option<Self>> {
-        let file = File::options().read(true).write(true).open(path)?;
+        // A network disk locks only a file that is open for writing, which a read-only disk refuses.
+        let file =
+            File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
         for _ in 0..LOOK_TIMEOUT_MS {
             match file.try_lock() {
                 Ok(()) => {
                     let lock = Self(file);
                     // The request that had it may have removed or moved it since it was opened.
-                    let is_there = path.metadata()?.ino() == lock.0.metadata()?.ino();
-                    return Ok(is_there.then_some(lock));
+                    return Ok(lock.is_at(path)?.then_some(lock));
                 }
                 Err(TryLockError::WouldBlock) if is_held(&file) => break,
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(1)),
@@ -52,6 +56,10 @@ impl Lock {
             }
         }
         Ok(None)
+    }
+
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        Ok(path.metadata()?.ino() == self.0.metadata()?.ino())
     }
 
     /// Makes the file, which is locked before it has its name. It blocks.
@@ -79,16 +87,29 @@ fn is_held(file: &File) -> bool {
 /// Lets the gateways beside `folder` take up its purchases.
 pub fn enter(folder: &Path) -> io::Result<()> {
     // The last release took purchases from a folder that had this file, unless the file was locked.
-    _ = fs::remove_file(folder.with_added_extension("lock"));
-    fs::write(folder.with_added_extension(MARK), [])
+    let old_mark = folder.with_added_extension("lock");
+    let last = File::options().write(true).open(&old_mark).ok();
+    let mark = folder.with_added_extension(MARK);
+    let enter = move || {
+        _ = fs::remove_file(old_mark);
+        fs::write(mark, [])
+    };
+    match last {
+        // A gateway of that release is still stopping here, and its purchases have no locks.
+        Some(last) if matches!(last.try_lock(), Err(TryLockError::WouldBlock)) => {
+            std::thread::Builder::new().spawn(move || last.lock().and_then(|()| enter())).map(drop)
+        }
+        _ => enter(),
+    }
 }
 
 /// The other gateways' folders. It blocks.
-pub fn folders_beside(own: &Path) -> Vec<PathBuf> {
-    let entries = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+pub fn folders_beside(own: &Path) -> io::Result<Vec<PathBuf>> {
+    let Some(cache) = own.parent() else { return Ok(vec![]) };
+    let entries = disk::if_readable(cache.read_dir())?.into_iter().flatten().flatten();
     let marks =
         entries.map(|it| it.path()).filter(|it| it.extension().is_some_and(|it| it == MARK));
-    marks.map(|mark| mark.with_extension("")).filter(|folder| folder != own).collect()
+    Ok(marks.map(|mark| mark.with_extension("")).filter(|folder| folder != own).collect())
 }
 
 /// The free purchases for a request in `folders`, each with its file and how long ago it was tried.
@@ -97,16 +118,20 @@ pub fn free_in(
     folders: &[PathBuf],
     user: PartyKey,
     fingerprint: Fingerprint,
-) -> Vec<(Record, PathBuf, Duration)> {
-    let if_free = |(path, record): (PathBuf, Record)| {
-        let file = File::open(&path).ok().filter(|file| !is_held(file))?;
+) -> io::Result<Vec<(Record, PathBuf, Duration)>> {
+    let age = |file: File| {
         let age = file.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
-        (age <= TAKEN_WITHIN).then_some((record, path, age))
+        (age <= TAKEN_WITHIN).then_some(age)
     };
-    let files = folders.iter().flat_map(|folder| saved::matching(folder, user, fingerprint));
-    let mut free = Vec::from_iter(files.filter_map(if_free));
+    let mut free = vec![];
+    for folder in folders {
+        for (path, record) in saved::matching(folder, user, fingerprint)? {
+            let file = disk::if_readable(File::open(&path))?.filter(|file| !is_held(file));
+            free.extend(file.and_then(age).map(|age| (record, path, age)));
+        }
+    }
     free.sort_by_key(|(.., age)| std::cmp::Reverse(*age));
-    free
+    Ok(free)
 }
 
 /// How a request's attempt to take up a purchase ends.
@@ -117,6 +142,8 @@ pub enum Outcome {
     Held,
     /// It has been delivered, or is another gateway's.
     Gone,
+    /// Nothing is known of it, since its file cannot be opened just now.
+    OutOfFiles,
 }
 
 /// One purchase's file. All its tries at this gateway share this.
@@ -159,14 +186,20 @@ impl Custody {
                     Ok(lock) => return lock.map_or(Outcome::Held, keep),
                     Err(error) if is_missing(&error) && path.parent().is_some_and(Path::exists) => {
                     }
+                    Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
                     // The disk has failed or been wiped, and memory must serve.
                     Err(_) => return Outcome::Taken,
                 }
             }
             let Some(found_at) = &self.found_at else { return Outcome::Gone };
-            let Ok(Some(lock)) = Lock::take(found_at) else { return Outcome::Gone };
-            if may_move {
-                let Ok(()) = fs::rename(found_at, &path) else { return Outcome::Gone };
+            let lock = match Lock::take(found_at) {
+                Ok(Some(lock)) => lock,
+                Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
+                _ => return Outcome::Gone,
+            };
+            // The lock serves as well where the file is.
+            *last_seen = Place::Elsewhere;
+            if may_move && fs::rename(found_at, &path).is_ok() {
                 *last_seen = Place::Here;
             }
             keep(lock)
@@ -175,8 +208,8 @@ impl Custody {
     }
 
     /// Dates and flushes the file, which is made if `hold` has none. A disk that fails stops no purchase, since
-    /// memory still serves until a restart.
-    pub async fn save(self: Arc<Self>, path: PathBuf, hold: Weak<Hold>) {
+    /// memory still serves until a restart. It is false only after a [shortage](disk::is_shortage), which passes.
+    pub async fn save(self: Arc<Self>, path: PathBuf, hold: Weak<Hold>) -> bool {
         let save = move || {
             let mut last_seen = self.last_seen.lock();
             let Some(hold) = hold.upgrade() else { return Ok(()) };
@@ -192,17 +225,39 @@ impl Custody {
             disk::flush(&file, &path)
         };
         if let Ok(Err(error)) = spawn_blocking(save).await {
+            if disk::is_shortage(&error) {
+                return false;
+            }
             tracing::warn!(%error, "cannot save a purchase; its retry would pay again after a restart");
         }
+        true
     }
 
-    /// The file stays locked until it has gone. This goes ahead whether or not anyone waits for it.
+    /// The file stays locked until it has gone. This goes ahead whether or not anyone waits for the first try.
     pub fn remove(self: Arc<Self>, path: PathBuf, hold: Arc<Hold>) -> impl Future + Send {
         spawn_blocking(move || {
-            let _last_seen = self.last_seen.lock();
-            _ = fs::remove_file(path);
-            drop(hold);
+            let last_seen = self.last_seen.lock();
+            let elsewhere = self.found_at.clone().filter(|_| *last_seen == Place::Elsewhere);
+            let path = elsewhere.unwrap_or(path);
+            if try_remove(&path) || hold.get().is_none() {
+                drop(hold);
+            } else {
+                tokio::spawn(self.clone().remove_later(path, hold));
+            }
         })
+    }
+
+    /// Waits out a disk that is read-only. With its lock freed, the file would give its answer to another request.
+    async fn remove_later(self: Arc<Self>, path: PathBuf, hold: Arc<Hold>) {
+        let is_gone = move || {
+            let _last_seen = self.last_seen.lock();
+            // A purchase whose response was lost has been saved again, in another file.
+            let is_there = hold.get().is_some_and(|lock| lock.is_at(&path).unwrap_or(false));
+            !is_there || try_remove(&path)
+        };
+        while let Ok(false) = spawn_blocking(is_gone.clone()).await {
+            sleep(REMOVAL_POLL).await;
+        }
     }
 }
 
@@ -210,9 +265,14 @@ impl Custody {
 pub fn forget(path: PathBuf) {
     spawn_blocking(move || match Lock::take(&path) {
         Ok(None) => {}
-        Err(error) if is_missing(&error) => {}
+        Err(error) if is_missing(&error) || disk::is_shortage(&error) => {}
         _lock => _ = fs::remove_file(path),
     });
+}
+
+/// Whether the file has gone.
+fn try_remove(path: &Path) -> bool {
+    fs::remove_file(path).err().is_none_or(|error| is_missing(&error))
 }
 
 fn is_missing(error: &io::Error) -> bool {

@@ -247,6 +247,12 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
     for tries in 1.. {
         match square.beside_reads(square.buyer.buy(purchase(&user, &servers))).await {
             (Ok(bought), _) => return assert_eq!(bought.server, servers[2].server),
+            (
+                Err(why @ (Failure::Spent { .. } | Failure::Declined(Decline::Unfunded { .. }))),
+                _,
+            ) => {
+                panic!("{why}")
+            }
             (Err(why), was_slow) => assert!(was_slow && tries < 40, "{why}"),
         }
     }

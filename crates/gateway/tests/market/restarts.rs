@@ -242,7 +242,31 @@ async fn ask(address: SocketAddr, is_streamed: bool, said: &'static str) -> TcpS
     spawn_blocking(exchange).await.unwrap()
 }
 
-/// The first gateway is stuck in the write, which is as good as dead. The second loses its connection there.
+/// W22. The last gateway is alive, and stuck with a response that it has not sent.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck_with_its_purchase() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let start = async || {
+        let gateway = gateway(&square, &[("sk", &user)]).await;
+        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
+        eventually("the server answers", async || gateway.servers() == 1).await;
+        gateway.router()
+    };
+    let unsent = crate::hostile::send(start().await, "sk", None, json!({})).await;
+    assert_eq!(unsent.status(), 200);
+    let next = start().await;
+    let (status, body) = post(next.clone(), "sk", None, json!({})).await;
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE, "the retry has paid again");
+    assert_eq!(status, 503, "{body}");
+
+    free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
+    assert_eq!(post(next, "sk", None, json!({})).await.0, 200);
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
+
+/// The first gateway is killed in the write. The second loses its connection there.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_written() {
     let square = Square::open().await;
