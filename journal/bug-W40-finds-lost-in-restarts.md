@@ -20,7 +20,7 @@ Their games are replayed for their moves, within the judge's deadlines, like any
 | Case | What happens | Test, in tollgate |
 |---|---|---|
 | The judge has another claim under that number | It is checked in its turn | `a_restarted_watcher_challenges_the_very_claims` |
-| A find was wrong, and its game is lost | The game counts as inherited, so the sound life goes on challenging ([W17](bug-W17-bad-weights.md)) | The same |
+| A find was wrong, and its game is lost | The game counts as inherited, so the sound life goes on challenging ([W17](bug-W17-wrong-machine.md)) | The same |
 | A life loses any game, or has a proof refused | It takes all finds out of the file at once | `a_watcher_that_has_lost_a_game_on_a_step_leaves_no_finds`, `forgotten_finds_leave_the_file_at_once` |
 | It finds more after that | None is saved until its weights have been hashed, and none ever if it is condemned | The first of those, and `a_machine_is_trusted_again` |
 | Its weights have changed, or its engine or device fails the tests at the start | It takes all finds out of the file before it goes on or exits | None |

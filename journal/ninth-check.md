@@ -96,7 +96,7 @@ Two added scenarios broke a check at `68a04cc`, on four cores of a busy machine.
   The recorder answers no pings while it is idle, and a replica now hangs up on a connection with a ticket after 60 s of that. This cause is inferred.
 
 The whole saved set ran again at `68a04cc`, with seed 406100, on eight cores at a load of 37 to 200. It had 23,454 answers, 18,449 games and 293 faults. **27 scenarios of 28 held.**
-In `watchers`, 80 lies of 735 became final, at a load of 44. That is the system's fault, and [W15](bug-W15-skipped-lies.md#still-open) stays open.
+In `watchers`, 80 lies of 735 became final, at a load of 44. That is the system's fault, and [W15](bug-W15-skipped-lies.md) stays open.
 
 ## The last runs
 
