@@ -62,7 +62,8 @@ impl Listeners {
         })
     }
 
-    pub(crate) fn addresses(&self) -> io::Result<Addresses> {
+    /// Where they listen.
+    pub fn addresses(&self) -> io::Result<Addresses> {
         let at = |listener: &TcpListener| listener.local_addr().map(|address| address.to_string());
         Ok(Addresses {
             parties: at(&self.parties)?,

@@ -25,12 +25,15 @@ use super::pass::Passes;
 use super::route::{Route, connect, connect_as};
 use crate::host::{Caller, Link};
 use crate::peer::others;
+use crate::roster::Roster;
 use crate::{ReplicaId, Stopped};
 
 /// The header in which a replica gives its own address. The operator gives none.
 pub const CALLER: &str = "tollgate-caller";
 /// The header in which it shows its [pass](super::pass).
 pub const PASS: &str = "tollgate-pass";
+/// The header in which it gives its number, and the serial of its address when it started.
+const SERIAL: &str = "tollgate-serial";
 
 const REREAD: Duration = Duration::from_millis(500);
 /// Longer than a leader is believed in after its last heartbeat.
@@ -78,7 +81,9 @@ impl AddressBook {
     /// `message` for `peer`, in this replica's name.
     pub fn as_replica<T>(&self, peer: ReplicaId, message: T) -> tonic::Request<T> {
         let mut request = tonic::Request::new(message);
-        for (header, value) in [(CALLER, &self.own.1), (PASS, &self.passes.for_peer(peer))] {
+        let pass = self.passes.for_peer(peer);
+        let serial = format!("{} {}", self.own.0, self.serial);
+        for (header, value) in [(CALLER, &self.own.1), (PASS, &pass), (SERIAL, &serial)] {
             if let Ok(value) = value.parse() {
                 request.metadata_mut().insert(header, value);
             }
@@ -91,6 +96,21 @@ impl AddressBook {
         let (address, pass) = (headers.get(CALLER)?, headers.get(PASS)?.as_bytes());
         let is_its = |route: &Route| *address == route.at.parties && route.pass.is_known(pass);
         Some(Caller::Replica(self.routes.borrow().iter().position(is_its)? as ReplicaId))
+    }
+
+    /// The refusal for a caller that was replaced in place by a process which `roster` lists. A call
+    /// back would not show that while the successor is down.
+    ///
+    /// The roster would shut that caller out anyway, and one that lies here harms only itself.
+    pub(crate) fn refusal_of_predecessor(
+        &self,
+        headers: &MetadataMap,
+        roster: &Roster,
+    ) -> Option<Status> {
+        let (id, serial) = headers.get(SERIAL)?.to_str().ok()?.split_once(' ')?;
+        let id = id.parse().ok()?;
+        let is_in_place = *headers.get(CALLER)? == self.route(id)?.at.parties;
+        (is_in_place && roster.serial(id)? > serial.parse().ok()?).then(|| taken_over(id))
     }
 
     /// Who has made a call with these `headers`.
@@ -113,9 +133,7 @@ impl AddressBook {
         while let Some((id, is_its)) = calls.next().await {
             refusal = match is_its {
                 Some(true) => return Ok(Caller::Replica(id)),
-                Some(false) => Some(Status::permission_denied(format!(
-                    "another process answers for replica {id}; if you have been replaced, stop"
-                ))),
+                Some(false) => Some(taken_over(id)),
                 None => refusal.or_else(|| {
                     Some(Status::unavailable(format!("I cannot call replica {id} back")))
                 }),
@@ -211,6 +229,12 @@ impl AddressBook {
             }
         }
     }
+}
+
+fn taken_over(id: ReplicaId) -> Status {
+    Status::permission_denied(format!(
+        "another process answers for replica {id}; if you have been replaced, stop"
+    ))
 }
 
 fn is_same(a: &Addresses, b: &Addresses) -> bool {

@@ -193,7 +193,12 @@ impl tower::Service<hyper::Request<Body>> for Porter {
         let known = service.book.recognise(&headers);
         let mut charge = known.is_none().then(|| tab.charge(visitors::CALL_BYTES));
         async move {
-            let identify = service.book.identify(&headers);
+            let identify = async {
+                match service.book.refusal_of_predecessor(&headers, &service.replica.roster) {
+                    Some(refusal) => Err(refusal),
+                    None => service.book.identify(&headers).await,
+                }
+            };
             let is_operator = known.is_none() && tab.owner() == Some(service.operator);
             let pace = if is_operator { &service.operators_pace } else { &service.visitors };
             let (caller, mut body): (Identified, _) = match known {

@@ -249,6 +249,11 @@ impl Roster {
         self.known.borrow().latest(replica).is_some_and(|it| it.boot == boot)
     }
 
+    /// The serial under which the latest run of `replica` that this one has heard of was started.
+    pub fn serial(&self, replica: ReplicaId) -> Option<u64> {
+        Some(self.known.borrow().latest(replica)?.rank.serial)
+    }
+
     /// What this replica's disk is worth, and the first term after its last restore.
     pub fn disk(&self) -> (Disk, u64) {
         let Known { record, own, .. } = &*self.known.borrow();

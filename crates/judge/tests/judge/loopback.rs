@@ -323,3 +323,47 @@ async fn a_process_that_is_turned_away_and_hears_that_it_was_replaced_in_place_i
     assert!(shut_out.is_ok(), "it may yet vote");
     assert!(old.replica().status().waiting_because.unwrap().contains("shut out"));
 }
+
+/// L26. Its peers find nobody at its address, and only their rosters say that it has a successor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_that_was_replaced_in_place_is_shut_out_though_its_successor_is_down() {
+    let root = TempDir::new().unwrap();
+    let mut judge = LocalJudge::start(root.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    judge.stop(0);
+    let any = || "127.0.0.1:0".to_owned();
+    let anywhere = Addresses { parties: any(), peers: any(), http: any() };
+    let [named, unnamed] = [(); 2].map(|()| Listeners::bind(&anywhere, None).unwrap());
+    let mut cluster = judge.cluster().clone();
+    let [earlier, later] = ["old", "new"].map(|data| {
+        let at = named.addresses().unwrap();
+        cluster.relocate(judge.operator(), 0, at, std::time::UNIX_EPOCH).unwrap();
+        Setup {
+            directory: cluster.clone().into(),
+            secrets: judge.secrets(0).clone(),
+            data: root.path().join(data),
+            log_retention_bytes: 1 << 20,
+        }
+    });
+    let pause = || tokio::time::sleep(Duration::from_millis(10));
+    let successor = Daemon::start(later, named).unwrap();
+    while successor.replica().query(Query::Overview).await.is_err() {
+        pause().await;
+    }
+    drop(successor);
+
+    let old = Daemon::start(earlier, unnamed).unwrap();
+    let answers_a_call = async || {
+        let call = stream::iter([<_>::default()]).boxed();
+        let answer =
+            old.replica().exchange(tollgate_judge::host::Caller::Operator, call).next().await;
+        !format!("{answer:?}").contains("another process has taken")
+    };
+    let shut_out = async {
+        while answers_a_call().await {
+            pause().await;
+        }
+    };
+    let shut_out = tokio::time::timeout(Duration::from_secs(60), shut_out).await;
+    assert!(shut_out.is_ok(), "it may yet vote");
+}

@@ -948,3 +948,66 @@ async fn a_replica_that_is_outvoted_over_undone_entries_says_that_they_are_undon
     let stopped = timeout(A_WHILE, hosts[b].replica.stopped()).await;
     assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
 }
+
+/// X30. Three old images part the histories within an epoch, so its peers' head is of that one too.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it calls itself deviant")]
+async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let images =
+        [a, b, c].map(|it| Start { log: hosts[it].log.after_power_cut(), ..Start::default() });
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    sleep(3 * SECOND).await;
+    hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+    sleep(3 * SECOND).await;
+    let [disk, ..] = [a, b, c].map(|it| hosts.kill(it));
+
+    let mut all = vec![];
+    for (id, image) in [a, b, c].into_iter().zip(images) {
+        all.push(hosts.start(id, image).await);
+    }
+    all.extend([d, e]);
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    sleep(2 * A_WHILE).await;
+    all[..2].iter().for_each(|&it| drop(hosts.kill(it)));
+    let mut rest = [all[2], d, e];
+    restart_with_short_logs(&mut hosts, &mut rest).await;
+    sleep(4 * A_WHILE).await;
+    restart_with_short_logs(&mut hosts, &mut rest).await;
+
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[&[a], &rest[..]].concat());
+    hosts.connect(&rest);
+    let why = timeout(6 * A_WHILE, hosts[a].replica.stopped()).await;
+    assert!(!matches!(why, Ok(Stopped::Deviant(_))), "it calls itself deviant");
+    assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+}
+
+/// X33. The third meets its last peer late, and the first then reaches nobody for a while.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is from before a restore")]
+async fn one_backup_that_is_restored_on_three_hosts_stops_no_replica() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let backup = hosts.backup(all[0]).await;
+    for process in &mut all[..3] {
+        *process = hosts.restore_one(*process, &backup).await;
+    }
+    for process in &mut all[3..] {
+        *process = hosts.wipe(*process).await;
+    }
+    let [a, _, c, _, e] = all;
+    hosts.connect(&all);
+    hosts.hide(c, e);
+    sleep(5 * SECOND).await;
+    hosts.connect(&all);
+    hosts.connect(&[a]);
+    hosts.assert_balance(&all[1..], 100).await;
+
+    hosts.connect(&all);
+    let stopped = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+    assert!(stopped.is_err(), "{stopped:?}");
+    hosts.assert_balance(&all, 100).await;
+}
