@@ -175,7 +175,7 @@ impl Comparison {
 
 /// The reason to stop, if a quorum made the head with the number of `own` in a later epoch. Heads
 /// outlast the entries that would rule out those of `own`.
-fn superseded(own: Head, theirs: &[Made]) -> Option<Stopped> {
+pub(crate) fn superseded(own: Head, theirs: &[Made]) -> Option<Stopped> {
     let later = theirs.iter().map(|it| it.head.filter(|head| head.epoch() > own.epoch()));
     outvoted(Some(own), later)?;
     Some(Stopped::Undone(format!("a later epoch has replaced its head at entry {}", own.index)))

@@ -10,15 +10,16 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::OnceCell;
 use tollgate_protocol::TERMS_PER_EPOCH;
 use tollgate_rules::Entry;
 
+use crate::comparison::superseded;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Pool};
-use crate::peer::{Peers, others};
+use crate::peer::{Peers, Wanted, others};
 use crate::raft::{self, Raft};
 use crate::state::{Command, Machine};
 use crate::ticker::most_in_flight_ms;
@@ -69,9 +70,26 @@ impl Contradictions {
         self.check(term, &[last]).await?;
         let (_, committed) = self.term_and_committed(term).await?;
         if committed != Position::default() && committed.epoch() < last.epoch() {
-            self.stop_if_undone(committed).await?;
+            let (by_logs, by_heads) = join(self.undoing(committed), self.undoing_of_head()).await;
+            if let Some(why) = by_logs.or(by_heads) {
+                self.halt.stop(why);
+            }
+            self.halt.check()?;
         }
         Ok(())
+    }
+
+    /// The reason to stop, if a later epoch has replaced the last head here. Peers that send a snapshot
+    /// may have purged the entries that would show it.
+    async fn undoing_of_head(&self) -> Option<Stopped> {
+        let own = {
+            let heads = self.machine.heads();
+            let heads = heads.borrow();
+            heads.from(heads.latest()).next()?.head
+        };
+        let wanted = Wanted { head: own.number, rows: None, checkpoint: None };
+        let answers = join_all(others(self.id).map(|peer| self.peers.hashes(peer, wanted))).await;
+        superseded(own, &Vec::from_iter(answers.into_iter().flatten()))
     }
 
     /// Only the leader of a later epoch can lack a committed entry, so the log is read only for such a `term`.

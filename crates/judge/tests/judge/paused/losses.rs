@@ -263,6 +263,35 @@ async fn a_replica_whose_entries_are_undone_takes_no_snapshot_in_their_place() {
     assert_eq!(hosts[a].reading("snapshots_installed"), 0);
 }
 
+/// X30. Only their heads still show what was undone.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_from_peers_that_have_purged_their_logs_and_restarted() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    sleep(3 * SECOND).await;
+    hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+    sleep(3 * SECOND).await;
+    let [disk, ..] = [a, b, c].map(|it| hosts.kill(it));
+
+    let mut rest = [hosts.start(c, copy).await, d, e];
+    hosts.connect(&rest);
+    sleep(SECOND).await;
+    hosts.vouch(rest[0], true).await.unwrap();
+    hosts.assert_balance(&rest, 100).await;
+    restart_with_short_logs(&mut hosts, &mut rest).await;
+    sleep(4 * A_WHILE).await;
+    restart_with_short_logs(&mut hosts, &mut rest).await;
+
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[&[a], &rest[..]].concat());
+    let why = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+    assert_eq!(hosts[a].reading("snapshots_installed"), 0, "it has written over them");
+    assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_false_vouch_of_which_the_operator_is_certain_begins_a_new_epoch() {
     let (hosts, [.., process]) = vouch_falsely(false).await;
