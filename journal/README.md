@@ -270,9 +270,10 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X27](bug-X27-killed-init.md) | A killed `init` left keys on which the next failed | No |
 | [X28](bug-X28-signatures-that-never-come.md) | A mirror waited two minutes for signatures that nobody could give | No |
 | [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | [Yes](../README.md#known-issues) |
-| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | No |
+| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](../README.md#known-issues) |
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |
+| [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

@@ -41,6 +41,24 @@ The relocation alone would shut out a process that the operator chose to keep af
 
 **Cost.** A process that is kept after a `replace`, or a newcomer that is started with the earlier file, is shut out if a peer then turns it away. It must be restarted with the new file.
 
+## Nobody turned them away while their successors were down
+
+**Found by** a tester of restores. Three paused replicas were replaced under their own names, and the judge was salvaged. The successors were then killed, and the old three woke.
+They reached both survivors and heard of the `replace`. After 3 s they confirmed a stake of 777, which the judge never got. That was 3 runs of 3, with no cut.
+
+**Cause.** A survivor turned a caller away only if another process answered at its address. With nobody there it said "unavailable", which counts as silence.
+
+**Fix** (`AddressBook::refusal_of_predecessor`). Each call now gives the serial under which its process started. A peer whose roster lists a later one refuses the call, with no call back.
+That roster shuts the caller out anyway, so a process that is its replica's latest is never refused by this.
+
+**Test.** judge `a_process_that_was_replaced_in_place_is_shut_out_though_its_successor_is_down` fails without it.
+
+**Cost.** One more header in each call between replicas. A release that does not know it behaves as before.
+
+**What held** before this change. With one successor up, the three confirmed nothing. Behind a cut they confirmed, as is known, and they stopped for good within 0.6 s of the heal.
+
+**Not tried.** By the tester's reading, a newcomer that started before a second `replace` of its address is shut out by one refusal, however much later that comes.
+
 ## What is left
 
 Three old replicas that hear nothing from the rest go on after those 3 s. What they confirm is lost. The same holds for three that were only cut off, or whose hosts hid the stall from both clocks, until gossip reaches them.

@@ -37,3 +37,14 @@ Two more pin what must stay: a backup that is ahead of every whole disk takes th
 The model can now restore one disk. It loses an entry if that disk stays a source after a barrier, and none as shipped. It has no epochs, so it does not cover the last two rows.
 
 **Cost.** None. As before, the restored disk's term is in the epoch after the backup's. A judge that is still in the backup's epoch moves into that one by an election, with nothing undone.
+
+## The attack on that fix
+
+A tester of restores did not break it. With real processes, 22 random rounds restored mixed backups on one to five hosts, with staggered, killed, paused and cut starts. About half then lost two or three disks.
+Nothing beyond the backup was lost, no loss was unannounced, and no judge stalled. Undone backups on a living judge stopped, sound ones joined, and the epoch stayed.
+The tester did find [X33](bug-X33-restored-on-three-hosts.md), which is older, and a gap in [X30](bug-X30-undone-or-outvoted.md).
+
+The model is as strict as it was: its 18 ordinary searches, and the four longer ones that finished, reach as many states as before.
+Its two new searches have three replicas, and drop every state in which the restored disk takes its epoch.
+
+**Not tried.** By reading, a backup may be ahead of a living judge in the same term, after [L3](bug-L3-advice-that-loses-data.md) or an accidental founding. If it joins by a barrier, it is whole at once with another history's log.

@@ -1,6 +1,6 @@
 # X30: a replica with undone entries said that its state was not the quorum's
 
-**Fixed.**
+**Fixed, but for [one narrow case](#what-is-left).**
 
 **Found by** a tester of the operator's tools.
 
@@ -25,4 +25,28 @@ The guide now says how to recognise a mirror that holds the old history, and wha
 
 **Test.** `a_replica_with_undone_entries_is_not_called_deviant_whatever_its_peers_did_since` fails without that.
 
-Such peers' head of that number may still be of the old epoch, if the histories part well before the new one begins. By reading, the replica then calls itself deviant, and only the guide protects the operator.
+## The attack on the first fix
+
+A tester of restores showed the same gap with real processes, in 3 clusters of 3. It also showed when three peers had had their disks changed, and an undone backup was then restored. With the second fix, both say that their entries are undone.
+
+The first fix held in 12 returns of 12 in which two peers' logs still reached back. Five true deviants, each with a balance changed in its memory, all stopped as deviants within 3.2 s.
+
+## A snapshot came before the comparison
+
+**Found by** running the tester's case again. The leader's snapshot was installed within the second that a comparison takes. The replica then stopped as undone, but its disk no longer held the undone entries, and it rejoined at its next start.
+
+**Cause.** The check before a snapshot asked only whether the peers' logs rule the entries out.
+
+**Fix.** It now also asks for their head with the number of the replica's last, and stops if three have the same one of a later epoch.
+
+**Test.** `nor_does_it_from_peers_that_have_purged_their_logs_and_restarted` fails without that.
+
+**Cost.** One more question to each peer before a snapshot of a later epoch. It goes out together with the other.
+
+## What is left
+
+Such peers' head of that number is still of the old epoch if the histories part well before the new one begins, as after [L3](bug-L3-advice-that-loses-data.md). The replica then calls itself deviant, or takes a snapshot in place of its undone entries.
+`so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch` is expected to fail.
+By reading, it also takes such a snapshot if fewer than three peers answer with that head. They keep their last 8,192, which is over two hours.
+
+One fix was considered and not built: to stop as undone whenever the quorum's head has another term or index. The state decides where heads fall, so a true deviant's may differ in that way too. It would then leave no `state/deviant`, and could be started again.
