@@ -85,7 +85,7 @@ pub(crate) async fn listen(
                 trip.handle_resting_pulse();
                 patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
                 vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
-                vigil.handle_pulse(pulse, router);
+                vigil.handle_pulse(pulse, trip.grace(), router);
                 line.forget_neglected(pulse.now, settings.response_window_ms);
             }
             Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
@@ -93,7 +93,7 @@ pub(crate) async fn listen(
                 trip.handle_quick_pulse();
                 // Only the stream that is as old as the line shows that its other streams live.
                 if Instant::now() < vigil.pulse_due_at {
-                    vigil.handle_pulse(pulse, router);
+                    vigil.handle_pulse(pulse, trip.grace(), router);
                 }
             }
             ack = acks.next() => {
@@ -108,13 +108,13 @@ pub(crate) async fn listen(
                 vigil.handle_word();
             }
             () = &mut timer => match vigil.handle_timer() {
-                DOUBTFUL_BEATS.. => router.handle_silence(replica),
+                missed if missed >= trip.doubtful_beats() => router.handle_silence(replica),
                 SUSPECT_BEATS.. if line.is_awaited() => router.want_witness(),
                 _ => {}
             },
             () = line.needed.notified() => vigil.handle_need(),
         }
-        line.is_silent.store(vigil.missed_beats >= DOUBTFUL_BEATS, Relaxed);
+        line.is_silent.store(vigil.missed_beats >= trip.doubtful_beats(), Relaxed);
         quick = match vigil.pace() {
             Pace::Quick => quick.or_else(|| {
                 trip.quick_asked_at = Some(Instant::now());
@@ -136,6 +136,8 @@ struct Trip {
     beat: Duration,
     /// The last two. The lesser counts, since one may have met a pause.
     samples: [Duration; 2],
+    /// The least of all, the dial's included.
+    least: Duration,
     /// When each stream was asked for, until its first pulse.
     resting_asked_at: Option<Instant>,
     quick_asked_at: Option<Instant>,
@@ -143,8 +145,9 @@ struct Trip {
 
 impl Trip {
     fn new(dial_time: Duration, beat: Duration) -> Self {
-        let samples = [Duration::ZERO, dial_time / 2];
-        Self { beat, samples, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
+        let least = dial_time / 2;
+        let samples = [Duration::ZERO, least];
+        Self { beat, samples, least, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
     }
 
     fn handle_resting_pulse(&mut self) {
@@ -160,6 +163,7 @@ impl Trip {
     fn sample(&mut self, asked_at: Option<Instant>) {
         if let Some(asked_at) = asked_at {
             self.samples = [self.samples[1], asked_at.elapsed()];
+            self.least = self.least.min(self.samples[1]);
         }
     }
 
@@ -167,6 +171,17 @@ impl Trip {
     fn if_slow(&self) -> Option<Duration> {
         let trip = self.samples[0].min(self.samples[1]).min(LONGEST_TRIP);
         (trip > SUSPECT_BEATS * self.beat).then_some(trip)
+    }
+
+    /// How much later than usual any word may come, since TCP can hold it back for a round trip.
+    /// A line that has ever been quick gets none, or a replica could earn it by pausing twice.
+    fn grace(&self) -> Duration {
+        let trip = self.if_slow().filter(|_| self.least > SUSPECT_BEATS * self.beat);
+        trip.unwrap_or_default()
+    }
+
+    fn doubtful_beats(&self) -> u32 {
+        DOUBTFUL_BEATS + self.grace().div_duration_f32(self.beat).ceil() as u32
     }
 
     fn quick_pulses_due_at(&self) -> Option<Instant> {
@@ -260,12 +275,13 @@ impl<'a> Vigil<'a> {
         if self.quick_pulses > 0 || self.line.keeps_time() { Pace::Quick } else { Pace::Resting }
     }
 
-    fn handle_pulse(&mut self, pulse: Pulse, router: &Router) {
+    fn handle_pulse(&mut self, pulse: Pulse, grace: Duration, router: &Router) {
         // The two streams may overtake each other.
         let is_overtaken = self.pace() == Pace::Quick && (pulse.term, pulse.now) < self.latest;
         if !is_overtaken || pulse.leader.is_none() {
             self.latest = (pulse.term, pulse.now);
-            let lag_ms = pulse.lag_ms.max(self.timekeeping.handle_pulse(pulse, router));
+            let behind_ms = self.timekeeping.handle_pulse(pulse, router);
+            let lag_ms = pulse.lag_ms.max(behind_ms.saturating_sub(grace.as_millis() as u64));
             router.handle_pulse(self.line, Pulse { lag_ms, ..pulse });
         }
         let is_late = self.quick_pulses > 0 && self.line.is_awaited();

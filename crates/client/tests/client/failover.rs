@@ -223,6 +223,28 @@ async fn a_line_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_t
     assert_eq!(party.client().standings()[home.unwrap()], Standing::Unreachable);
 }
 
+/// W55. Pulses that TCP has held back come late, and tell an old time.
+#[tokio::test(start_paused = true)]
+async fn a_line_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_trip_late() {
+    let trip = Duration::from_millis(2500);
+    for is_silent in [true, false] {
+        let (stage, party) = open_on_a_slow_link(trip).await;
+        party.client().watch_all_replicas();
+        let _clock = party.client().clock();
+        sleep(Duration::from_secs(30)).await;
+        let (began, now) = (Instant::now(), stage.now());
+        stage.edit(|script| match is_silent {
+            true => script.frozen = vec![1],
+            false => script.stopped = Some((1, now)),
+        });
+        while party.client().standings()[1] == Standing::Follower && began.elapsed() < 3 * trip {
+            sleep(ROUND_TRIP).await;
+        }
+        let (took, least) = (began.elapsed(), trip + Duration::from_millis(400));
+        assert!((least..3 * trip).contains(&took), "passed over after {took:?}");
+    }
+}
+
 /// W54. That takes two calls in a row, which outlast the response window.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {
