@@ -215,7 +215,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
 | [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | [Yes](../README.md#known-issues) |
 | [W54](bug-W54-start-on-a-slow-link.md) | On a slow link a watcher with a bookmark never finished its start | No |
-| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | No |
+| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [Yes](../README.md#known-issues) |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |

@@ -32,3 +32,17 @@ A party with one sound line dropped every slow call, so on such a link it never 
 So a party that is served may also have two calls under way to a replica that it wants.
 
 That tester also found [W54](bug-W54-start-on-a-slow-link.md) and [W55](bug-W55-doubt-on-a-slow-link.md).
+
+## A third tester's attack
+
+The gateway held: at 1.2 and 1.5 s it served 50 purchases of 50, the slowest in 8.1 s. `verify --challenge` won every game up to 1.5 s. At 1.7 and 2.5 s it gave up in five tries of six, before anything was at risk.
+
+**Cause.** A command waited 15 s for two replicas' word. That is two connections in a row, and a read after each.
+
+**Fix.** `verify` and `answer` wait 15 s for their first connection. Two replicas' word then gets 15 s, and twice the time that this connection took. So a judge that is out of reach is given up as soon as before.
+To give that time to the first such read alone was not enough, since the second line may be closed again before the transcript is read.
+
+**Test.** tollgate `a_buyer_on_a_slow_link_gets_two_replicas_word_of_an_answer_and_its_transcript` has round trips of 1.7, 2.5 and 4 s, and fails without the fix.
+
+**The tester's case again.** It won two games of two at 1.7 s, and five of five at 2.5 s, in about 100 s each. Two of those five commands were ended by the script's limit of 100 s, after the verdict.
+In one run at 2.5 s with half of the fix, the command won its game, and then gave up waiting for its unstaking. It said that the credits might still be staked. That wait is still 15 s, and why it ran out was not traced.

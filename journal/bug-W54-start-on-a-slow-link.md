@@ -13,3 +13,5 @@
 **Test.** client `a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place` fails without the fix.
 
 **Cost.** A second stuck replica is waited for longer than the first. A start on such a link is still slow: see [W55](bug-W55-doubt-on-a-slow-link.md).
+
+**A tester's attack.** The fix held: in the first case the watcher was ready in 30 s. It then spent its allowance, which is W55.

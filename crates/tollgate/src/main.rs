@@ -9,6 +9,8 @@ mod device;
 mod duel;
 mod engine;
 mod explorer;
+#[cfg(test)]
+mod far_judge;
 mod gateway;
 mod hooks;
 mod judge;

@@ -60,6 +60,11 @@ impl Obligations {
         Err(WouldAbandon { model: model.name.clone(), left, advice })
     }
 
+    /// Whether anything is open. It takes one read, where the words for it take three.
+    pub async fn is_any_open(&self) -> bool {
+        !self.read().await.is_empty()
+    }
+
     /// All that is open, in words, unless nothing is.
     pub async fn open(&self) -> Option<String> {
         match &self.read().await[..] {

@@ -55,8 +55,8 @@ pub async fn fitness(
 pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, probes: &Probes) {
     let (client, key) = (party.client(), party.key());
     loop {
-        let min_stake = client.overview().await.terms.min_stake;
-        let account = client.account(key).await;
+        let (overview, account) = tokio::join!(client.overview(), client.account(key));
+        let min_stake = overview.terms.min_stake;
         let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
         let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
         let kept = credits.percent(kept_percent).min(credits - min_stake.min(credits));

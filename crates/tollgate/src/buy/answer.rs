@@ -15,7 +15,7 @@ use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
 use super::{Place, evidence, look_up};
 use crate::output::{Output, harmless, rough_span};
-use crate::patience::patiently;
+use crate::patience::{patience_for_two, patiently};
 
 /// An answer may have thousands of games, and nearly all take the same course.
 const STORIES: usize = 8;
@@ -113,7 +113,7 @@ fn id_or_number(text: &str) -> Result<AnswerRef, &'static str> {
 
 impl Report {
     pub async fn of(client: &Client, place: &Place, answer: AnswerRef) -> anyhow::Result<Self> {
-        let (view, manifest) = look_up(client, answer).await?;
+        let (view, manifest) = look_up(client, answer, patience_for_two(client).await?).await?;
         let id = view.receipt.id;
         let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
         let transcript = patiently(client.transcripts_of(vec![receipt.answer])).await?.pop();

@@ -16,7 +16,7 @@ use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
 use super::challenge::challenge;
 use super::{Place, deviation, evidence, look_up};
 use crate::output::Output;
-use crate::patience::patiently;
+use crate::patience::{patience_for_two, within};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -88,8 +88,9 @@ async fn verify(
     has_agreed: &Cell<bool>,
     output: Output,
 ) -> anyhow::Result<Report> {
-    let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
-    let transcript = patiently(client.agreed_transcript(view.receipt.answer)).await?;
+    let patience = patience_for_two(client).await?;
+    let (view, manifest) = look_up(client, AnswerRef::Id(id), patience).await?;
+    let transcript = within(patience, client.agreed_transcript(view.receipt.answer)).await?;
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
     let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));
@@ -155,5 +156,40 @@ impl fmt::Display for Report {
             write!(f, " Add --challenge to overturn it.")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::far_judge::{FarJudge, landmark};
+
+    /// That judge has pruned its transcripts, so the command ends once two replicas have said so.
+    async fn error_at(trip: Duration) -> String {
+        let (place, subject) = (Place { dir: PathBuf::new() }, PathBuf::new());
+        let args = Args { place, subject, model: None, challenge: true, key: None };
+        let client = FarJudge::connect(trip);
+        let report = verify(&client, landmark(0).id, &args, &Cell::new(true), Output::Text).await;
+        report.err().unwrap().to_string()
+    }
+
+    /// W50.
+    #[tokio::test(start_paused = true)]
+    async fn a_buyer_on_a_slow_link_gets_two_replicas_word_of_an_answer_and_its_transcript() {
+        for trip in [1700, 2500, 4000].map(Duration::from_millis) {
+            let error = error_at(trip).await;
+            assert!(error.contains("has dropped its tokens"), "at {trip:?}: {error}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_judge_that_is_out_of_reach_is_given_up_as_soon_as_by_any_command() {
+        let began = Instant::now();
+        assert!(error_at(Duration::from_secs(3600)).await.contains("does not answer"));
+        assert_eq!(began.elapsed().as_secs(), 15);
     }
 }

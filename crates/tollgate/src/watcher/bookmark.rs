@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use tollgate_advocate::thread_time;
 use tollgate_client::{Client, Landmark};
@@ -131,14 +132,10 @@ impl Bookmark {
     /// Forgets what it has found if the judge has lost any of those answers, which a watcher that was
     /// down cannot have noticed. From now on it saves the landmarks of `client`.
     pub async fn held_to(mut self, client: &Client) -> Self {
-        let mut holds = true;
-        for &landmark in &self.found.landmarks {
-            holds = holds && client.still_has(landmark).await;
-        }
-        if let Some(place) = self.found.place {
-            holds = holds && client.still_has_place(place).await;
-        }
-        if !holds {
+        let landmarks = join_all(self.found.landmarks.iter().map(|&it| client.still_has(it)));
+        let place = OptionFuture::from(self.found.place.map(|it| client.still_has_place(it)));
+        let (has_landmarks, has_place) = tokio::join!(landmarks, place);
+        if has_landmarks.contains(&false) || has_place == Some(false) {
             tracing::warn!(
                 "the judge has lost answers that its bookmark had passed, or their verdicts; \
                  checking every open answer again"
@@ -293,6 +290,13 @@ impl Bookmark {
         let Some(file) = &self.file else { return Ok(()) };
         let _writing = self.writing.lock().expect("no holder panics");
         self.write(file, mark.clone())
+    }
+
+    /// Saves what a life would that had come to `frontier`.
+    #[cfg(test)]
+    pub fn save_at(&self, frontier: AnswerNo, landmarks: &[Landmark], place: Cursor) {
+        let landmarks = landmarks.iter().copied().collect();
+        self.save(&Mark { landmarks, place: Some(place), ..self.mark(frontier) }).unwrap();
     }
 
     /// Finds may have been put back since `mark` was made.

@@ -7,7 +7,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -19,7 +19,8 @@ use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party};
 use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Refusal, Side, Speed, Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Side, Speed, Status,
+    Transcript,
 };
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -133,25 +134,10 @@ async fn start(
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
     let (model, manifest) = load(&client, args.model).await?;
-    let watch = Watch {
-        cluster: client.cluster(),
-        epoch: client.epoch().expect("the judge has answered"),
-        model: manifest.root(),
-        key: party.key(),
-        share: args.share,
-    };
-    let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), watch)?.held_to(&client).await);
-    let catalog = tollgate_catalog::Catalog::from_env();
-    if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
-        disown_finds_now(&bookmark);
-    }
-    let obligations =
-        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
-    // First, so that no audit can come after the check.
-    seat::leave_others(&party, manifest.root()).await?;
-    obligations.check(&manifest, args.share == 0.0).await?;
+    let (bookmark, obligations) =
+        check_last_life(&party, &manifest, has_file, args.data.as_deref(), args.share).await?;
 
-    let has_duties = async || obligations.open().await.is_some();
+    let has_duties = async || obligations.is_any_open().await;
     let opened = args.hardware.open(model.clone(), &manifest, has_duties, probes).await;
     // The last life may have made its finds on what has now failed its test.
     if !opened.as_ref().is_ok_and(|(engine, _)| engine.device_failure().is_none()) {
@@ -232,6 +218,39 @@ async fn start(
         }
     };
     Ok((obligations, seat, watching))
+}
+
+/// Holds the bookmark to the judge's log, and refuses a start that would abandon games on another model.
+/// Neither depends on the other, and games wait for both, so their reads are made together.
+async fn check_last_life(
+    party: &Party,
+    manifest: &Manifest,
+    has_file: bool,
+    data: Option<&Path>,
+    share: f64,
+) -> anyhow::Result<(Arc<Bookmark>, Obligations)> {
+    let client = party.client();
+    let watch = Watch {
+        cluster: client.cluster(),
+        epoch: client.epoch().expect("the judge has answered"),
+        model: manifest.root(),
+        key: party.key(),
+        share,
+    };
+    let bookmark = Bookmark::open(data, watch)?;
+    let obligations =
+        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    let (bookmark, may_start) = tokio::join!(bookmark.held_to(client), async {
+        // First, so that no audit can come after the check.
+        seat::leave_others(party, manifest.root()).await?;
+        anyhow::Ok(obligations.check(manifest, share == 0.0).await?)
+    });
+    let catalog = tollgate_catalog::Catalog::from_env();
+    if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
+        disown_finds_now(&bookmark);
+    }
+    may_start?;
+    Ok((Arc::new(bookmark), obligations))
 }
 
 /// Challenges what earlier lives found wrong, with no replay. They had begun to, so this risks nothing that
