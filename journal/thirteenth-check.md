@@ -27,3 +27,7 @@ W46 and T10 were only read. No attack was shown to reach the changes for W51 and
 **The saved `money` does not know [W27's rule](bug-W27-two-audits.md),** by which a pass is repaid when its answer falls. In `chaos` it was off by 8 credits, which were exactly five such passes. The project's `money` holds on that record.
 
 In the last two whole sets, 69 of 31,981 and 102 of 44,579 purchases were paid twice after a retry with no key. Both checks excuse that as [W22](bug-W22-refused-and-charged.md), and they were not traced one by one.
+
+## The simulator
+
+At `3b418d1e`, 3,500 fresh runs from seed 880,000,000 had no wrong verdict and lost nothing. Two broke the bound on a freeze ([X34](bug-X34-two-more-freezes.md)). Before that, 1,350 from 770,000,000 had no failure.

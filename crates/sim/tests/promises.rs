@@ -175,3 +175,23 @@ fn log_time_keeps_its_pace_through_two_elections_among_three_replicas() {
     let summary = campaign.conduct(|_, _| {}).unwrap();
     assert_holds_through(&summary, &[]);
 }
+
+fn assert_seed_holds(seed: u64) {
+    let threads = NonZeroUsize::MIN;
+    let campaign = Campaign { seed, runs: 1, kind: None, threads, stops_early: true };
+    assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[]);
+}
+
+/// Known issue X34.
+#[test]
+#[should_panic(expected = "log time has gained under a second")]
+fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
+    assert_seed_holds(880_000_153);
+}
+
+/// Known issue X34.
+#[test]
+#[should_panic(expected = "log time has gained under a second")]
+fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {
+    assert_seed_holds(880_000_664);
+}
