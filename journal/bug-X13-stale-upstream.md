@@ -50,3 +50,25 @@ It does not check the signatures on the old epoch's heads in that stretch, so it
 **Fix.** A head of a later epoch is later, whatever its index, and one from before the mirror's own epoch does not count. So `signed` can fall at a restore.
 
 **Test.** `what_was_signed_and_undone_does_not_count_as_lag` failed without it.
+
+## A mirror that was paused
+
+**How it showed.** A mirror was frozen through a salvage, at which its upstream stopped. It woke, took the undone entries, showed a balance of 300 where the judge had 21, and stopped for good. A tester saw that in 11 mirrors of 12.
+
+**Cause.** The upstream's heads and entries had waited in the socket, so nothing timed out. The mirror never turned to its upstream anew, and so never asked for the epoch.
+
+**Fix.** If a stretch from the upstream is complete 5 s or more after the one before, the mirror asks for the present epoch before it keeps it. It discards a stretch that ends in an earlier one.
+
+**Test.** `nor_does_one_that_was_paused` failed without it.
+
+**Cost.** Nothing while heads come each second. After such a gap, a mirror that cannot reach three replicas waits 5 s more. One that was paused through a new epoch needs one source with all the entries up to that epoch, like one that was restarted.
+
+## What is left
+
+In both cases the mirror ends as if it had verified those entries before they were undone. It stops and warns once it hears the new epoch, and the operator must start another.
+
+- **A mirror that reaches fewer than three replicas** follows a stale upstream as it is. To wait for three would halt every mirror that can reach only a relay.
+  To believe fewer would let one replica name an epoch that never comes. Test: `nor_does_one_that_reaches_only_two_replicas`.
+- **A mirror that is behind its upstream** when the new epoch begins goes on through the backlog, as long as no stretch takes 5 s. Test: `nor_does_one_that_is_behind_its_upstream_at_the_salvage`.
+  The same goes for a pause that begins while the mirror asks for the epoch, or that its monotonic clock does not count, as when the host is suspended.
+  To ask on a timer was not tried. After a new epoch that undid nothing, the whole backlog would have to come as one stretch, and one of over 2 GiB would stop a sound mirror.

@@ -25,3 +25,15 @@ Fixed.
 **Tests.** `an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verified` and `it_has_every_account_though_they_take_several_flushes` failed without it.
 
 **Cost.** A stopped mirror does the work of any other at its start, and fails like any other if its log is damaged.
+
+## A mirror that was down during the restore
+
+**How it showed.** A mirror had verified entry 467 and was shut down. After a restore it started, proved the fork and stopped, and now said that it had verified 203. A new archive ended there, and a final answer was pending again. A tester found it.
+
+**Cause.** At a start the log is run again from the last checkpoint. The mirror found the fork on the way, and saved how far it had got by then.
+
+**Fix.** A mirror runs all the log that it started with before it judges the heads that it hears, or stops for a lower epoch. Wrong signatures in that log itself are still charged at once.
+
+**Test.** `so_it_has_if_the_mirror_was_down_during_the_restore` failed without it. The wait before a stop for a lower epoch has no test.
+
+**Cost.** After a start, a fork or a dissenting replica is reported later, by the time that the stored log takes to run.

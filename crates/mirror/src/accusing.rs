@@ -66,6 +66,9 @@ pub async fn charge_forgery(parts: &Parts, index: u64, why: &Refusal) -> io::Res
 
 /// The heads that the tally has, that the mirror has got as far as, and that it has not made.
 fn take_wrong_heads(parts: &Parts) -> Signatures {
+    if !parts.has_run_stored_log() {
+        return vec![];
+    }
     let mut votes = vec![];
     parts.tally.send_if_modified(|tally| {
         votes = tally.take_up_to(parts.learner.latest_head());

@@ -17,7 +17,7 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
 use crate::parts::Parts;
-use crate::sources::{Patience, Source, Sources};
+use crate::sources::{Patience, SILENCE, Source, Sources};
 use crate::stretch::Stretch;
 use crate::{QUORUM, accusing, snapshots};
 
@@ -84,11 +84,11 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
         if sources.has_upstream && turn == 0 {
             require_present_epoch(parts, sources).await;
         }
-        let mut miss = follow(parts, source, until).await?;
+        let mut miss = follow(parts, sources, source, until).await?;
         let fell_back = miss.is_none();
         if fell_back {
             require_present_epoch(parts, sources).await;
-            miss = follow(parts, &sources.all[0], None).await?;
+            miss = follow(parts, sources, &sources.all[0], None).await?;
         }
         if parts.tip() != before {
             dead_end = DeadEnd::default();
@@ -132,6 +132,10 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
 async fn require_present_epoch(parts: &Parts, sources: &Sources) {
     // An answer from before a long wait would be stale.
     next_target(parts, &parts.tip()).await;
+    ask_for_epoch(parts, sources).await;
+}
+
+async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
     if let Some(epoch) = sources.present_epoch(parts).await {
         let tip = parts.tip();
         parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
@@ -147,6 +151,7 @@ pub async fn mind_epoch(parts: &Parts, sources: &Sources) -> io::Result<()> {
         sleep(RESTORE_PATIENCE / 2).await;
         let is_lower = tip.epoch() > 0
             && parts.tip() == tip
+            && parts.has_run_stored_log()
             && sources.working_epoch(parts).await.is_some_and(|epoch| epoch < tip.epoch());
         // Twice, since a replica names a deposed leader for a moment.
         if is_lower && was_lower {
@@ -159,14 +164,16 @@ pub async fn mind_epoch(parts: &Parts, sources: &Sources) -> io::Result<()> {
 /// Takes stretches from `source` until it misses one, or `until` has passed.
 async fn follow(
     parts: &Parts,
+    sources: &Sources,
     source: &Source,
     until: Option<Instant>,
 ) -> io::Result<Option<Miss>> {
-    let mut reader = None;
+    let mut connection = None;
+    let mut fetched_at = Instant::now();
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
         let target = next_target(parts, &tip).await;
-        let reader = reader.get_or_insert_with(|| Reader {
+        let reader = connection.get_or_insert_with(|| Reader {
             stream: source.read(LogRequest::Entries { after: tip.index }),
             records: VecDeque::new(),
             patience: Patience::new(PATIENCE),
@@ -175,6 +182,16 @@ async fn follow(
         let mut stretch = Stretch::after(parts, &tip);
         if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body).await? {
             return stretch.discard().await.map(|()| Some(miss));
+        }
+        // A mirror that was paused finds its upstream's heads and entries waiting, however old they are.
+        if sources.is_upstream(source) && fetched_at.elapsed() >= SILENCE {
+            ask_for_epoch(parts, sources).await;
+        }
+        fetched_at = Instant::now();
+        if target[0].body.epoch() < parts.tally.borrow().least_epoch() {
+            stretch.discard().await?;
+            connection = None;
+            continue;
         }
         stretch.keep(&target).await?;
         parts.host.log.sync().await?;

@@ -28,6 +28,8 @@ pub struct Parts {
     pub log: Log,
     /// The end of the log's last stretch. Only what it says of the log is known to be right.
     pub tip: watch::Sender<Head>,
+    /// The index of the tip when the mirror started.
+    stored_index: u64,
     /// Held while the base changes, or is copied with the log that follows it.
     pub base: Mutex<Base>,
     /// The base's signatures, for those who must not wait for that.
@@ -73,6 +75,7 @@ impl Parts {
             learner,
             log,
             tip: watch::Sender::new(tip),
+            stored_index: tip.index,
             base_signatures: watch::Sender::default(),
             base: base.clone().into(),
             tally: watch::Sender::new(tally),
@@ -112,6 +115,12 @@ impl Parts {
 
     pub fn tip(&self) -> Head {
         *self.tip.borrow()
+    }
+
+    /// Whether it has run all the log that it started with. Until then, it may say that it has
+    /// verified less than it had, and to stop would make that last.
+    pub fn has_run_stored_log(&self) -> bool {
+        self.learner.applied() >= self.stored_index
     }
 
     pub fn note_verified(&self, head: &Head) {

@@ -20,7 +20,7 @@ use crate::parts::Parts;
 use crate::tally::Vote;
 
 /// Heads come once a second, unless log time stands still.
-const SILENCE: Duration = Duration::from_secs(5);
+pub const SILENCE: Duration = Duration::from_secs(5);
 /// A replica sends its first pulse at once.
 const FIRST_PULSE: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
@@ -89,6 +89,10 @@ impl Sources {
             }
         };
         timeout(SILENCE, agreeing).await.ok()?
+    }
+
+    pub fn is_upstream(&self, source: &Source) -> bool {
+        self.has_upstream && source.no == 0
     }
 
     pub fn replicas(&self) -> &[Source] {

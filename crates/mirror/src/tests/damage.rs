@@ -16,6 +16,7 @@ use tollgate_wire::{Dial, Judge, LogPart};
 
 use super::judge::{Script, Scripted, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
+use crate::sources::SILENCE;
 use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
 use crate::{Kind, QUORUM, Status};
 
@@ -250,6 +251,52 @@ async fn nor_does_one_that_was_cut_off() {
     assert_follows(&mirror, &judge).await;
 }
 
+/// X13. The upstream's connection lasts, and what it has sent is the first thing that the mirror reads.
+#[tokio::test]
+async fn nor_does_one_that_was_paused() {
+    let (lost, judge) = salvaged().await;
+    let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
+    let (seen, mirror) = early(line).await;
+    upstream.edit(|script| script.signed[0].append(&mut stale(&lost).signed[0]));
+    upstream.edit(|script| script.records = stale(&lost).records);
+    seen.script.send_replace(Script { boots: 1, ..judge.script.borrow().clone() });
+    // The mirror's tasks run on this thread.
+    std::thread::sleep(SILENCE);
+    assert_follows(&mirror, &judge).await;
+}
+
+/// X13, which is open.
+#[tokio::test]
+#[should_panic(expected = "it has taken the undone log")]
+async fn nor_does_one_that_reaches_only_two_replicas() {
+    let (lost, judge) = salvaged().await;
+    let (_stale, upstream) = upstream_with(stale(&lost)).await;
+    let data = early(None).await.1.kill().await;
+    judge.edit(|script| script.down = 0..3);
+    let mirror = Running::start_in(data, &judge, upstream).await;
+    let _ = timeout(20 * SILENCE, mirror.until(|it| it.verified > 6)).await;
+    judge.edit(|script| script.down = 0..0);
+    assert_follows(&mirror, &judge).await;
+}
+
+/// X13, which is open. The mirror has its upstream's heads, and the entries are on their way.
+#[tokio::test]
+#[should_panic(expected = "it has taken the undone log")]
+async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
+    // A mirror that a busy machine holds up asks for the epoch, and is right by chance.
+    for _ in 0..10 {
+        let (lost, judge) = salvaged().await;
+        let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
+        let (seen, mirror) = early(line).await;
+        upstream.edit(|script| script.signed[0].append(&mut stale(&lost).signed[0]));
+        let (mut tally, last) = (mirror.mirror.parts.tally.subscribe(), lost.last_head());
+        tally.wait_for(|it| it.signatures_on(&last).len() >= QUORUM).await.map(drop).unwrap();
+        seen.script.send_replace(Script { boots: 1, ..judge.script.borrow().clone() });
+        upstream.edit(|script| script.records = stale(&lost).records);
+        assert_follows(&mirror, &judge).await;
+    }
+}
+
 /// X13.
 #[tokio::test]
 async fn a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in() {
@@ -355,6 +402,25 @@ async fn an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verifi
     (&mut mirror.task).await.unwrap();
     assert_eq!(Archive::open(mirror.data.path()).unwrap().head.last_entry, before.verified);
     assert_eq!(mirror.mirror.status().borrow().verified, before.verified);
+}
+
+/// X20. The mirror hears of the fork while it runs its log again from the last checkpoint.
+#[tokio::test]
+async fn so_it_has_if_the_mirror_was_down_during_the_restore() {
+    let (lost, mut judge) = (Scripted::after(40).await, Scripted::after(1).await);
+    let mirror = Running::start(&lost).await;
+    let before = mirror.until_level_with(&lost).await;
+    let data = mirror.kill().await;
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    let mirror = Running::start_in(data, &judge, None).await;
+    assert_eq!(mirror.until(|it| it.stopped).await.verified, before.verified);
+    mirror.evidence().await;
+    let data = mirror.kill().await;
+    remove_archive(&data);
+    let mut mirror = Running::start_in(data, &judge, None).await;
+    (&mut mirror.task).await.unwrap();
+    assert_eq!(Archive::open(mirror.data.path()).unwrap().head.last_entry, before.verified);
 }
 
 /// X20.
