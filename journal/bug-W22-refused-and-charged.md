@@ -293,3 +293,12 @@ Wipes in quick succession gave 8 and 8. Wipes eight seconds apart gave no such p
 
 No third design can do better. That test and `a_retry_with_no_key_pays_once_though_its_gateway_has_lost_its_disk`, which is expected to fail, give the second gateway the same flags, keys, log and request, and need opposite things of it.
 A name in the nonce does not help. An address or a host's name may be a twin's too, as `127.0.0.1:8400` is, and a name that is surely unique must be kept somewhere, which is then a disk that was not lost. The cache can be put there.
+
+## An attack on those mends
+
+Nobody paid twice or got another's answer in 26,739 answers, through hand-overs, kills, pauses and a want of files. The tester found two smaller faults.
+
+- A purchase that had gone to a twin and back was remembered twice. If two requests took one entry each, the second got 503 `stopping` for as long as the first ran, and so did every later one. An entry is now dropped if a request here has its lock.
+  `a_purchase_that_is_remembered_twice_keeps_no_second_request_waiting` fails without that. `gateways_that_share_a_cache_never_give_two_requests_one_purchase` had been made to retry that 503, and no longer does.
+- With more users than an eighth of its files, a gateway gave out more places than it had files for, and left some orders unsaved. A quarter of the files now bounds all places together. With more users than that, one can find none.
+  `so_they_do_with_any_number_of_users_and_each_has_a_place_if_there_are_enough` fails without that.

@@ -37,3 +37,5 @@ That is 3 and 4% less, among runs that differed by a factor of four or more. An 
 On a busy one, a test of several threads may do part of its work on one.
 
 **The limit.** A machine that is too busy for one thread still loses its buyers.
+
+**A tester's attack.** 129 runs on three models, at 1 to 32 threads, with busy loops and 3,413 pauses, gave the roots and tokens of one thread, and none hung. By reading, a long pause in mid-wait leaves the work on one thread for as long again.

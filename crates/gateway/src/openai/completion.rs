@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollgate_catalog::{Decoder, TextError, Tokenizer};
@@ -19,6 +19,7 @@ use tollgate_vm::MAX_STOP_TOKENS;
 use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::logprobs::Echo;
+use super::places::Place;
 use super::prospect::UnderWay;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
@@ -72,7 +73,7 @@ impl Completion {
         Input { prompt, steering }: Input,
         user: Identity,
         dispatch: Arc<Dispatch>,
-        permit: OwnedSemaphorePermit,
+        permit: Place,
     ) -> Result<Self, ApiError> {
         let (endpoint, ticket) = (request.endpoint, &dispatch.ticket);
         let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
@@ -276,7 +277,7 @@ async fn buy(
     purchase: Purchase<Lottery>,
     is_retry: bool,
     buying: UnderWay,
-    _permit: OwnedSemaphorePermit,
+    _permit: Place,
 ) -> (AnswerId, Result<Bought, Failure>) {
     let (buyer, user) = (&gateway.buyer, purchase.user.key());
     let (id, result) = buyer.make(purchase, is_retry).await;

@@ -31,7 +31,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tokio::sync::OwnedSemaphorePermit;
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Tab};
@@ -43,7 +42,7 @@ use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};
 use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
-use self::places::Places;
+use self::places::{Place, Places};
 use self::request::{Endpoint, Request};
 use self::turns::Turns;
 use crate::buyer::{Bought, Buyer, Failure};
@@ -173,7 +172,7 @@ impl Gateway {
     }
 
     /// A place among the requests under way.
-    fn admit(&self, user: PartyKey) -> Result<OwnedSemaphorePermit, ApiError> {
+    fn admit(&self, user: PartyKey) -> Result<Place, ApiError> {
         let full = || ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
         self.places.take(user).ok_or_else(full)
     }

@@ -65,6 +65,8 @@ struct State {
     /// The requests that are not yet matched: each one's user, when it came on that count, and its number.
     waiting: BTreeSet<Arrival>,
     arrivals: u64,
+    /// The locks that requests here have taken on purchases that were remembered.
+    holds: BTreeMap<Nonce, Weak<Hold>>,
 }
 
 #[derive(Debug)]
@@ -243,6 +245,7 @@ impl Nonces {
             unmatched_at_s: BTreeMap::new(),
             waiting: BTreeSet::new(),
             arrivals: 0,
+            holds: BTreeMap::new(),
         })))
     }
 
@@ -428,12 +431,20 @@ impl Ticket {
         let Some((path, hold)) = self.file() else { return Outcome::Taken };
         let state = self.open.lock().as_ref().expect("it has a file").state.clone();
         let may_move = !state.lock().is_stopping;
-        let outcome = self.prospect.custody.clone().take(path, may_move, hold).await;
-        if outcome == Outcome::Taken {
-            // It may be remembered from before it went to another gateway too. To forget that would remove its file.
-            while state.lock().take(|it| it.nonce == self.nonce).is_some() {}
+        let outcome = self.prospect.custody.clone().take(path, may_move, hold.clone()).await;
+        let mut state = state.lock();
+        state.holds.retain(|_, hold| hold.strong_count() > 0);
+        match outcome {
+            Outcome::Taken => {
+                state.holds.insert(self.nonce, hold);
+                // It may be remembered from before it went to another gateway too. To forget that would remove its file.
+                while state.take(|it| it.nonce == self.nonce).is_some() {}
+                outcome
+            }
+            // It was remembered twice. The request that has it will remember it again if it fails.
+            Outcome::Held if state.holds.contains_key(&self.nonce) => Outcome::Gone,
+            _ => outcome,
         }
-        outcome
     }
 
     /// The client has been sent how the purchase ended, so the same request again means a new one.
@@ -836,6 +847,21 @@ mod tests {
         assert!(!request(&next, &ann, b"hi").await.is_retry, "two requests have one answer");
     }
 
+    /// W22. Each of two requests has taken one of its two entries before either has the lock.
+    #[tokio::test]
+    async fn a_purchase_that_is_remembered_twice_keeps_no_second_request_waiting() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        drop(ordered(&first, &ann, b"hi").await);
+        drop(ordered(&other, &ann, b"hi").await);
+        first.look_beside(ann.key(), fingerprint(&ann, b"hi")).await.unwrap();
+        let mut tickets = [(); 2].map(|()| first.ticket(&ann, None, b"hi"));
+        tickets.sort_by_key(|it| it.prospect.custody.found_at.is_none());
+        let [found, stale] = tickets;
+        assert_eq!(found.nonce, stale.nonce);
+        assert_eq!((found.lock().await, stale.lock().await), (Outcome::Taken, Outcome::Gone));
+    }
+
     /// A purchase whose order has gone out.
     async fn ordered(gateway: &Nonces, user: &Identity, body: &[u8]) -> Ticket {
         let ticket = request(gateway, user, body).await;
@@ -1048,12 +1074,7 @@ mod tests {
                     let gateway = &gateways[step % 3];
                     drop(gateway.take(&ann, None, b"hi").now_or_never());
                     drop(try_request(gateway, &ann, b"hi").now_or_never());
-                    // A purchase that is remembered twice may be locked by another request here.
-                    let mut ticket = loop {
-                        if let Ok(ticket) = try_request(gateway, &ann, b"hi").await {
-                            break ticket;
-                        }
-                    };
+                    let mut ticket = request(gateway, &ann, b"hi").await;
                     assert!(used.lock().insert(ticket.nonce), "two requests have one answer");
                     match step % 4 {
                         0 => drop(ticket.save().now_or_never()),

@@ -16,24 +16,36 @@ pub struct Places {
     own: BTreeMap<PartyKey, Arc<Semaphore>>,
     shared: Arc<Semaphore>,
     total: usize,
+    /// The places that there are files for. They run out first only if there are more users than that.
+    with_files: Arc<Semaphore>,
 }
+
+/// One request's, until this is dropped.
+pub type Place = [OwnedSemaphorePermit; 2];
 
 impl Places {
     pub fn new(users: impl Iterator<Item = PartyKey>) -> Self {
         // The listener raises the limit to this.
         let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-        let most = (files / FILES_PER_PLACE).min(PLACES as u64) as usize;
+        let with_files = (files / FILES_PER_PLACE).min(Semaphore::MAX_PERMITS as u64) as usize;
+        let most = with_files.min(PLACES);
         let own: BTreeMap<_, _> = users.map(|user| (user, Arc::new(Semaphore::new(0)))).collect();
         let each = (most / 2 / own.len().max(1)).max(1);
         own.values().for_each(|places| places.add_permits(each));
         let reserved = each * own.len();
-        let shared = most - reserved.min(most / 2);
-        Self { own, shared: Arc::new(Semaphore::new(shared)), total: reserved + shared }
+        let shared = (most - reserved.min(most / 2)).min(with_files.saturating_sub(reserved));
+        Self {
+            own,
+            shared: Arc::new(Semaphore::new(shared)),
+            total: reserved + shared,
+            with_files: Arc::new(Semaphore::new(with_files)),
+        }
     }
 
-    pub fn take(&self, user: PartyKey) -> Option<OwnedSemaphorePermit> {
+    pub fn take(&self, user: PartyKey) -> Option<Place> {
         let mut choices = self.own.get(&user).into_iter().chain([&self.shared]);
-        choices.find_map(|places| places.clone().try_acquire_owned().ok())
+        let place = choices.find_map(|places| places.clone().try_acquire_owned().ok())?;
+        Some([place, self.with_files.clone().try_acquire_owned().ok()?])
     }
 
     pub fn taken(&self) -> usize {
@@ -55,6 +67,22 @@ mod tests {
             let places = Places::new([user].into_iter());
             let taken = Vec::from_iter(std::iter::from_fn(|| places.take(user)));
             assert_eq!(taken.len(), few_files::LIMIT / 4);
+        }
+    }
+
+    #[test]
+    fn so_they_do_with_any_number_of_users_and_each_has_a_place_if_there_are_enough() {
+        if !few_files::is_limited() {
+            return;
+        }
+        for count in [50, 200] {
+            let users = (0..count).map(|no| PartyKey([no; 32]));
+            let places = &Places::new(users.clone());
+            let take_all = |user| Vec::from_iter(std::iter::from_fn(|| places.take(user)));
+            let taken = Vec::from_iter(users.map(take_all));
+            assert_eq!(taken.iter().flatten().count(), few_files::LIMIT / 4);
+            let served = taken.iter().filter(|it| !it.is_empty()).count();
+            assert_eq!(served, usize::from(count).min(few_files::LIMIT / 4));
         }
     }
 }
