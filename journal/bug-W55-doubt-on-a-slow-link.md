@@ -52,3 +52,5 @@ Those four lies were never challenged. The machine was busy in all runs, and the
   `a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_most` is expected to fail.
 - With a response window of 3 s and a round trip of 1.7 s, a watcher spends its allowance with no fault. It spent all 40 s in a minute before the second fix. After it, it spent all again in one run, in which three lies of 20 stood. The cause was not traced.
 - A line that was once quick, and has become slow, is still doubted after four beats. So is any line whose pulses are held back for two round trips.
+
+A last tester found failover on a fast link as quick as before: the longest purchase took 274 ms against 277 with a paused leader, as the median of seven. Slow links were not attacked again.

@@ -72,3 +72,9 @@ In both cases the mirror ends as if it had verified those entries before they we
 - **A mirror that is behind its upstream** when the new epoch begins goes on through the backlog, as long as no stretch takes 5 s. Test: `nor_does_one_that_is_behind_its_upstream_at_the_salvage`.
   The same goes for a pause that begins while the mirror asks for the epoch, or that its monotonic clock does not count, as when the host is suspended.
   To ask on a timer was not tried. After a new epoch that undid nothing, the whole backlog would have to come as one stretch, and one of over 2 GiB would stop a sound mirror.
+
+## The last attack
+
+Twelve mirrors of twelve followed the judge after a pause, a kill, or an epoch that undid nothing. Five sound mirrors went through random pauses and such epochs, and none stopped.
+With about 1.3 s of log kept, a mirror and two that followed it stopped as `restored` at a vouch that lost nothing, with the fix for pauses and without. With 8 MiB they did not. That was not traced.
+By reading, a mirror that is paused with over 2 GiB to fetch before a new epoch now needs all that as one stretch, and would stop.

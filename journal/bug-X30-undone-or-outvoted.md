@@ -50,3 +50,5 @@ Such peers' head of that number is still of the old epoch if the histories part 
 By reading, it also takes such a snapshot if fewer than three peers answer with that head. They keep their last 8,192, which is over two hours.
 
 One fix was considered and not built: to stop as undone whenever the quorum's head has another term or index. The state decides where heads fall, so a true deviant's may differ in that way too. It would then leave no `state/deviant`, and could be started again.
+
+A last tester had a sound replica take a snapshot across a vouch or a salvage that lost nothing. It served in six runs of six, within 4.3 s.

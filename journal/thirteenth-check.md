@@ -8,7 +8,7 @@ Testers who wrote none of the system attacked release builds in four waves, as s
 | First | `e0cf1299` | Most of L22 to L28, W45 to W52 and X20 to X29. Each entry names its finder | |
 | Second | `fb4f6504` | W53 to W55, X30 and X31. Faults in the fixes of L26, L28, W22, W39, W49, W50, C5, X13 and X20 | The fixes of L17, L21, L23, L25, L27, W35, W42, W47, X18 and X21 to X28. 75 episodes of faults with 29,000 confirmed writes. Every request that had a key |
 | Third | `0697697b` to `651a74da` | Six faults in the new design for W22. Further cases of L26, W50, W53, W55, X13, X20 and X30. A restore on three hosts that stops a sound replica | The fixes of L28, W45, C5 and X31. 212 hand-overs, kills and pauses of gateways, with 35,538 answers and none paid twice. 22 random restores |
-| Fourth | `c82f4a5c` | Two small faults in the mends for W22 | X32. 26,739 answers, with none paid twice |
+| Fourth | `c82f4a5c`, `76e2fb31` | Two small faults in the mends for W22, and X35 | X32, and the last mends of L26, X13, X20 and X30. 26,739 answers, with none paid twice |
 
 W46 and T10 were only read. No attack was shown to reach the changes for W51 and W52.
 

@@ -298,3 +298,21 @@ async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
     tokio::time::advance(A_WHILE).await;
     assert!(hosts.issue(&[a, b, c], 5000).await);
 }
+
+/// X35. A successor loses its disk, and is started once with the file from before its `replace`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is still shut out")]
+async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_has_the_new() {
+    let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
+    let new = replace(&mut hosts, id, &[a, b, c, d]).await;
+    hosts.kill(id);
+    hosts.kill(new);
+    let mistaken = hosts.start(id, Start::default()).await;
+    hosts.connect(&[a, b, c, d, mistaken]);
+    hosts.assert_silent(&[mistaken]).await;
+
+    let mended = hosts.start(id, Start { serial: 1, ..hosts.kill(mistaken) }).await;
+    hosts.connect(&[a, b, c, d, mended]);
+    sleep(A_WHILE).await;
+    assert!(hosts.balance(mended).await == Some(5000), "it is still shut out");
+}
