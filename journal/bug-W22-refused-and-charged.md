@@ -302,3 +302,5 @@ Nobody paid twice or got another's answer in 26,739 answers, through hand-overs,
   `a_purchase_that_is_remembered_twice_keeps_no_second_request_waiting` fails without that. `gateways_that_share_a_cache_never_give_two_requests_one_purchase` had been made to retry that 503, and no longer does.
 - With more users than an eighth of its files, a gateway gave out more places than it had files for, and left some orders unsaved. A quarter of the files now bounds all places together. With more users than that, one can find none.
   `so_they_do_with_any_number_of_users_and_each_has_a_place_if_there_are_enough` fails without that.
+
+A last tester found both cases mended, and measured the cost of the second. The shared places shrink as the users near a quarter of the files. From there on, each user has one request at a time, even at an idle gateway: so with 256 users and 1,024 files.

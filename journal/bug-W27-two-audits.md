@@ -37,7 +37,7 @@ The collateral has an audit's price for that, as it had for a drawn audit. So th
 **Tests.** rules `a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it` was the expected failure. `the_cheater_pays_for_the_pass_of_a_lie_whoever_had_paid_and_however_it_falls` has the amounts.
 
 **Cost.** Where no audits are drawn, an audited order locks one more replay's price.
-The outside check as it was saved at `b373414` charges the user for such a pass, so its `money` breaks by that price when one occurs. That happened in one run, by one credit.
+The outside check as it was saved at `b373414` charges the user for such a pass, so its `money` breaks by that price when one occurs. That happens in a scenario or two of most seeds, and in [nearly all](thirteenth-check.md#the-outside-check) if the seed draws a cheater whose lie is in its output.
 The project's copy and the simulator now charge the server, to the credit.
 
 **What failed.** At first the audit's `refunded_by` was set to the server. The simulator found that in 9 runs of 500: an audit that has ended must never change.

@@ -24,10 +24,15 @@ W46 and T10 were only read. No attack was shown to reach the changes for W51 and
 | | Its `unreachable` | 252484 | 76 | Held |
 | | The project's | 912638 | 88 to 265 | 41 of 41 |
 | | Its `mirror-waits`, and eight scenarios of the tester's own | 583168 | 52 to 235 | Held |
+| `76e2fb31` | As saved | 867688 | 28 to 63 | **1 of 28.** The other 27 broke `money`, and nothing else |
+| | Its `unreachable` | 527443 | 38 | Held |
 
 **The saved `money` does not know [W27's rule](bug-W27-two-audits.md),** by which a pass is repaid when its answer falls. In `chaos` it was off by 8 credits, which were exactly five such passes. The project's `money` holds on that record.
+Seed 867688 draws a cheater whose root is right and whose tokens are not, so honest auditors pass its answers before they fall. In all 27, each user had gained exactly the price of such passes, 3 to 105 credits in all.
+With only that payer changed, the saved `money` holds on every record.
 
-In the last two whole sets, 69 of 31,981 and 102 of 44,579 purchases were paid twice after a retry with no key. Both checks excuse that as [W22](bug-W22-refused-and-charged.md), and they were not traced one by one.
+In the two whole sets at `fb4f6504`, 69 of 31,981 and 102 of 44,579 purchases were paid twice after a retry with no key. Both checks excuse that as [W22](bug-W22-refused-and-charged.md), and they were not traced one by one.
+At `76e2fb31` it was 87 of 33,128. In 72 the client had hung up, and in 15 the gateway had lost its cache. None with a key was paid twice.
 
 ## The simulator
 
