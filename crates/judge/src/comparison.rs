@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use tollgate_protocol::Head;
 
 use crate::ReplicaId;
-use crate::contradiction::Contradictions;
+use crate::contradiction::{Contradictions, outvoted, superseded};
 use crate::halt::{Halt, Stopped};
 use crate::host::{Anchor, Host, Pool};
 use crate::peer::{Made, Peers, QUORUM, Wanted, others};
@@ -171,18 +171,4 @@ impl Comparison {
         };
         join_all(others(self.id).map(ask)).await.into_iter().flatten().collect()
     }
-}
-
-/// The reason to stop, if a quorum made the head with the number of `own` in a later epoch. Heads
-/// outlast the entries that would rule out those of `own`.
-pub(crate) fn superseded(own: Head, theirs: &[Made]) -> Option<Stopped> {
-    let later = theirs.iter().map(|it| it.head.filter(|head| head.epoch() > own.epoch()));
-    outvoted(Some(own), later)?;
-    Some(Stopped::Undone(format!("a later epoch has replaced its head at entry {}", own.index)))
-}
-
-/// Gives `own` back if a quorum agrees on something else.
-fn outvoted<T: PartialEq>(own: Option<T>, theirs: impl Iterator<Item = Option<T>>) -> Option<T> {
-    let others = Vec::from_iter(theirs.flatten().filter(|it| Some(it) != own.as_ref()));
-    own.filter(|_| others.iter().any(|a| others.iter().filter(|b| a == *b).count() >= QUORUM))
 }

@@ -13,13 +13,12 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::OnceCell;
-use tollgate_protocol::TERMS_PER_EPOCH;
+use tollgate_protocol::{Head, TERMS_PER_EPOCH};
 use tollgate_rules::Entry;
 
-use crate::comparison::superseded;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Pool};
-use crate::peer::{Peers, Wanted, others};
+use crate::peer::{Made, Peers, QUORUM, Wanted, others};
 use crate::raft::{self, Raft};
 use crate::state::{Command, Machine};
 use crate::ticker::most_in_flight_ms;
@@ -158,6 +157,23 @@ fn shown_committed(
         ticked_ms = ticked_ms.saturating_add(step_ms.unwrap_or(0));
     }
     Ok(applied)
+}
+
+/// The reason to stop, if a quorum made the head with the number of `own` in a later epoch. Heads
+/// outlast the entries that would rule out those of `own`.
+pub(crate) fn superseded(own: Head, theirs: &[Made]) -> Option<Stopped> {
+    let later = theirs.iter().map(|it| it.head.filter(|head| head.epoch() > own.epoch()));
+    outvoted(Some(own), later)?;
+    Some(Stopped::Undone(format!("a later epoch has replaced its head at entry {}", own.index)))
+}
+
+/// Gives `own` back if a quorum agrees on something else.
+pub(crate) fn outvoted<T: PartialEq>(
+    own: Option<T>,
+    theirs: impl Iterator<Item = Option<T>>,
+) -> Option<T> {
+    let others = Vec::from_iter(theirs.flatten().filter(|it| Some(it) != own.as_ref()));
+    own.filter(|_| others.iter().any(|a| others.iter().filter(|b| a == *b).count() >= QUORUM))
 }
 
 fn lacks(committed: Position) -> String {
