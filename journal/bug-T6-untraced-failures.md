@@ -135,3 +135,8 @@ Both still fail if the crowd's hold does not stop the clock. A reviewer found th
 Neither left an exit status. A tester saw a paused process get SIGHUP when the shell that had started it ended, which would explain both and the [gateway that vanished](twelfth-check.md#not-traced). That was not shown.
 
 Six tests of the gateway also failed on two shared cores that were being stopped again and again, at a load of 260. They left no detail, and passed in every later run.
+
+### A port that was taken
+
+mirrors `five_replicas_that_go_back_to_old_disks_are_caught` once failed as its cluster started, since the gateway's port was in use. Other clusters, outside the tests, were running on that machine.
+Who held the port was not found. By reading, a node that outlives its cluster's claim on a block of ports could do it too.
