@@ -33,12 +33,19 @@ use crate::{Position, ReplicaId};
 const PAUSE: Duration = Duration::from_millis(50);
 /// The same before it is settled that there is no witness. A witness that is catching up moves meanwhile.
 const SECOND_THOUGHT: Duration = Duration::from_secs(1);
+/// How long the second round lasts if it is only to bear out a refusal.
+const GLANCE: Duration = Duration::from_millis(100);
+/// For so long, a finding that there is no witness serves as the first round for the next snapshot.
+const FRESH: Duration = Duration::from_secs(1);
 /// A round lasts no longer than a silent witness is waited for.
 const ROUND: Duration = Duration::from_secs(1);
 /// How long witnesses have once the rows have come, on top of twice what the transfer took.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A witness that has applied nothing for this long stops waiting to come to the entry.
 const STANDSTILL: Duration = Duration::from_millis(250);
+
+/// What each witness has last said. Nothing for one that is silent.
+type Heard = Vec<(ReplicaId, Option<Testimony>)>;
 
 /// This replica, as it answers for others' snapshots.
 #[derive(Clone)]
@@ -50,12 +57,14 @@ pub(crate) struct Witness {
     /// How far past the last snapshot that this replica was sent its witnesses were.
     passed_to: Arc<Mutex<Position>>,
     has_witness: Arc<Mutex<Option<bool>>>,
+    /// When it last found that there is no witness, and from what.
+    unwitnessed: Arc<Mutex<Option<(Instant, Heard)>>>,
 }
 
 impl Witness {
     pub fn new(machine: Arc<Machine>, halt: Halt) -> Self {
-        let (replays, passed_to, has_witness) = Default::default();
-        Self { machine, halt, replays, passed_to, has_witness }
+        let (replays, passed_to, has_witness, unwitnessed) = Default::default();
+        Self { machine, halt, replays, passed_to, has_witness, unwitnessed }
     }
 
     /// Whether any witness held the entry of the last snapshot, if that was refused. A leader may reach
@@ -140,8 +149,7 @@ pub(crate) struct Inquiry {
     began_at: Instant,
     /// When a witness last said anything.
     heard_at: Instant,
-    /// Nothing for a witness that is silent.
-    heard: Vec<(ReplicaId, Option<Testimony>)>,
+    heard: Heard,
 }
 
 /// The rows that have come.
@@ -184,7 +192,7 @@ impl Inquiry {
 
     /// Fails unless the rows may be installed. `is_open` is this replica's own standing.
     pub async fn confirm(mut self, arrival: Arrival, is_open: bool) -> io::Result<()> {
-        let finding = self.find(arrival.hash, is_open).await;
+        let finding = self.find(&arrival, is_open).await;
         let why = match (finding, arrival.has_anchors_digest) {
             (Finding::Refused(why), _) => why,
             (_, Some(false)) => "its rows are no longer those that a quorum had",
@@ -210,9 +218,14 @@ impl Inquiry {
         Err(io::Error::other(why))
     }
 
-    async fn find(&mut self, hash: Option<Root>, is_open: bool) -> Finding {
+    /// Rows go in unwitnessed only after two full rounds that heard the same, a second or more apart.
+    /// The first may be from the snapshot that has just been refused for want of a witness. That
+    /// tells only who is silent and where the other logs end, which is the same for any entry.
+    async fn find(&mut self, arrival: &Arrival, is_open: bool) -> Finding {
+        let hash = arrival.hash;
         let until = Instant::now() + PATIENCE + 2 * self.began_at.elapsed();
-        let mut before = vec![];
+        let earlier = self.own.unwitnessed.lock().take().filter(|(at, _)| at.elapsed() < FRESH);
+        let mut before = earlier.map(|(_, heard)| heard).unwrap_or_default();
         loop {
             self.ask(hash).await;
             let heard = Vec::from_iter(self.testimonies().flatten());
@@ -228,6 +241,15 @@ impl Inquiry {
             before.clone_from(&self.heard);
             // The wait for those that are silent counts.
             sleep_until(self.heard_at + SECOND_THOUGHT).await;
+            // Only an anchor's rows can go in unwitnessed, so the silent need not delay this refusal.
+            if arrival.has_anchors_digest.is_none() {
+                let _ = timeout(GLANCE, self.ask(hash)).await;
+                if self.heard == before {
+                    *self.own.unwitnessed.lock() = Some((Instant::now(), before));
+                    return finding;
+                }
+                before.clear();
+            }
         }
     }
 

@@ -51,6 +51,8 @@ impl Chooser {
             return Err(io::Error::other("it is rejoining"));
         }
         let purged = self.log.state().purged;
+        // A receiver that found no witness is offered the anchor, whoever else answers here.
+        let is_retry = is_retry && receiver.has_witness != Some(false);
         let mut footings = self.footings(follower, is_retry).await;
         let can_store = |it: &&Footing| it.admits_leader && it.last >= purged;
         if 1 + footings.iter().filter(can_store).count() >= QUORUM {

@@ -108,7 +108,7 @@ impl RaftLogStorage<Types> for LogStore {
     /// That its candidate has won is no new promise, and can reach the disk with the first entry.
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
         let (vote, started) = (stored_vote(vote), Instant::now());
-        let (promise, written) = (Some((vote.term, vote.replica)), self.disk.save_vote(vote));
+        let (promise, written) = (Some((vote.term, vote.replica)), self.patience.save_vote(vote));
         if promise == self.promised {
             return self.halt.disk(written);
         }

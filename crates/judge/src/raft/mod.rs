@@ -53,7 +53,7 @@ pub(crate) async fn start(
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
     let applier = Applier::new(machine.clone());
-    let patience = Patience::default();
+    let patience = Patience::new(host.log.clone(), halt.clone());
     let log = LogStore::new(host, patience.clone(), halt.clone());
     let network =
         Arc::new(stall::Muffled { network: host.network.clone(), muffler: muffler.clone() });

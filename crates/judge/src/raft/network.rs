@@ -183,7 +183,7 @@ impl NetVote<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if self.via.patience.is_waiting() {
+        if !self.via.patience.admits_election() {
             return Err(unreachable(io::Error::other("the last election may yet succeed")));
         }
         self.campaign(proto::Campaign { binding: false, ..request.encode() })

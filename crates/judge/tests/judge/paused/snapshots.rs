@@ -397,6 +397,41 @@ async fn only_the_laggard_waits_out_two_silent_replicas_while_the_log_waits_for_
     assert!(bench.nodes[leader].replica.status().applied > last, "the leader waited for them too");
 }
 
+/// X34. The leader sees a witness, so it offers its anchor's rows only after a refusal.
+#[tokio::test(start_paused = true)]
+async fn laggards_that_cannot_reach_the_leaders_witness_wait_it_out_only_twice() {
+    let (bench, [leader, apart, silent, laggards @ ..]) = Bench::with_laggards(2).await;
+    let [apart, silent, own] = [apart, silent, leader].map(|id| id as ReplicaId);
+    bench.lose(move |it| {
+        let has_end = |id| it.from == id || it.to == id;
+        has_end(silent) || (has_end(apart) && !has_end(own))
+    });
+    laggards.iter().for_each(|&id| bench.replug(id));
+    let installed = || laggards.map(|id| bench.nodes[id].reading("snapshots_installed"));
+    sleep(2 * SECOND).await;
+    assert_eq!(installed(), [0, 0], "the witness was not given its two seconds");
+    sleep(SECOND).await;
+    assert_eq!(installed(), [1, 1], "it was waited out again");
+}
+
+/// What the laggards found at the first try must not stand for the second.
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_is_heard_only_after_a_refusal_still_has_its_say() {
+    let (bench, [leader, apart, silent, laggards @ ..]) = Bench::with_laggards(2).await;
+    let [apart, silent, own] = [apart, silent, leader].map(|id| id as ReplicaId);
+    let mended_at = tokio::time::Instant::now() + 2 * SECOND;
+    bench.lose(move |it| {
+        let has_end = |id| it.from == id || it.to == id;
+        let is_cut = tokio::time::Instant::now() < mended_at;
+        has_end(silent) || (has_end(apart) && !has_end(own) && is_cut)
+    });
+    lose_purchases(&bench.nodes[apart as usize]);
+    laggards.iter().for_each(|&id| bench.replug(id));
+    sleep(15 * SECOND).await;
+    let installed = laggards.map(|id| bench.nodes[id].reading("snapshots_installed"));
+    assert_eq!(installed, [0, 0], "a witness with other rows went unheard");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_laggard_gets_its_snapshot_though_the_only_witness_is_slow_to_answer() {
     let (bench, [leader, witness, down, also_down, laggard]) = Bench::with_laggards(1).await;
