@@ -182,16 +182,14 @@ fn assert_seed_holds(seed: u64) {
     assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[]);
 }
 
-/// Known issue X34.
+/// X34. Neither could reach the witness that their leader saw.
 #[test]
-#[should_panic(expected = "log time has gained under a second")]
 fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
     assert_seed_holds(880_000_153);
 }
 
-/// Known issue X34.
+/// X34. A pause fell within the flush of each vote, and was taken for a slow disk.
 #[test]
-#[should_panic(expected = "log time has gained under a second")]
 fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {
     assert_seed_holds(880_000_664);
 }
