@@ -274,7 +274,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |
 | [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | [Yes](../README.md#known-issues) |
-| [X34](bug-X34-two-more-freezes.md) | Log time can stand still for over five seconds after a run of faults | [Yes](../README.md#known-issues) |
+| [X34](bug-X34-two-more-freezes.md) | Log time stood still for over five seconds after a run of faults | No |
 | [X35](bug-X35-old-file-on-an-empty-disk.md) | One start with an old cluster file shuts an empty disk out for good | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |

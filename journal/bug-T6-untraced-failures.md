@@ -108,7 +108,7 @@ All three overturned every lie and no right answer, and all **failed** on the li
 In the worst 10 s of the last two runs the leader had a tenth of a core, and applied 10 to 13 entries a second. Log time rose all along, by 40 ms about every 400 ms.
 That is the tick rule: on a slow judge one tick is in flight at a time, and it adds at most 40 ms. So the bound of 5 s breaks once ticks are over 200 ms apart.
 
-No fix was built. Longer or overlapping ticks would charge parties for the judge's slowness, which `ticks_go_singly_while_the_rules_are_slow` forbids, and could cost a verdict where this costs time.
+[No fix is possible](#no-clock-keeps-both-rules). Longer or overlapping ticks would charge parties for the judge's slowness, which `ticks_go_singly_while_the_rules_are_slow` forbids, and could cost a verdict where this costs time.
 judge `log_time_gains_a_second_in_five_though_every_commit_takes_a_quarter_of_one` is expected to fail.
 
 **The minutes without a sale are the buyer's.** Log time kept pace in them. For the first minute or so it examined claims that it owed a look, and it makes no order while many of those are late.
@@ -118,6 +118,31 @@ A shipped gateway's places keep that line short.
 
 In the second run's profile, much of the buyer's time went on waking every waiting purchase whenever a look became late or ended. The third run woke them only when their wait was over.
 That took the waking out of the profile and did not end the stall, so it was not kept.
+
+### No clock keeps both rules
+
+- **Pace.** Log time gains a second in every five, however slow the judge is. `load` asks for this.
+- **No charge.** The judge's slowness counts against nobody. A party that takes no time of its own pays at most one tick, 40 ms, for each small batch. Its deadlines are reckoned from that rate (`Settings::service_time`).
+
+Let each commit take `c`. A batch is answered only after its commit, since an answer must survive two lost replicas. Take a party that keeps `k` batches in flight, and sends the next the moment that one is answered.
+In 5 s it has at most `k * 5 s / c` answered, and it waits for the judge all that time. So the second rule allows 40 ms for each of those, while the first demands 1,000 ms in all.
+Both hold only if `c` is at most `k * 200 ms`. The argument does not depend on how ticks are sized, overlapped or timed.
+
+| The party | No clock keeps both once a commit takes over |
+|---|--:|
+| Needs each answer before its next batch | 200 ms |
+| Keeps two in flight, as the guaranteed rate assumes | 400 ms |
+
+The overload's worst ticks were about 400 ms apart. A larger charge for each batch only moves the limit: with commits of 50 s, the first rule spends a whole response window of 10 s on one move that was sent at once.
+The brief says that stalls extend windows, and sets no pace. So the first rule is the one that gives way, and a run that breaks it shows a judge with too little machine.
+
+judge `however_slow_the_commits_a_party_pays_no_more_than_a_tick_for_each_batch` runs both parties. It checks that the second rule holds, and that what they have paid for in 5 s is under a second.
+Its first case has the disks of the expected failure, which stays as a record of the limit.
+
+Two designs would pass that expected failure, and neither was built.
+
+- **Two ticks for each slow commit.** That doubles what the first party pays, and still fails beyond 400 ms.
+- **Full pace while no party has a batch in flight.** The test's judge is idle, so it would pass. An overloaded judge is never idle, so the runs above would not. And a party that waits for a slow read, or for word of its turn, would pay for the wait.
 
 ### The clock and a crowd in disputes
 

@@ -38,7 +38,7 @@ It took four changes, each found by the last one's not being enough:
 
 1. After flushing a vote, a replica starts no election for eight times as long as that took. It withholds its own pre-votes, which
    is only lost messages to Raft. Longer timeouts for everyone would have slowed every ordinary failover. Four times was too
-   little: a winner whose votes took longer than a lease is made to keep silent for 1.2 s.
+   little: a winner whose votes took longer than a lease is made to keep silent for 1.2 s. The wait now [ends when the disk mends](bug-X34-two-more-freezes.md#a-pause-that-was-taken-for-a-slow-disk).
 2. A vote is not flushed again when its candidate wins. The term and the candidate are all that must survive.
 3. A vote is waited for as long as the connection lives, and not for 1 s.
 4. A checkpoint is put off while the last is being written, until memory asks for it.
