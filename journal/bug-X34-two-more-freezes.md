@@ -27,7 +27,7 @@ So it offered rows for that holder to bear out. They refused those, and then too
 **The check is as strict as before.** An anchor still goes in only after two full rounds that heard the same, a second or more apart, and the last begins after its rows have arrived.
 The round that is carried over says only who was silent and where the other logs ended, which holds for any entry. Nothing that a sender says is believed, and `weigh` is unchanged.
 
-**Tests.** judge `laggards_that_cannot_reach_the_leaders_witness_wait_it_out_only_twice` fails without the fix. It also fails if the witness gets under two seconds.
+**Tests.** judge `laggards_that_cannot_reach_the_leaders_witness_wait_it_out_only_twice` fails without the fix. It also asserts that nothing is installed in the first two seconds.
 `a_witness_that_is_heard_only_after_a_refusal_still_has_its_say` guards the check, and passes with and without the fix.
 
 **Cost.** A witness that is silent for one second and back in the next now costs a refusal, where it used to bear the first snapshot out. The anchor is then refused too if it is of an earlier entry, and the third try succeeds.
