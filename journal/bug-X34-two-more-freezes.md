@@ -28,7 +28,7 @@ So it offered rows for that holder to bear out. They refused those, and then too
 The round that is carried over says only who was silent and where the other logs ended, which holds for any entry. Nothing that a sender says is believed, and `weigh` is unchanged.
 
 **Tests.** judge `laggards_that_cannot_reach_the_leaders_witness_wait_it_out_only_twice` fails without the fix. It also asserts that nothing is installed in the first two seconds.
-`a_witness_that_is_heard_only_after_a_refusal_still_has_its_say` guards the check, and passes with and without the fix.
+`a_witness_that_is_heard_only_after_a_refusal_still_has_its_say` guards the check. It passes with and without the fix, and fails if the round that is carried over stands for both.
 
 **Cost.** A witness that is silent for one second and back in the next now costs a refusal, where it used to bear the first snapshot out. The anchor is then refused too if it is of an earlier entry, and the third try succeeds.
 
@@ -51,3 +51,4 @@ A disk that is still slow shortens nothing. That seed now has a leader at 12.8 s
 
 sim `log_time_keeps_its_pace_while_two_followers_need_one_snapshot` and `log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election` lost only their `should_panic`.
 Their logs show the same elections and snapshots as before, up to the wait that was shortened.
+With both fixes, 400 fresh runs of `faults` from seed 882,000,000 and 300 of any kind from 882,100,000 broke no promise. That is too few to show the old rate gone.
