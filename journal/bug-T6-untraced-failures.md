@@ -139,10 +139,10 @@ The brief says that stalls extend windows, and sets no pace. So the first rule i
 judge `however_slow_the_commits_a_party_pays_no_more_than_a_tick_for_each_batch` runs both parties. It checks that the second rule holds, and that what they have paid for in 5 s is under a second.
 Its first case has the disks of the expected failure, which stays as a record of the limit.
 
-By reasoning, two designs would pass that expected failure, and neither was built.
+Two designs can pass that expected failure, and neither is in.
 
-- **Two ticks for each slow commit.** That doubles what the first party pays, and still fails beyond 400 ms.
-- **Full pace while no party has a batch in flight.** The test's judge is idle, so it would pass. An overloaded judge is never idle, so the runs above would not. And a party that waits for a slow read, or for word of its turn, would pay for the wait.
+- **Two ticks in flight.** This was tried. The clock kept its pace, and charged the first party 1,240 ms for batches worth 800. `ticks_go_singly_while_the_rules_are_slow` did not notice, and the new test did.
+- **Full pace while no party has a batch in flight.** This was not built. The test's judge is idle, so it would pass. An overloaded judge is never idle, so the runs above would not. And a party that waits for a slow read, or for word of its turn, would pay for the wait.
 
 ### The clock and a crowd in disputes
 
