@@ -267,8 +267,7 @@ The same holds while a twin has a purchase that it could not move or remove. A h
 **The tests that had changed.** The tester read them. Those that free a living gateway's locks had come to cover only a kill, which hid the second fault above. One test now keeps that gateway alive and stuck.
 `free_locks_as_a_kill_does` keeps each file's date, and the test of three gateways also gives up requests in their look at other folders.
 
-**Not followed up.** A file is dated when its try begins. So after a try of over 90 minutes, a retry at a twin would pay again. The tester saw that in both designs, but only by dating a file back.
-A gateway that is out of files accepts no connection, so a retry in its backlog renews nothing. That was not tried.
+The tester also left [two leads](#a-long-try-and-a-full-backlog).
 
 ## A gateway that has lost its cache
 
@@ -304,3 +303,18 @@ Nobody paid twice or got another's answer in 26,739 answers, through hand-overs,
   `so_they_do_with_any_number_of_users_and_each_has_a_place_if_there_are_enough` fails without that.
 
 A last tester found both cases mended, and measured the cost of the second. The shared places shrink as the users near a quarter of the files. From there on, each user has one request at a time, even at an idle gateway: so with 256 users and 1,024 files.
+
+## A long try, and a full backlog
+
+**Found by** the tester of the locks, the second by reading. In each, a retry with no key got a new nonce and so paid again.
+
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| A file was dated only when its try began, and a twin takes up none that is over 90 minutes old. A try can last longer, as when the judge stalls | A gateway dates the files of its purchases under way every minute | `a_twin_takes_up_a_purchase_however_long_its_try_has_taken` |
+| A gateway that was out of files accepted no connection, while the five minutes of its purchases ran out | A second does not count if the gateway cannot open a file at its end | `a_purchase_waits_for_a_retry_that_its_gateway_has_no_file_to_accept` |
+
+The first test dates a file back. The second uses up a process's files, with a connection in a real backlog. Neither was run on a whole gateway.
+
+**Cost.** A gateway opens `/dev/null` once a second, and dates each such file once a minute.
+
+**Limit.** A twin's 90 minutes count from the last minute in which the first gateway ran with the purchase. So a longer pause of either gateway still makes a retry at the twin pay again, as in [W39](bug-W39-pause-counted-against-a-retry.md#two-more-waits).

@@ -12,6 +12,11 @@ pub fn is_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
+/// Whether the process could accept a connection just now. It touches no disk.
+pub fn has_a_file_to_spare() -> bool {
+    if_readable(File::open("/dev/null")).is_ok()
+}
+
 /// What is on a disk that has failed counts as missing. So the only error is a [shortage](is_shortage).
 pub fn if_readable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })

@@ -29,6 +29,8 @@ use crate::disk;
 const REMEMBERED: usize = 16_384;
 /// After the gateway has run for this long, the same request is no retry but a new question.
 const RETRIED_WITHIN_S: u64 = 300;
+/// How often the file of a purchase that is under way is dated, since a twin takes up no old one.
+const DATED_EVERY_S: u64 = 60;
 /// How many of its purchases one request asks the judge about at a time.
 const ASKED_AT_ONCE: usize = 16;
 /// How long a request waits for a purchase that the last gateway still has. That one knows within two seconds
@@ -49,6 +51,7 @@ pub struct Nonces(Arc<Mutex<State>>);
 struct State {
     fresh: blake3::OutputReader,
     /// Seconds are counted, and not read from a clock, since retries wait in the sockets of a gateway that is paused.
+    /// Nor does one count in which it has no file with which to accept them.
     ran_for_s: u64,
     /// The oldest first, but for those that an [`Unmatched`] request has renewed.
     unfinished: VecDeque<Unfinished>,
@@ -67,6 +70,8 @@ struct State {
     arrivals: u64,
     /// The locks that requests here have taken on purchases that were remembered.
     holds: BTreeMap<Nonce, Weak<Hold>>,
+    /// The locks on the files that requests here have saved.
+    under_way: Vec<Weak<Hold>>,
 }
 
 #[derive(Debug)]
@@ -246,17 +251,24 @@ impl Nonces {
             waiting: BTreeSet::new(),
             arrivals: 0,
             holds: BTreeMap::new(),
+            under_way: vec![],
         })))
     }
 
-    /// Ages the unfinished purchases, for as long as there can be any.
+    /// Ages the unfinished purchases, and keeps those under way young, for as long as there can be any.
     pub fn count_seconds(&self) -> impl Future<Output = ()> + use<> {
         let state = Arc::downgrade(&self.0);
         async move {
-            loop {
+            for second in 1_u64.. {
                 sleep(Duration::from_secs(1)).await;
                 let Some(state) = state.upgrade() else { return };
-                state.lock().ran_for_s += 1;
+                let can_accept = disk::has_a_file_to_spare();
+                let mut state = state.lock();
+                state.ran_for_s += u64::from(can_accept);
+                state.under_way.retain(|hold| hold.strong_count() > 0);
+                if second.is_multiple_of(DATED_EVERY_S) && !state.under_way.is_empty() {
+                    sharing::date(state.under_way.clone());
+                }
             }
         }
     }
@@ -489,6 +501,7 @@ impl Ticket {
     pub async fn save(&self) -> bool {
         self.open.lock().iter_mut().for_each(|open| open.may_be_ordered = true);
         let Some((path, hold)) = self.file() else { return true };
+        self.open.lock().iter().for_each(|open| open.state.lock().under_way.push(hold.clone()));
         self.prospect.custody.clone().save(path, hold).await
     }
 
@@ -1044,6 +1057,52 @@ mod tests {
         assert!(!request(&first, &ann, b"taken").await.is_retry, "two requests have one answer");
         assert_eq!(request(&first, &ann, b"seen").await.nonce, seen);
         assert_eq!(request(&first, &ann, b"unseen").await.nonce, unseen);
+    }
+
+    /// W22. The retry is sent at once, and waits in the port's backlog for ten minutes.
+    #[tokio::test(start_paused = true)]
+    async fn a_purchase_waits_for_a_retry_that_its_gateway_has_no_file_to_accept() {
+        if !few_files::is_limited() {
+            return;
+        }
+        let (ann, nonces) = (Identity::from_secret([1; 32]), Nonces::new([0; 32]));
+        tokio::spawn(nonces.count_seconds());
+        let abandoned = nonces.ticket(&ann, None, b"hi").nonce;
+        let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _retry = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+        let mut port = tollgate_listener::Listener::for_few(socket).incoming().boxed();
+
+        let files = few_files::use_up();
+        assert!(timeout(Duration::from_secs(600), port.next()).await.is_err());
+        drop(files);
+        tokio::time::resume();
+        let _accepted = port.next().await;
+        assert_eq!(request(&nonces, &ann, b"hi").await.nonce, abandoned, "it has paid again");
+    }
+
+    /// W22. The clock of files cannot be hurried, so the file is dated as it would be after such a try.
+    #[tokio::test(start_paused = true)]
+    async fn a_twin_takes_up_a_purchase_however_long_its_try_has_taken() {
+        let ann = Identity::from_secret([1; 32]);
+        for is_killed in [false, true] {
+            let cache = tempfile::tempdir().unwrap();
+            let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+            tokio::spawn(first.count_seconds());
+            let under_way = ordered(&first, &ann, b"hi").await;
+            for _ in 0..2 {
+                let began_at = std::time::SystemTime::now() - 2 * TAKEN_WITHIN;
+                disk::open(&under_way.file().unwrap().0).unwrap().set_modified(began_at).unwrap();
+                // A paused clock waits for the disk's threads.
+                sleep(Duration::from_secs(120)).await;
+            }
+            if is_killed {
+                kill(&first)
+            } else {
+                under_way.leave()
+            }
+            let retry = request(&other, &ann, b"hi").await;
+            assert_eq!(retry.nonce, under_way.nonce, "it has paid again");
+        }
     }
 
     /// W22. A folder stands for a file on a read-only disk, since not even root can write it or unlink it.

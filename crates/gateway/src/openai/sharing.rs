@@ -32,7 +32,7 @@ const REMOVAL_POLL: Duration = Duration::from_secs(1);
 
 /// A purchase's file, which no other request can have until this is dropped.
 #[derive(Debug)]
-pub struct Lock(File);
+pub struct Lock(Arc<File>);
 
 /// Where a request keeps its lock. The disk's threads refer to it weakly, so it goes as soon as the request does.
 pub type Hold = OnceLock<Lock>;
@@ -46,7 +46,7 @@ impl Lock {
         for _ in 0..LOOK_TIMEOUT_MS {
             match file.try_lock() {
                 Ok(()) => {
-                    let lock = Self(file);
+                    let lock = Self(file.into());
                     // The request that had it may have removed or moved it since it was opened.
                     return Ok(lock.is_at(path)?.then_some(lock));
                 }
@@ -65,7 +65,7 @@ impl Lock {
     /// Makes the file, which is locked before it has its name. It blocks.
     fn make(path: &Path) -> io::Result<Self> {
         let draft = saved::draft(path);
-        let lock = Self(disk::open(&draft)?);
+        let lock = Self(disk::open(&draft)?.into());
         // On a disk with no locks the file still serves for a restart.
         _ = lock.0.try_lock();
         fs::rename(draft, path).map(|()| lock)
@@ -259,6 +259,17 @@ impl Custody {
             sleep(REMOVAL_POLL).await;
         }
     }
+}
+
+/// Dates the files that are still held. This goes ahead by itself.
+pub fn date(holds: Vec<Weak<Hold>>) {
+    spawn_blocking(move || {
+        for hold in holds {
+            // A disk that hangs must not keep the lock.
+            let file = hold.upgrade().and_then(|hold| hold.get().map(|lock| lock.0.clone()));
+            _ = file.map(|file| file.set_modified(SystemTime::now()));
+        }
+    });
 }
 
 /// Removes a file unless a request has it. This goes ahead by itself.
