@@ -38,6 +38,18 @@ so the second cannot know that it is the second. A record in the operator's dire
 A replica that missed a vouch and still names its old leader turns the new one away until that lapses. A mirror whose log stands still asks each replica two questions every few seconds.
 If three or four old disks are started and elect a leader, a lone right replica that then comes back stops, where it used to shut them out. Its disk is kept, and a second right one still shuts them out.
 
+## An upstream that stopped in the higher epoch
+
+A new mirror followed such an upstream, and then stopped. To drop every higher head would hide a true restore from a mirror that reaches no replica, or only some that have been given up.
+
+**Fix.** When an upstream sends a head of a later epoch than the mirror's, the mirror asks it for its last head, and then asks the replicas for their epoch.
+If three name a lower one, they work in it after that head was made. The mirror then ignores the upstream's higher heads up to that one. A head beyond it shows a judge that lives, and counts as before.
+An upstream's snapshot must now be of the very epoch that the replicas have named.
+
+**Tests.** `a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch` and `such_an_upstream_stops_a_mirror_only_if_it_goes_on` failed without it. It was not tried on real processes.
+
+**Cost.** A mirror that reaches only its upstream hears of a new epoch 5 s later. One whose three replicas have been given up, and still serve in an epoch other than the first, is warned by its upstream only while that moves.
+
 ## What is left
 
 All of it needs three wrong clocks, and a disk or a mirror from before the restore.
@@ -45,8 +57,8 @@ All of it needs three wrong clocks, and a disk or a mirror from before the resto
 - **Two old disks, or one that starts while the judge has no leader, still shut the others out.** Two also make a right replica stop at its next start, as if it were the old one. No disk is erased, and `salvage` does not choose.
   For two there is no rule: three of a lower epoch beside two of a higher are just what [L19](bug-L19-outvoted-by-given-up-disks.md) has, where the two are right. Likewise, one beside four that have no leader may be the only right disk.
   `two_such_disks_shut_nobody_out` is expected to fail.
-- **A new mirror follows an upstream that stopped in the higher epoch,** and then stops itself. To drop an upstream's higher heads would also hide a true restore from a mirror that reaches no replica, so that was not built.
-  `a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch` is expected to fail.
+- **A mirror still believes an upstream that stopped in the higher epoch** if it starts while no three replicas answer, or if that upstream lies about its last head. It then stops.
+  The first hears just what it would after a true restore, and the second what it would if its replicas had been given up. It must believe the upstream in those cases. `nor_does_one_that_starts_while_no_replica_answers` is expected to fail.
 - **Two restores can still get one number,** if the clocks read the same second, are within a minute behind the backup's epoch both times, or by a chance of one in 4,093. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)).
 
 A random name for each restore was not built. It would tell two histories apart, as their epochs now do, but not say which should stop.

@@ -22,7 +22,7 @@ It now also takes the epoch from each replica's first pulse. `nor_does_it_before
 **A sound upstream with over an hour of the old epoch's log was of no use.** Its old heads filled the room that a mirror has for one source, so its connection was given up every 5 s, and its heads of the new epoch were never reached.
 A new mirror now keeps no head from before the present epoch. `it_does_so_however_long_the_old_epoch_was` failed without that.
 
-An upstream that stopped in a *higher* epoch is still followed: see [L17](bug-L17-epoch-from-one-clock.md#what-is-left).
+For an upstream that stopped in a *higher* epoch, see [L17](bug-L17-epoch-from-one-clock.md#an-upstream-that-stopped-in-the-higher-epoch).
 
 ## A mirror that is not new
 
@@ -63,18 +63,63 @@ It does not check the signatures on the old epoch's heads in that stretch, so it
 
 **Cost.** Nothing while heads come each second. After such a gap, a mirror that cannot reach three replicas waits 5 s more. One that was paused through a new epoch needs one source with all the entries up to that epoch, like one that was restarted.
 
-## What is left
-
-In both cases the mirror ends as if it had verified those entries before they were undone. It stops and warns once it hears the new epoch, and the operator must start another.
-
-- **A mirror that reaches fewer than three replicas** follows a stale upstream as it is. To wait for three would halt every mirror that can reach only a relay.
-  To believe fewer would let one replica name an epoch that never comes. Test: `nor_does_one_that_reaches_only_two_replicas`.
-- **A mirror that is behind its upstream** when the new epoch begins goes on through the backlog, as long as no stretch takes 5 s. Test: `nor_does_one_that_is_behind_its_upstream_at_the_salvage`.
-  The same goes for a pause that begins while the mirror asks for the epoch, or that its monotonic clock does not count, as when the host is suspended.
-  To ask on a timer was not tried. After a new epoch that undid nothing, the whole backlog would have to come as one stretch, and one of over 2 GiB would stop a sound mirror.
-
-## The last attack
+## An attack on those fixes
 
 Twelve mirrors of twelve followed the judge after a pause, a kill, or an epoch that undid nothing. Five sound mirrors went through random pauses and such epochs, and none stopped.
-With about 1.3 s of log kept, a mirror and two that followed it stopped as `restored` at a vouch that lost nothing, with the fix for pauses and without. With 8 MiB they did not. That was not traced.
-By reading, a mirror that is paused with over 2 GiB to fetch before a new epoch now needs all that as one stretch, and would stop.
+The tester's other finds are in the next sections.
+
+## A mirror that is behind its upstream
+
+**How it showed.** Four mirrors had disks that took 1.5 s to flush, and were still fetching their upstream's backlog at a salvage. Each went on through the undone entries, showed a balance of 300 where the judge had 21, and stopped.
+
+**Cause.** No stretch took 5 s, so nothing made the mirror ask for the epoch again.
+
+**Fix.** A mirror already received each replica's pulses, and now keeps the latest. Before it keeps a stretch from its upstream, it also asks if any pulse names a later epoch, or if it has just lost touch with a quorum.
+With that, four mirrors of four followed the judge. Those are one run each.
+
+**Tests.** `nor_does_one_that_is_behind_its_upstream_at_the_salvage` and `nor_does_one_that_is_behind_its_upstream_at_a_vouch` failed without it.
+
+**Cost.** A mirror waits up to 5 s when it loses its quorum. A replica whose pulses name a false epoch costs it one round of questions for each stretch.
+
+## A mirror that reaches one or two replicas
+
+**How it showed.** Four mirrors came back after a salvage while three replicas were down. All took the undone entries, and stopped.
+
+**Fix.** If no three replicas agree within 5 s, the mirror takes the highest epoch that any names, unless it has caught that replica deviating. Such a word only ever raises the epoch.
+While it waits for that epoch it keeps asking, and three that agree overrule it. With that, four of four followed the judge, in one run.
+
+**Tests.** `nor_does_one_that_reaches_only_two_replicas` and `a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_agree` failed without it.
+
+**Cost.** One lying replica can make a mirror with an upstream stand still for as long as no three that it reaches agree. The mirror logs that and raises `MirrorBehind`. If it is cut off from the liar, it must also be restarted.
+That cost cannot be avoided, since the mirror hears the same from a liar as from the one honest replica that it reaches after a salvage. To stand still shows nobody a wrong state.
+
+## A long backlog before a new epoch
+
+**Cause.** The entries up to a new epoch come as one stretch, and no stretch could be over 2 GiB. So a sound mirror with more to fetch stopped as `restored`. A tester found that by reading.
+
+**Fix.** A stretch into a new epoch has no such limit. It is still bounded by half of the disk's free room, and by the number of its heads.
+
+**Test.** `a_backlog_of_any_length_leads_a_mirror_into_a_new_epoch` failed without it. Unit tests have a limit of 24 MiB in place of 2 GiB, and no run had the real size.
+
+**Cost.** A lying source can fill half of the free room for a while, when a mirror is about to enter a new epoch.
+
+## A sound mirror that stopped at a vouch
+
+**How it showed.** With about 1.3 s of log kept, a mirror and two that followed it stopped as `restored` at a vouch that lost nothing. With 8 MiB they did not.
+
+**Cause.** A mirror gets `restored` there only if three replicas no longer have the entries after its own. The tester's logs fit that: the stop came 12 s after the vouch, and 8 s of that are the mirror's wait.
+By reading, a mirror needs the restarted replica's signature, and redials it only every 2 s, which is longer than that log. That race did not recur in over a dozen runs on a busy machine, where the log lasted longer. A pause shows the same stop at will.
+A mirror whose next entries are gone takes a snapshot, but it took none of a later epoch, which might have undone its log.
+
+**Fix.** A replica's pulses name the last entry before its epoch. If three name one of the term of the mirror's last entry, and no earlier than that, nothing of the mirror's was undone. It then takes a snapshot of that epoch, and does not stop.
+The pulses are not signed. But a mirror that takes a snapshot within an epoch already takes three replicas' word that it follows from its log.
+
+**Test.** `a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_kept_its_log` failed without it. A real mirror that was paused through a vouch and a purge stopped before the fix, and followed after it.
+
+## What is left
+
+- **A mirror that hears no replica of the new epoch** follows a stale upstream as it is. It stops and warns once it hears that epoch, and the operator must start another.
+  No fix exists. It receives the same bytes at the same times as a mirror behind a relay whose judge was never restored, and that one must follow. `nor_does_one_that_reaches_no_replica` is expected to fail.
+  The same holds for the moment that a pulse takes to arrive.
+- **A sound mirror still stops as `restored`** if the entries are gone and no three replicas can say where the epoch began. A replica forgets that at a restart, once its checkpoint is in the new epoch.
+  It also stops if the old epoch went on into a later term than the mirror's, or if it has missed two epochs. The [guide](../docs/guides/mirror.md#when-it-finds-a-deviation) says so. That stop shows no wrong state.

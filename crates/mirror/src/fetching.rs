@@ -17,7 +17,7 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
 use crate::parts::Parts;
-use crate::sources::{Patience, SILENCE, Source, Sources};
+use crate::sources::{Patience, SILENCE, Source, Sources, Word};
 use crate::stretch::Stretch;
 use crate::{QUORUM, accusing, snapshots};
 
@@ -36,7 +36,8 @@ const UPSTREAM_PAUSE: Duration = Duration::from_secs(30);
 /// Several times the largest that a leader makes, and less than the store's limit.
 const MAX_ENTRY_BYTES: usize = 3 << 20;
 /// Several times all the log that a replica keeps. It bounds what a liar can put on the disk.
-const MAX_STRETCH_BYTES: usize = 2 << 30;
+/// A stretch into a new epoch may be a whole backlog, and is bounded by the disk's free room instead.
+pub const MAX_STRETCH_BYTES: usize = if cfg!(test) { 24 << 20 } else { 2 << 30 };
 
 /// A restore that can be proved is reported with its evidence, which is given this long to be filed.
 const RESTORE_PATIENCE: Duration = Duration::from_secs(8);
@@ -51,12 +52,13 @@ struct DeadEnd {
 }
 
 impl DeadEnd {
-    fn is_restore(&mut self, parts: &Parts) -> bool {
+    fn is_restore(&mut self, parts: &Parts, sources: &Sources) -> bool {
         let tip = parts.tip();
         let seems_so = self.replicas.len() >= QUORUM
             && tip.index > 0
             && parts.learner.applied() >= tip.index
-            && parts.tally.borrow().has_epoch_after(&tip);
+            && parts.tally.borrow().has_epoch_after(&tip)
+            && sources.epoch_that_keeps(parts, &tip).is_none();
         self.since = seems_so.then(|| self.since.unwrap_or_else(Instant::now));
         self.since.is_some_and(|since| since.elapsed() >= RESTORE_PATIENCE)
     }
@@ -99,7 +101,7 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
         if is_from_replica && matches!(miss, Some(Miss::Compacted | Miss::Wrong)) {
             dead_end.replicas.insert(turn);
         }
-        if dead_end.is_restore(parts) {
+        if dead_end.is_restore(parts, sources) {
             return accusing::stop_for_restore(parts).await;
         }
         misses += 1;
@@ -136,23 +138,41 @@ async fn require_present_epoch(parts: &Parts, sources: &Sources) {
 }
 
 async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
-    if let Some(epoch) = sources.present_epoch(parts).await {
-        let tip = parts.tip();
-        parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
-    }
+    let word = sources.present_epoch(parts).await;
+    let tip = parts.tip();
+    let known_epoch = tip.epoch().max(parts.tally.borrow().least_epoch());
+    let epoch = match word {
+        Word::Agreed(epoch) => epoch,
+        // That replica may lie. But to stand still until three can be heard shows nobody an undone state.
+        Word::Highest(epoch) if epoch > known_epoch => {
+            tracing::warn!(
+                epoch,
+                "a replica names a later epoch, so only entries that lead there are taken; if this \
+                 mirror stands still, let it reach three replicas"
+            );
+            epoch
+        }
+        _ => return,
+    };
+    parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
 }
 
 /// Returns once the judge works in a lower epoch than the mirror's log ends in, as it may after a restore
 /// by wrong clocks. No head of that epoch can follow the log, so nothing else would notice.
+///
+/// It also frees a mirror that waits for an epoch which fewer than three replicas have named falsely.
 pub async fn mind_epoch(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let mut was_lower = false;
     loop {
         let tip = parts.tip();
         sleep(RESTORE_PATIENCE / 2).await;
+        if parts.tip() == tip && parts.tally.borrow().least_epoch() > tip.epoch() {
+            ask_for_epoch(parts, sources).await;
+        }
         let is_lower = tip.epoch() > 0
             && parts.tip() == tip
             && parts.has_run_stored_log()
-            && sources.working_epoch(parts).await.is_some_and(|epoch| epoch < tip.epoch());
+            && matches!(sources.working_epoch(parts).await, Word::Agreed(it) if it < tip.epoch());
         // Twice, since a replica names a deposed leader for a moment.
         if is_lower && was_lower {
             return accusing::stop_for_restore(parts).await;
@@ -170,6 +190,7 @@ async fn follow(
 ) -> io::Result<Option<Miss>> {
     let mut connection = None;
     let mut fetched_at = Instant::now();
+    let mut reached_quorum = sources.reaches_quorum();
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
         let target = next_target(parts, &tip).await;
@@ -184,10 +205,15 @@ async fn follow(
             return stretch.discard().await.map(|()| Some(miss));
         }
         // A mirror that was paused finds its upstream's heads and entries waiting, however old they are.
-        if sources.is_upstream(source) && fetched_at.elapsed() >= SILENCE {
+        // One that is behind goes through them while the replicas restart, or begin a new epoch.
+        let is_in_doubt = fetched_at.elapsed() >= SILENCE
+            || (reached_quorum && !sources.reaches_quorum())
+            || sources.hears_of_epoch_after(parts, &target[0].body);
+        if sources.is_upstream(source) && is_in_doubt {
             ask_for_epoch(parts, sources).await;
         }
         fetched_at = Instant::now();
+        reached_quorum = sources.reaches_quorum();
         if target[0].body.epoch() < parts.tally.borrow().least_epoch() {
             stretch.discard().await?;
             connection = None;
@@ -236,7 +262,8 @@ impl Reader {
         let (mut log, mut bytes) = (tip.log, 0);
         let per_head = STRETCH_BYTES as usize + MAX_ENTRY_BYTES;
         let heads = (end.number - tip.number) as usize;
-        let most_bytes = MAX_STRETCH_BYTES.min(per_head.saturating_mul(heads));
+        let cap_bytes = if end.epoch() > tip.epoch() { usize::MAX } else { MAX_STRETCH_BYTES };
+        let most_bytes = cap_bytes.min(per_head.saturating_mul(heads));
         self.patience.add(TIME_PER_STRETCH);
         for index in tip.index + 1..=end.index {
             let record = match self.next().await {

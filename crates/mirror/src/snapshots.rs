@@ -99,7 +99,7 @@ fn copy_frame(export: &mut Export, file: &mut dyn Draft) -> io::Result<bool> {
 }
 
 /// Takes a snapshot from the first source that has a good one, if any does. An upstream's must be of
-/// `least_epoch` or later.
+/// `least_epoch`, if the replicas have named a later one than the first.
 pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Result<()> {
     // The entries that it has are checked first.
     let tip = parts.tip();
@@ -117,8 +117,8 @@ pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Res
             most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
-        let least_epoch = if is_upstream { least_epoch } else { 0 };
-        let downloaded = download(parts, sources, source, &base, least_epoch, most_bytes).await?;
+        let epoch = (is_upstream && least_epoch > 0).then_some(least_epoch);
+        let downloaded = download(parts, sources, source, &base, epoch, most_bytes).await?;
         if let Some((rows, signatures)) = downloaded {
             let head = signatures[0].body.head;
             replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
@@ -138,17 +138,25 @@ async fn download(
     sources: &Sources,
     source: &Source,
     base: &Base,
-    least_epoch: u64,
+    epoch: Option<u64>,
     most_bytes: u64,
 ) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
     let tip = parts.tip();
     // A later epoch may have undone entries that the mirror has, and a snapshot would not show it.
-    let may_follow = |head: &Head| tip.index == 0 || head.epoch() == tip.epoch();
+    let may_follow = |head: &Head| {
+        tip.index == 0
+            || head.epoch() == tip.epoch()
+            || sources.epoch_that_keeps(parts, &tip) == Some(head.epoch())
+    };
     let is_later =
         |head: &Head| head.number > tip.number && !is_fork(&tip, head) && may_follow(head);
     let head = match patience.next(&mut stream).await {
-        Some(LogPart::Start(head)) if is_later(&head) && head.epoch() >= least_epoch => head,
+        Some(LogPart::Start(head))
+            if is_later(&head) && epoch.is_none_or(|it| it == head.epoch()) =>
+        {
+            head
+        }
         _ => return Ok(None),
     };
     let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());

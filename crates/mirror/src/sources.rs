@@ -13,7 +13,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
-use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, Pulse, ReplicaId};
+use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, Position, Pulse, ReplicaId};
 
 use crate::QUORUM;
 use crate::parts::Parts;
@@ -40,6 +40,32 @@ pub struct Source {
     network: Arc<dyn Dial>,
     replica: ReplicaId,
     line: watch::Sender<Option<Arc<dyn Judge>>>,
+    /// The latest on that line.
+    pulse: watch::Sender<Option<Pulse>>,
+}
+
+/// What the replicas say of their epoch.
+pub enum Word {
+    /// Three name this one.
+    Agreed(u64),
+    /// No three agree in time, and this is the highest that any names.
+    Highest(u64),
+    Silence,
+}
+
+/// An upstream's heads of a higher epoch than the judge's, which a restore by wrong clocks has undone.
+#[derive(Clone, Copy)]
+struct Undone {
+    judges_epoch: u64,
+    /// The number of the last, which was made before the replicas were asked. An upstream that goes on
+    /// past it follows a living judge, and then it is those replicas that have been given up.
+    last_number: u64,
+}
+
+impl Undone {
+    fn covers(self, head: &Head) -> bool {
+        head.epoch() > self.judges_epoch && head.number <= self.last_number
+    }
 }
 
 impl Sources {
@@ -47,14 +73,18 @@ impl Sources {
         let (has_upstream, count) = (upstream.is_some(), judge.replicas());
         let replicas = (0..count).map(|turn| (judge.clone(), (seed % count + turn) % count));
         let all = upstream.map(|mirror| (mirror, 0)).into_iter().chain(replicas).enumerate();
-        let source =
-            |(no, (network, replica))| Source { no, network, replica, line: <_>::default() };
+        let source = |(no, (network, replica))| Source {
+            no,
+            network,
+            replica,
+            line: <_>::default(),
+            pulse: <_>::default(),
+        };
         Self { all: all.map(source).collect(), has_upstream }
     }
 
-    /// The epoch of three replicas, unless they take long to agree on one. An
-    /// upstream's word will not do: it has three signatures on the heads of any epoch that has been.
-    pub async fn present_epoch(&self, parts: &Parts) -> Option<u64> {
+    /// An upstream's word will not do: it has three signatures on the heads of any epoch that has been.
+    pub async fn present_epoch(&self, parts: &Parts) -> Word {
         // An epoch has no head until its log time passes a whole second, but it has pulses.
         let epoch = |head: Head, pulse: Option<Pulse>| {
             Some(head.epoch().max(pulse.map_or(0, |it| it.term / TERMS_PER_EPOCH)))
@@ -62,8 +92,8 @@ impl Sources {
         self.agreed_epoch(parts, epoch).await
     }
 
-    /// The same of three that name a leader, and so have applied all that they ever had.
-    pub async fn working_epoch(&self, parts: &Parts) -> Option<u64> {
+    /// The same of those that name a leader, and so have applied all that they ever had.
+    pub async fn working_epoch(&self, parts: &Parts) -> Word {
         let epoch = |head: Head, pulse: Option<Pulse>| {
             Some(head.epoch().max(pulse.filter(|it| it.leader.is_some())?.term / TERMS_PER_EPOCH))
         };
@@ -74,7 +104,7 @@ impl Sources {
         &self,
         parts: &Parts,
         epoch: fn(Head, Option<Pulse>) -> Option<u64>,
-    ) -> Option<u64> {
+    ) -> Word {
         let replicas = self.all.iter().skip(self.has_upstream.into());
         let mut answers: FuturesUnordered<_> = replicas.map(|it| it.standing(parts)).collect();
         let mut heard = BTreeSet::new();
@@ -88,7 +118,54 @@ impl Sources {
                 }
             }
         };
-        timeout(SILENCE, agreeing).await.ok()?
+        if let Ok(Some(epoch)) = timeout(SILENCE, agreeing).await {
+            return Word::Agreed(epoch);
+        }
+        let tally = parts.tally.borrow();
+        let highest = heard.into_iter().rfind(|&(_, replica)| !tally.is_shunned(replica));
+        highest.map_or(Word::Silence, |(epoch, _)| Word::Highest(epoch))
+    }
+
+    /// The latest pulse of each replica that is connected, and still counts.
+    fn pulses(&self, parts: &Parts) -> Vec<Pulse> {
+        let tally = parts.tally.borrow();
+        let counted = self.replicas().iter().filter(|it| !tally.is_shunned(it.replica as usize));
+        counted.filter_map(|it| *it.pulse.borrow()).collect()
+    }
+
+    /// Whether any replica's pulses name a later epoch than `head`'s.
+    pub fn hears_of_epoch_after(&self, parts: &Parts, head: &Head) -> bool {
+        self.pulses(parts).iter().any(|it| it.term / TERMS_PER_EPOCH > head.epoch())
+    }
+
+    /// The present epoch, if three replicas say that it began after `tip`, and so has undone none of it.
+    ///
+    /// The last entry before it must be of `tip`'s own term. One leader made both, so its log holds `tip`.
+    pub fn epoch_that_keeps(&self, parts: &Parts, tip: &Head) -> Option<u64> {
+        let keeps = |last: Position| last.term == tip.term && last.index >= tip.index;
+        let histories = self.pulses(parts).into_iter().filter_map(|it| it.history);
+        let keeping = histories.filter(|it| it.before_epoch.is_some_and(keeps));
+        let epochs = Vec::from_iter(keeping.map(|it| it.applied.epoch()));
+        epochs
+            .iter()
+            .copied()
+            .find(|epoch| epochs.iter().filter(|&it| it == epoch).count() >= QUORUM)
+    }
+
+    pub fn reaches_quorum(&self) -> bool {
+        self.connected_replicas().count() >= QUORUM
+    }
+
+    /// Finds out whether `upstream` has stopped in an epoch that the judge has left for a lower one.
+    /// `undone` stays as it is unless three replicas agree.
+    async fn vet(&self, upstream: &Source, parts: &Parts, undone: &mut Option<Undone>) {
+        if let Ok((_, last)) = timeout(SILENCE, upstream.latest_head(parts)).await
+            && let Word::Agreed(judges_epoch) = self.present_epoch(parts).await
+        {
+            // No restore leads to the first epoch.
+            let is_undone = (1..last.epoch()).contains(&judges_epoch);
+            *undone = is_undone.then_some(Undone { judges_epoch, last_number: last.number });
+        }
     }
 
     pub fn is_upstream(&self, source: &Source) -> bool {
@@ -111,7 +188,7 @@ impl Sources {
 
     /// Never returns.
     pub async fn listen(&self, parts: &Parts) {
-        join_all(self.all.iter().map(|source| source.listen(parts))).await;
+        join_all(self.all.iter().map(|source| source.listen(parts, self))).await;
     }
 }
 
@@ -155,18 +232,21 @@ impl Source {
         }
     }
 
-    async fn listen(&self, parts: &Parts) {
+    async fn listen(&self, parts: &Parts, sources: &Sources) {
         let mut pause = FIRST_REDIAL;
+        let mut undone = None;
         loop {
             let began = Instant::now();
             if let Ok(Ok(judge)) = timeout(SILENCE, self.network.dial(self.replica)).await {
                 self.line.send_replace(Some(judge.clone()));
-                // Pulses bring the new addresses of replicas that move.
+                // Pulses also bring the new addresses of replicas that move.
+                let note = |pulse| self.pulse.send_replace(Some(pulse));
                 tokio::select! {
                     biased;
-                    _ = judge.pulses(Pace::Resting).count() => {}
-                    _ = self.hear(&*judge, parts) => {}
+                    _ = judge.pulses(Pace::Resting).map(note).count() => {}
+                    _ = self.hear(&*judge, parts, sources, &mut undone) => {}
                 }
+                self.pulse.send_replace(None);
                 self.line.send_replace(None);
             }
             let has_lasted = began.elapsed() >= SILENCE;
@@ -176,26 +256,48 @@ impl Source {
     }
 
     /// Returns when the source falls silent or sends what it should not.
-    async fn hear(&self, judge: &dyn Judge, parts: &Parts) -> Option<()> {
+    async fn hear(
+        &self,
+        judge: &dyn Judge,
+        parts: &Parts,
+        sources: &Sources,
+        undone: &mut Option<Undone>,
+    ) -> Option<()> {
         // It begins with a head that the mirror has, so a replica that has gone back shows that.
         let from = parts.tip().number;
         parts.tally.send_modify(|tally| tally.forget_after(from, self.no));
         let (mut stream, mut tally) =
             (judge.log(LogRequest::Heads { from }), parts.tally.subscribe());
+        let mut needs_vetting = sources.is_upstream(self);
         loop {
-            match timeout(SILENCE, stream.next()).await.ok()?? {
-                LogPart::Heads(heads) if !heads.is_empty() => {
+            let part = timeout(SILENCE, stream.next()).await.ok()??;
+            let epoch = match &part {
+                LogPart::Heads(heads) => heads.iter().map(|it| it.body.epoch()).max()?,
+                LogPart::Snapshot(signed) => signed.body.head.epoch(),
+                _ => return None,
+            };
+            if needs_vetting && epoch > parts.tip().epoch() {
+                sources.vet(self, parts, undone).await;
+                needs_vetting = false;
+            }
+            let counts = |head: &Head| undone.is_none_or(|it| !it.covers(head));
+            match part {
+                LogPart::Heads(heads) => {
                     for few in heads.chunks(16) {
                         timeout(SILENCE, tally.wait_for(|it| it.has_room(self.no)))
                             .await
                             .ok()?
                             .ok()?;
-                        few.iter().try_for_each(|signed| self.add_head(signed.clone(), parts))?;
+                        for signed in few.iter().filter(|it| counts(&it.body)) {
+                            self.add_head(signed.clone(), parts)?;
+                        }
                         sleep(TIME_PER_SIGNATURE * few.len() as u32).await;
                     }
                 }
                 LogPart::Snapshot(signed) => {
-                    self.add_snapshot(*signed, parts)?;
+                    if counts(&signed.body.head) {
+                        self.add_snapshot(*signed, parts)?;
+                    }
                     sleep(TIME_PER_SIGNATURE).await;
                 }
                 _ => return None,

@@ -12,10 +12,11 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 use tollgate_archive::Archive;
 use tollgate_protocol::{Head, RowHasher, TERMS_PER_EPOCH, encode};
-use tollgate_wire::{Dial, Judge, LogPart};
+use tollgate_wire::{Dial, History, Judge, LogPart, Position};
 
-use super::judge::{Script, Scripted, issue, issue_to, issue_to_each, party, sign};
+use super::judge::{Script, Scripted, filler, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
+use crate::fetching::MAX_STRETCH_BYTES;
 use crate::sources::SILENCE;
 use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
 use crate::{Kind, QUORUM, Status};
@@ -265,23 +266,52 @@ async fn nor_does_one_that_was_paused() {
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13, which is open.
-#[tokio::test]
-#[should_panic(expected = "it has taken the undone log")]
-async fn nor_does_one_that_reaches_only_two_replicas() {
+/// A mirror is back after the salvage, and cannot reach these replicas until it has tried its upstream.
+async fn assert_follows_though_it_missed(down: std::ops::Range<usize>) {
     let (lost, judge) = salvaged().await;
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     let data = early(None).await.1.kill().await;
-    judge.edit(|script| script.down = 0..3);
+    judge.edit(|script| script.down = down);
     let mirror = Running::start_in(data, &judge, upstream).await;
-    let _ = timeout(20 * SILENCE, mirror.until(|it| it.verified > 6)).await;
+    let mut tally = mirror.mirror.parts.tally.subscribe();
+    tokio::select! {
+        _ = mirror.until(|it| it.verified > 6) => {}
+        _ = tally.wait_for(|it| it.least_epoch() == 1) => {}
+    }
     judge.edit(|script| script.down = 0..0);
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13, which is open. The mirror has its upstream's heads, and the entries are on their way.
+/// X13.
+#[tokio::test]
+async fn nor_does_one_that_reaches_only_two_replicas() {
+    tokio::join!(assert_follows_though_it_missed(0..3), assert_follows_though_it_missed(0..4));
+}
+
+/// X13, which is open. It hears just what it would if there had been no salvage.
 #[tokio::test]
 #[should_panic(expected = "it has taken the undone log")]
+async fn nor_does_one_that_reaches_no_replica() {
+    assert_follows_though_it_missed(0..5).await;
+}
+
+/// X13.
+#[tokio::test]
+async fn a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_agree() {
+    let mut judge = Scripted::after(3).await;
+    judge.edit(|script| (script.pulsed_term, script.boasting, script.down) = (Some(1), 0..1, 2..5));
+    let (_upstream, line) = upstream_with(stale(&judge)).await;
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, line).await;
+    let mut tally = mirror.mirror.parts.tally.subscribe();
+    let held_up = timeout(24 * SILENCE, tally.wait_for(|it| it.least_epoch() == 1)).await;
+    assert!(held_up.map(drop).is_ok(), "it has not heeded the replica");
+    judge.edit(|script| script.down = 0..0);
+    judge.second(issue(100)).await;
+    assert!(!mirror.until_level_with(&judge).await.stopped);
+}
+
+/// X13. The mirror has its upstream's heads, and the entries are on their way.
+#[tokio::test]
 async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
     // A mirror that a busy machine holds up asks for the epoch, and is right by chance.
     for _ in 0..10 {
@@ -295,6 +325,67 @@ async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
         upstream.edit(|script| script.records = stale(&lost).records);
         assert_follows(&mirror, &judge).await;
     }
+}
+
+/// X13. The replicas keep their connections, as at a vouch, and so only their pulses tell.
+#[tokio::test]
+async fn nor_does_one_that_is_behind_its_upstream_at_a_vouch() {
+    let (lost, judge) = salvaged().await;
+    let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
+    let (seen, mirror) = early(line).await;
+    upstream.edit(|script| script.signed[0].append(&mut stale(&lost).signed[0]));
+    let (mut tally, last) = (mirror.mirror.parts.tally.subscribe(), lost.last_head());
+    tally.wait_for(|it| it.signatures_on(&last).len() >= QUORUM).await.map(drop).unwrap();
+    let mut next = judge.script.borrow().clone();
+    for (replica, signed) in next.signed.iter_mut().enumerate() {
+        signed.splice(..0, seen.script.borrow().signed[replica].clone());
+    }
+    seen.script.send_replace(next);
+    upstream.edit(|script| script.records = stale(&lost).records);
+    assert_follows(&mirror, &judge).await;
+}
+
+/// X13. Only the upstream has the entries.
+#[tokio::test]
+async fn a_backlog_of_any_length_leads_a_mirror_into_a_new_epoch() {
+    let data = early(None).await.1.kill().await;
+    let mut judge = Scripted::after(1).await;
+    for _ in 0..=MAX_STRETCH_BYTES >> 21 {
+        // Only the fetching is tested, and to run so much would be slow.
+        judge.second_as(filler(2 << 20), [vec![], vec![]]).await;
+    }
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    let (_upstream, line) = upstream_with(stale(&judge)).await;
+    judge.edit(|script| script.compacted = u64::MAX);
+    let mirror = Running::start_in(data, &judge, line).await;
+    let mut tip = mirror.mirror.parts.tip.subscribe();
+    tokio::select! {
+        biased;
+        _ = tip.wait_for(|it| it.index == judge.last_index()) => {}
+        status = mirror.until(|it| it.stopped) => panic!("it has stopped: {status:?}"),
+    }
+}
+
+/// X13. The mirror ends at entry 2 of term 1, and the entries that follow are gone.
+#[tokio::test]
+async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_kept_its_log() {
+    let goes_on_after = async |term, index| {
+        let (data, judge) = (early(None).await.1.kill().await, restored().await);
+        let last = judge.last_index();
+        let applied = Position { term: judge.term, index: last };
+        let history =
+            History { before_epoch: Some(Position { term, index }), ..History::at(applied) };
+        judge.edit(|script| {
+            script.compacted = last;
+            (script.pulsed_term, script.history) = (Some(judge.term), Some(history));
+        });
+        let mirror = Running::start_in(data, &judge, None).await;
+        let status = mirror.until(|it| it.stopped || it.verified == last).await;
+        !status.stopped && status.skipped == last - 2
+    };
+    let outcomes = tokio::join!(goes_on_after(1, 2), goes_on_after(1, 1), goes_on_after(2, 2));
+    assert_eq!(outcomes, (true, false, false));
 }
 
 /// X13.
@@ -364,7 +455,6 @@ async fn a_mirror_stops_and_says_so_when_the_judge_works_in_a_lower_epoch() {
 
 /// L17.
 #[tokio::test]
-#[should_panic(expected = "it has taken the undone log")]
 async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch() {
     let (judge, lost) = restored_into_a_lower_epoch().await;
     let stale = Running::start(&lost).await;
@@ -373,6 +463,48 @@ async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_ep
     let mirror = Running::start_in(data, &judge, Some(relay)).await;
     let status = mirror.until(|it| it.verified > 0).await;
     assert_eq!(status.verified, judge.last_index(), "it has taken the undone log");
+}
+
+/// L17, which is open. It hears just what it would if the upstream's epoch were the present one.
+#[tokio::test]
+#[should_panic(expected = "it has taken the undone log")]
+async fn nor_does_one_that_starts_while_no_replica_answers() {
+    let (judge, lost) = restored_into_a_lower_epoch().await;
+    let (_stale, upstream) = upstream_with(stale(&lost)).await;
+    judge.edit(|script| script.down = 0..5);
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, upstream).await;
+    let _ = timeout(20 * SILENCE, mirror.until(|it| it.verified > 0)).await;
+    assert_eq!(mirror.mirror.parts.tip().index, 0, "it has taken the undone log");
+}
+
+/// L17. The mirror begins from a snapshot, and is restarted.
+#[tokio::test]
+async fn such_an_upstream_stops_a_mirror_only_if_it_goes_on() {
+    let (mut judge, mut lost) = restored_into_a_lower_epoch().await;
+    let stale = Running::start(&lost).await;
+    stale.until_level_with(&lost).await;
+    let at = lost.snapshot().await.head.index;
+    stale.until_base_is_at(at).await;
+    judge.edit(|script| script.compacted = script.records.len() as u64);
+    let mut data = tempfile::tempdir().unwrap();
+    for total in [300, 301] {
+        let mirror = Running::start_in(data, &judge, Some(stale.mirror.relay())).await;
+        judge.second(issue(total)).await;
+        let status = mirror.until(|it| it.stopped || it.verified == judge.last_index()).await;
+        assert!(!status.stopped && status.signed == status.verified, "{status:?}");
+        data = mirror.kill().await;
+    }
+
+    // Then it is the replicas that have been given up.
+    let mirror = Running::start_in(data, &judge, Some(stale.mirror.relay())).await;
+    let mut status = mirror.mirror.status();
+    for total in 101..221 {
+        lost.second(issue(total)).await;
+        if timeout(Duration::from_secs(1), status.wait_for(|it| it.stopped)).await.is_ok() {
+            break;
+        }
+    }
+    assert!(status.borrow().stopped, "the later epoch is hidden from it");
 }
 
 #[tokio::test]

@@ -85,10 +85,14 @@ pub struct Script {
     pub down: Range<usize>,
     /// Streams end when this changes.
     pub boots: u64,
-    /// The term that a replica's one pulse names, if it sends any.
+    /// The term that a replica's pulses name, if it sends any. It sends one for each change of this.
     pub pulsed_term: Option<u64>,
-    /// The leader that it names.
+    /// The leader that they name.
     pub leader: Option<ReplicaId>,
+    /// The history that they tell.
+    pub history: Option<History>,
+    /// These replicas' pulses name the next epoch.
+    pub boasting: Range<usize>,
 }
 
 struct Machine {
@@ -282,9 +286,17 @@ impl Judge for Replica {
     }
 
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        let leader = self.script.borrow().leader;
-        let pulse = |term| Pulse { term, leader, now: <_>::default(), lag_ms: 0, history: None };
-        stream::iter(self.script.borrow().pulsed_term.map(pulse)).chain(stream::pending()).boxed()
+        let no = self.no;
+        let next = move |(mut script, last): (watch::Receiver<Script>, Option<u64>)| async move {
+            let is_new = |it: &Script| it.pulsed_term.is_some() && it.pulsed_term != last;
+            let found = script.wait_for(is_new).await.ok()?;
+            let Script { pulsed_term, leader, history, .. } = *found;
+            let term = pulsed_term? + TERMS_PER_EPOCH * u64::from(found.boasting.contains(&no));
+            drop(found);
+            let pulse = Pulse { term, leader, now: <_>::default(), lag_ms: 0, history };
+            Some((pulse, (script, pulsed_term)))
+        };
+        stream::unfold((self.script.subscribe(), None), next).boxed()
     }
 
     fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
