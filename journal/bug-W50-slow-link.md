@@ -45,4 +45,31 @@ To give that time to the first such read alone was not enough, since the second 
 **Test.** tollgate `a_buyer_on_a_slow_link_gets_two_replicas_word_of_an_answer_and_its_transcript` has round trips of 1.7, 2.5 and 4 s, and fails without the fix.
 
 **The tester's case again.** It won two games of two at 1.7 s, and five of five at 2.5 s, in about 100 s each. Two of those five commands were ended by the script's limit of 100 s, after the verdict.
-In one run at 2.5 s with half of the fix, the command won its game, and then gave up waiting for its unstaking. It said that the credits might still be staked. That wait is still 15 s, and why it ran out was not traced.
+In one run at 2.5 s with half of the fix, the command won its game, and then gave up waiting for its unstaking. It said that the credits might still be staked.
+
+## The wait for the unstaking
+
+That came again in one try of three at 2.5 s, and in two of three at 3.5 s. In the third the last read ran out.
+
+**Cause.** A replica ends the connections of a key that is no longer bonded, since they lose their seats. So a command that takes back all its stake can lose the outcome with them.
+It then needs a new connection, and sends the act again. That is five round trips and up to 2.5 s, and it waited for 15 s.
+
+**Fix.** A client now knows its last round trip, and a wait can count those (`Client::within`). Every wait of a command for its client is 15 s and ten round trips. That replaces the longer wait for two replicas' word.
+A judge that has never answered is still given up after 15 s. The real command then ended well in four tries of four, at 2.5 and 3.5 s.
+
+**Its neighbours** had the same fault, by reading.
+
+| Wait | What a slow link did | It now also gets |
+|---|---|---|
+| 2 s for a watcher that stops to leave its seat | From 2 s the act was never sent, and the seat's bond was at risk | Four round trips |
+| 2 s for a third replica's word, when two differ | From 2 s it asked for ever, if one replica lied | Six |
+| 2 s to hear what a party that stops leaves open | It warned of no word from the judge | Three |
+| 3 s for a visit to a replica | From 1 s a party reported that it reached none | Three |
+
+**Tests.** tollgate `an_unstaking_on_a_slow_link_outlasts_the_loss_of_its_connection`, `a_command_gets_its_first_reply_on_the_slowest_link_that_connects`, `a_watcher_that_stops_on_a_slow_link_leaves_its_seat`
+and `a_replica_at_the_end_of_a_slow_link_counts_as_reached`, and client `a_party_on_a_slow_link_gets_a_third_replicas_word_when_two_differ`. Each fails without the fix.
+
+**Cost.** If the judge goes away on such a link, a command says so up to 50 s later, and a watcher stops up to 20 s later. A replica that was paused as its line was measured counts as a slow link.
+
+**Left as they are.** These waits are fixed too, by reading, and only refuse or delay. `operator status` and `wait` give a replica 2 s, which is too little from a round trip of 1 s. Commands on the peers' port wait for 15 s.
+A server turns an order away as busy if a read takes 3 s. A mirror gives a connection to a replica 5 s. A party's first visits can still fail, before its client has measured the link.

@@ -1,6 +1,6 @@
 # W55: on a slow link, sound lines were doubted and their work was dropped
 
-**Open.** Sound lines are doubted far less, but a start on such a link can still spend a short allowance.
+**Open.** A watcher on such a link now keeps nearly all of its allowance while it runs. But a start still takes many round trips, and TCP can still hold a move back.
 
 **Found by** a tester of the parties, on real processes.
 
@@ -45,12 +45,43 @@ Those four lies were never challenged. The machine was busy in all runs, and the
 
 **Cost.** On a slow link a paused replica is left a round trip later, which is 5 s at most.
 
+A last tester found failover on a fast link as quick as before: the longest purchase took 274 ms against 277 with a paused leader, as the median of seven.
+
+## The allowance that went with no fault
+
+With a response window of 3 s and a round trip of 1.7 s, a watcher still spent its allowance with no fault. In one run it spent all 40 s, and three lies of 20 stood.
+A move needs one round trip: half for the news that it is owed, and half to arrive. Traces of each event, batch and outcome on real processes showed three ways in which it took two or more.
+
+| Cause | Fix |
+|---|---|
+| A feed was late after five rests, or 1.5 s, and a new one takes a round trip to begin. So each replica in turn was shunned before its first bulletin, and the work on its line was dropped too | On a slow line, rests count only once the feed can have begun, and the line's grace is added |
+| A move gathered behind the batch that was in flight, until that had its outcome | On a slow line, moves and challenges gather behind a batch for one rest at most. Credit still bounds what is in flight |
+| An audit fetched the transcript that the watcher's feed had just brought | The advocate keeps the last 4 MiB of claims |
+
+**The start.** Games no longer wait for the bookmark to be held to the log. They only write to it, and the checks and the finds still wait.
+The models, the overview and the account are read together. Seats and obligations are read again only if that account shows another model. So games wait for one round trip in place of five.
+
+| At 1.7 s, with a window of 3 s | Before, three runs | After, three runs |
+|---|---|---|
+| Allowance spent by a restart | 17 to 19 s | 10 to 14 s |
+| And in the 80 s after it, with no fault | 15 to 21 s | About 2 s with BBR, and 0.4 s with CUBIC |
+
+In the first case, at 2.5 s, the watcher spent 19 and 26 s, against 37 s in a run beside them without these fixes. It lost no seat and no game.
+No lie stood in one run, and five of 23 in the other, against one of 22. Those were never challenged. The machine was very busy in all runs.
+
+**Tests.** client `a_feed_on_a_slow_link_begins_after_one_round_trip_at_the_first_replica` and `a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before`,
+advocate `an_audit_of_a_new_claim_waits_for_no_fetch`, and tollgate `a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_most`. Each fails without its fix.
+
+**Cost.** On a slow line a stuck feed is left up to two round trips later, and a party may sign one more batch in each rest, in each of two lanes. A replica that is slow to begin its pulses looks like a slow link.
+On any link, a watcher holds up to 4 MiB more, and takes its scheduler's lock once for each bulletin with claims.
+
 ## What is left
 
-- Between its connection and its games, a watcher with a bookmark still needs five round trips. It then needs more for its feed and its duties. That time counts as [time away](bug-W25-away-past-the-allowance.md).
-  To play before the checks was not tried: they decide whether its finds can be trusted, and whether it may start at all.
-  `a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_most` is expected to fail.
-- With a response window of 3 s and a round trip of 1.7 s, a watcher spends its allowance with no fault. It spent all 40 s in a minute before the second fix. After it, it spent all again in one run, in which three lies of 20 stood. The cause was not traced.
+- A restart is [time away](bug-W25-away-past-the-allowance.md). A connection takes three round trips, and up to 2.5 s more if its call outlasts 2 s. The first move arrives four and a half round trips later: the first reads, the feed, the duties, the transcripts and the move.
+- The checks begin much later: 29 s after the connection, in the run in which five lies stood. They wait for the bookmark, the finds, the stake, the speed and the seat, and then need four round trips of their own.
+  A key that has games could begin them before its stake and its seat. That was not tried, since the trial of its speed lies between.
+  `a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most` is expected to fail.
+- TCP can hold a line back for a round trip. BBR does so every 10 to 20 s, and the traces showed late news in those spells. So a response window under two round trips still costs some allowance, which grows back by only 1%.
+  To follow the feed at two replicas would hide that, at twice the cost to the judge, and was not tried. `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move` is expected to fail.
+- A move takes two round trips if its transcript is not at hand: at a server that has dropped it, or for an audit that is drawn again, or whose claim comes through a mirror. So may one that is owed just as the feed changes its pace.
 - A line that was once quick, and has become slow, is still doubted after four beats. So is any line whose pulses are held back for two round trips.
-
-A last tester found failover on a fast link as quick as before: the longest purchase took 274 ms against 277 with a paused leader, as the median of seven. Slow links were not attacked again.

@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::{Defence, PartyNo, Prosecution, Standby};
 use tollgate_player::{Docket, Trace};
-use tollgate_protocol::{AnswerNo, PartyKey, Refusal, Speed, Transcript};
+use tollgate_protocol::{AnswerNo, Event, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
@@ -107,6 +107,19 @@ impl Advocate<Prosecution> {
         // An audit is only one party's, and any others still need to be told of a lie.
         let gives_way = self.0.shared.parties.len() == 1;
         self.0.shared.solver.check(transcript, trace, gives_way)
+    }
+
+    /// Tells it of the new claims among `events`, so that it need not fetch those that it is drawn to audit.
+    pub fn handle_claims(&self, events: &[Event]) {
+        let Shared { setup, solver, .. } = &*self.0.shared;
+        let model = setup.manifest.root();
+        let own = events.iter().filter_map(|event| match event {
+            Event::Claimed(transcript) if transcript.model == model => Some(transcript.clone()),
+            _ => None,
+        });
+        if own.clone().next().is_some() {
+            solver.plan(|scheduler| own.for_each(|it| scheduler.handle_claim(it)));
+        }
     }
 
     /// How far it is with its audit of `answer`. None if it has none, or no longer.

@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tollgate_protocol::{Event, LogTime, Topics};
 use tollgate_wire::{Bulletin, Cursor, Pace};
 
 use crate::landmarks::Landmark;
-use crate::line::Line;
+use crate::line::{Distance, Line};
 use crate::{Client, RETRY_PAUSE};
 
 /// Lets decoding run ahead of the reader. One that falls further behind holds up its own stream and
@@ -25,6 +25,7 @@ const SETTLING: Duration = Duration::from_millis(50);
 
 /// A feed is late once log time has gone on for so many rests beyond its heartbeat. Rests are counted
 /// as this process sees them, so that one which was itself paused does not blame its replica.
+/// On a slow link they count only once the stream can have begun, and the line's grace is added.
 const LATE_RESTS: u32 = 4;
 /// On a line that is busy with long messages it may be so many times later.
 const FLOWING_PATIENCE: u32 = 8;
@@ -146,6 +147,7 @@ impl Follower {
         let mut rests = interval(rest);
         rests.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut looked_at = router.now();
+        let asked_at = Instant::now();
         let mut bulletins = line.judge.feed(self.cursor, topics);
         loop {
             let bulletin = tokio::select! {
@@ -163,11 +165,14 @@ impl Follower {
                 bulletin = bulletins.next() => bulletin,
                 _ = rests.tick() => {
                     let now = router.now();
-                    self.silent_rests += u32::from(std::mem::replace(&mut looked_at, now) < now);
+                    let Distance { trip, grace } = line.distance();
+                    let has_moved = std::mem::replace(&mut looked_at, now) < now;
+                    self.silent_rests += u32::from(has_moved && asked_at.elapsed() >= trip);
+                    let grace_rests = grace.div_duration_f32(rest).ceil() as u32;
                     let patience = if line.is_flowing() { FLOWING_PATIENCE } else { 1 };
                     if router.era() != self.era {
                         return;
-                    } else if self.silent_rests > patience * late_rests {
+                    } else if self.silent_rests > patience * late_rests + grace_rests {
                         self.silent_rests = 0;
                         router.shun([line.replica], None);
                     }

@@ -34,10 +34,21 @@ pub(crate) struct Line {
     keeps_time: AtomicBool,
     /// Whether word from it is long overdue.
     pub(crate) is_silent: AtomicBool,
+    /// What its listener has measured of its link.
+    distance: Mutex<Distance>,
     /// The bytes that had arrived when it was last seen to flow, and when that was.
     flow: Mutex<(u64, Option<Instant>)>,
     /// Tells the line's task that it has come to be waited for, or to keep time.
     pub(crate) needed: Notify,
+}
+
+/// What a slow link adds to the waits on a line. On any other link it is nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Distance {
+    /// How long any call takes to begin.
+    pub(crate) trip: Duration,
+    /// How much later than that any word may come.
+    pub(crate) grace: Duration,
 }
 
 /// A line that is waited for, until this is dropped.
@@ -103,6 +114,7 @@ impl Line {
             last_wait_ms: 0.into(),
             keeps_time: false.into(),
             is_silent: false.into(),
+            distance: Mutex::default(),
             needed: Notify::new(),
         }
     }
@@ -117,6 +129,14 @@ impl Line {
 
     pub(crate) fn note_wait(&self, wait: Duration) {
         self.last_wait_ms.store(wait.as_millis() as u64, Relaxed);
+    }
+
+    pub(crate) fn distance(&self) -> Distance {
+        *lock(&self.distance)
+    }
+
+    pub(crate) fn set_distance(&self, distance: Distance) {
+        *lock(&self.distance) = distance;
     }
 
     pub(crate) fn keeps_time(&self) -> bool {

@@ -18,7 +18,7 @@ use tollgate_protocol::{LogTime, Settings};
 use tollgate_wire::{Judge, Pace, Pulse, ReplicaId, Response};
 
 use crate::landmarks::Landmark;
-use crate::line::Line;
+use crate::line::{Distance, Line};
 use crate::routes::Router;
 
 /// A line is in doubt once word from it is so many beats overdue. Beats are counted in place of
@@ -75,6 +75,7 @@ pub(crate) async fn listen(
     let mut resting = line.judge.pulses(Pace::Resting);
     let mut quick: Option<BoxStream<Pulse>> = None;
     let mut trip = Trip::new(dial_time, vigil.beat);
+    trip.publish(line, router);
     let mut timer = pin!(sleep_until(vigil.due_at));
     let mut patience = SILENCE.max(dial_time);
     while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= patience {
@@ -82,7 +83,7 @@ pub(crate) async fn listen(
             biased;
             pulse = resting.next() => {
                 let Some(pulse) = pulse else { return Ending::Broken };
-                trip.handle_resting_pulse();
+                trip.handle_resting_pulse(line, router);
                 patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
                 vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
                 vigil.handle_pulse(pulse, trip.grace(), router);
@@ -90,7 +91,7 @@ pub(crate) async fn listen(
             }
             Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
                 let Some(pulse) = pulse else { return Ending::Broken };
-                trip.handle_quick_pulse();
+                trip.handle_quick_pulse(line, router);
                 // Only the stream that is as old as the line shows that its other streams live.
                 if Instant::now() < vigil.pulse_due_at {
                     vigil.handle_pulse(pulse, trip.grace(), router);
@@ -150,21 +151,28 @@ impl Trip {
         Self { beat, samples, least, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
     }
 
-    fn handle_resting_pulse(&mut self) {
+    fn handle_resting_pulse(&mut self, line: &Line, router: &Router) {
         let asked_at = self.resting_asked_at.take();
-        self.sample(asked_at);
+        self.sample(asked_at, line, router);
     }
 
-    fn handle_quick_pulse(&mut self) {
+    fn handle_quick_pulse(&mut self, line: &Line, router: &Router) {
         let asked_at = self.quick_asked_at.take();
-        self.sample(asked_at);
+        self.sample(asked_at, line, router);
     }
 
-    fn sample(&mut self, asked_at: Option<Instant>) {
+    fn sample(&mut self, asked_at: Option<Instant>, line: &Line, router: &Router) {
         if let Some(asked_at) = asked_at {
             self.samples = [self.samples[1], asked_at.elapsed()];
             self.least = self.least.min(self.samples[1]);
+            self.publish(line, router);
         }
+    }
+
+    fn publish(&self, line: &Line, router: &Router) {
+        let trip = self.if_slow().unwrap_or_default();
+        line.set_distance(Distance { trip, grace: self.grace() });
+        router.handle_trip(self.samples[1].min(LONGEST_TRIP));
     }
 
     /// None if the beats before a doubt allow for it.

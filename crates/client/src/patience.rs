@@ -2,12 +2,14 @@
 //!
 //! Work that is given up in that line is begun again at its back. If the line is long enough, nothing
 //! that needs two reads in a row then ever ends, and so the line never gets shorter.
+//!
+//! Nor is a judge away because it is far. A wait that counts round trips grows with the link.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_wire::MAX_QUERIES;
 
 use crate::Client;
@@ -45,6 +47,27 @@ impl Drop for Read<'_> {
 }
 
 impl Client {
+    /// Does `work`, unless it outlasts `patience` and so many round `trips` of this client's link. The link
+    /// may be measured only meanwhile, as it is by a new client. One that has never answered adds nothing.
+    pub async fn within<F: Future>(
+        &self,
+        patience: Duration,
+        trips: u32,
+        work: F,
+    ) -> Option<F::Output> {
+        let (began, mut work) = (Instant::now(), pin!(work));
+        let mut ends_at = began + patience;
+        loop {
+            if let Ok(done) = timeout_at(ends_at, &mut work).await {
+                return Some(done);
+            }
+            ends_at = began + patience + trips * self.0.router.trip();
+            if ends_at <= Instant::now() {
+                return None;
+            }
+        }
+    }
+
     /// Does `work`, unless it goes on for a whole `patience` in which no line of reads has advanced.
     pub async fn patiently<F: Future>(&self, patience: Duration, work: F) -> Option<F::Output> {
         let mut work = pin!(work);

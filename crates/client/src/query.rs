@@ -21,6 +21,8 @@ use crate::{Client, RETRY_PAUSE};
 const NAMED_ANSWERS: usize = 1024;
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
+/// On a slow link it gets more: four round trips for a connection, a first pulse and the query, and two to spare.
+const THIRD_WORD_TRIPS: u32 = 6;
 
 /// Asks until the reply is of the query's kind, which a replica's always is.
 macro_rules! ask {
@@ -127,15 +129,16 @@ impl Client {
     ) -> T {
         let ask = async |barred: &[ReplicaId]| {
             let (line, reply) = self.query_apart_from(barred, query.clone()).await;
-            (line.replica, read(reply))
+            (line, read(reply))
         };
         loop {
             let (a, first) = ask(&[]).await;
-            let (b, second) = ask(&[a]).await;
+            let (b, second) = ask(&[a.replica]).await;
             if is_same(&first, &second) {
                 return second;
             }
-            if let Ok((_, third)) = timeout(THIRD_WORD, ask(&[a, b])).await
+            let patience = THIRD_WORD + THIRD_WORD_TRIPS * a.distance().trip.min(b.distance().trip);
+            if let Ok((_, third)) = timeout(patience, ask(&[a.replica, b.replica])).await
                 && (is_same(&third, &first) || is_same(&third, &second))
             {
                 return third;

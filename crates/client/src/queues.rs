@@ -3,7 +3,7 @@
 //! There is no timer. An act that finds its lane idle goes at once; those that come while it is in
 //! flight gather behind it. The more batches are in flight, the fuller the next must be to join them.
 //! Batches therefore grow exactly as the judge slows down, which is when its time for signatures
-//! matters.
+//! matters. A slow link is no slow judge, so there a batch of moves or challenges is counted as finished early.
 
 use std::collections::VecDeque;
 

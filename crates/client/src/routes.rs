@@ -92,6 +92,8 @@ pub(crate) struct Router {
     /// Tells whoever opens and closes lines to [look](Self::look) again.
     pub(crate) changed: Notify,
     requests: AtomicU64,
+    /// The last round trip that any line has measured.
+    trip_ms: AtomicU64,
     wants_leader: AtomicBool,
     wants_witness: AtomicBool,
     wants_glance: AtomicBool,
@@ -142,6 +144,7 @@ impl Router {
             order: plan::order(replicas, seed),
             changed: Notify::new(),
             requests: 0.into(),
+            trip_ms: 0.into(),
             wants_leader: false.into(),
             wants_witness: false.into(),
             wants_glance: false.into(),
@@ -156,6 +159,14 @@ impl Router {
 
     pub(crate) fn now(&self) -> LogTime {
         *self.clock.borrow()
+    }
+
+    pub(crate) fn trip(&self) -> Duration {
+        Duration::from_millis(self.trip_ms.load(Relaxed))
+    }
+
+    pub(crate) fn handle_trip(&self, trip: Duration) {
+        self.trip_ms.store(trip.as_millis() as u64, Relaxed);
     }
 
     pub(crate) fn epoch(&self) -> Option<u64> {

@@ -1,18 +1,19 @@
 //! For tests on a paused clock: a judge at the far end of a slow link, whose log stands still.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Landmark};
 use tollgate_model::Model;
 use tollgate_protocol::*;
 use tollgate_wire::*;
 
 pub const LAST_INDEX: u64 = 100;
+const CLUSTER: ClusterId = ClusterId([1; 32]);
 
 /// The claim that the judge has under that number.
 pub fn landmark(answer: u64) -> Landmark {
@@ -25,20 +26,58 @@ pub fn landmark(answer: u64) -> Landmark {
 pub struct FarJudge {
     trip: Duration,
     manifest: Manifest,
+    /// Every key's account. Only its seats ever change.
+    pub account: Arc<Mutex<AccountView>>,
+    /// When it was first asked what a party owes.
+    pub asked_for_duties_at: Arc<Mutex<Option<Instant>>>,
+    /// When it last lost its connections. Those made before then answer nothing more.
+    pub cut_at: Arc<Mutex<Option<Instant>>>,
+    dialled_at: Instant,
 }
 
 impl FarJudge {
+    pub fn new(trip: Duration) -> Self {
+        let manifest = tollgate_player::manifest(&Model::tiny(), "tiny");
+        let account = Arc::new(Mutex::new(account()));
+        let (asked_for_duties_at, cut_at) = Default::default();
+        Self { trip, manifest, account, asked_for_duties_at, cut_at, dialled_at: Instant::now() }
+    }
+
     pub fn connect(trip: Duration) -> Client {
+        Self::new(trip).client()
+    }
+
+    pub fn client(&self) -> Client {
         let key = PartyKey([0; 32]);
         let genesis = Genesis {
-            cluster: ClusterId([1; 32]),
+            cluster: CLUSTER,
             operator: key,
             replicas: [key; _],
             settings: Settings::default(),
             terms: Terms::default(),
         };
-        let manifest = tollgate_player::manifest(&Model::tiny(), "tiny");
-        Client::new(genesis, Self { trip, manifest }, 0)
+        Client::new(genesis, self.clone(), 0)
+    }
+
+    /// Hands over `word` after a `wait`, unless this connection has been lost by then.
+    async fn carry<T>(self, wait: Duration, word: T) -> T {
+        sleep(wait).await;
+        if *self.cut_at.lock().unwrap() > Some(self.dialled_at) {
+            std::future::pending().await
+        }
+        word
+    }
+
+    fn accept(&self, Submission { id, batch, .. }: Submission) -> Ack {
+        let acts = Batch::open(CLUSTER, &batch).unwrap().body.acts;
+        for act in &acts {
+            if let &Act::Seat { version, model, is_taken } = act {
+                let seat = SeatView { model, version, is_taken, bond: Credits::ZERO, audits: 0 };
+                self.account.lock().unwrap().seats = vec![seat];
+            }
+        }
+        let response = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
+        Ack { id, credit: None, response, entry: None }
     }
 
     fn view(&self, answer: AnswerNo) -> AnswerView {
@@ -83,6 +122,30 @@ impl FarJudge {
     }
 }
 
+fn account() -> AccountView {
+    AccountView {
+        key: PartyKey([0; 32]),
+        funds: Funds::default(),
+        is_bonded: true,
+        record: tollgate_protocol::Record::default(),
+        allowance_ms: 0,
+        owed_moves: 0,
+        owed_work: Work(0),
+        speed: Speed::FLOOR,
+        speed_version: 0,
+        load: Work(0),
+        obligations: vec![],
+        offer_version: 0,
+        offer: None,
+        offer_expires_at: LogTime(0),
+        recent: RecentSales::default(),
+        standby: None,
+        standby_version: 0,
+        seats: vec![],
+        permit: None,
+    }
+}
+
 fn overview() -> Overview {
     Overview {
         now: LogTime(0),
@@ -105,7 +168,7 @@ impl Dial for FarJudge {
     }
 
     fn dial(&self, _: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let judge = Arc::new(self.clone());
+        let judge = Arc::new(Self { dialled_at: Instant::now(), ..self.clone() });
         sleep(2 * self.trip).map(|()| Ok(judge as _)).boxed()
     }
 }
@@ -114,25 +177,31 @@ impl Judge for FarJudge {
     fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         let period = pace.period(&Settings::default());
         let pulse = Pulse { term: 0, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
-        stream::unfold(self.trip, move |wait| sleep(wait).map(move |()| Some((pulse, period))))
+        let judge = self.clone();
+        stream::unfold(self.trip, move |wait| judge.clone().carry(wait, Some((pulse, period))))
             .boxed()
     }
 
-    fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        stream::pending().boxed()
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        let judge = self.clone();
+        submissions.then(move |it| judge.clone().carry(judge.trip, judge.accept(it))).boxed()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let reply = match query {
             Query::Answer { answer: AnswerRef::No(no), .. } => Reply::Answer(Some(self.view(no))),
             Query::Answer { .. } => Reply::Answer(Some(self.view(AnswerNo(0)))),
-            Query::Account(_) => Reply::Account(None),
+            Query::Account(_) => Reply::Account(Some(self.account.lock().unwrap().clone())),
+            Query::Duties { .. } => {
+                self.asked_for_duties_at.lock().unwrap().get_or_insert_with(Instant::now);
+                Reply::Duties(Page { items: vec![], next: None })
+            }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::Overview => Reply::Overview(overview()),
             Query::Transcripts(_) => Reply::Transcripts(Page { items: vec![], next: None }),
             other => unimplemented!("{other:?}"),
         };
-        sleep(self.trip).map(|()| Ok(reply)).boxed()
+        self.clone().carry(self.trip, Ok(reply)).boxed()
     }
 
     fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {

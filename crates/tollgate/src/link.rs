@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Relay};
 use tollgate_node::{Probes, Stop};
@@ -26,6 +26,8 @@ const FIRST_REVISIT: Duration = Duration::from_secs(1);
 const SLOWEST_REVISIT: Duration = Duration::from_secs(30);
 /// Longer than an election, so that one is seldom worth a line in the log.
 const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// It gets the round trips of a connection and a first pulse too.
+const VISIT_TRIPS: u32 = 3;
 /// How often a party that hears no replica asks whether their release is the cause.
 const RELEASE_PAUSE: Duration = Duration::from_secs(5);
 
@@ -72,7 +74,7 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
         u8::from(probed.is_ready()).into()
     });
     let (visits, reached) = watch::channel([None; REPLICAS]);
-    tokio::spawn(visit_all(directory.clone(), visits));
+    tokio::spawn(visit_all(client.clone(), directory.clone(), visits));
     tokio::spawn(log_other_releases(client.clone(), directory.clone()));
     tokio::spawn(log_changes(reached.clone()));
     probes.gauge("replicas_reached", "Replicas that kept up when last visited", move || {
@@ -101,12 +103,12 @@ pub fn relay(probes: &Probes, url: Option<MirrorUrl>) -> Option<Arc<Relay>> {
 type Reached = [Option<bool>; REPLICAS];
 
 /// Starts again whenever a replica moves.
-async fn visit_all(directory: Directory, reached: watch::Sender<Reached>) {
+async fn visit_all(client: Client, directory: Directory, reached: watch::Sender<Reached>) {
     let keep_visiting = async |replica: usize| {
         let mut revisit = FIRST_REVISIT;
         sleep(around(revisit)).await;
         loop {
-            let is_reached = timeout(VISIT_TIMEOUT, visit(&directory, replica)).await == Ok(true);
+            let is_reached = visit(&client, &directory, replica).await;
             reached.send_modify(|all| all[replica] = Some(is_reached));
             sleep(around(if is_reached { VISIT_PAUSE } else { revisit })).await;
             revisit = if is_reached { FIRST_REVISIT } else { SLOWEST_REVISIT.min(2 * revisit) };
@@ -123,11 +125,14 @@ async fn visit_all(directory: Directory, reached: watch::Sender<Reached>) {
 }
 
 /// A process that has been replaced may still answer, but it does not keep up.
-async fn visit(directory: &Directory, replica: usize) -> bool {
-    let Ok(judge) = directory.dial(replica as ReplicaId).await else { return false };
-    let tolerated_ms = directory.cluster().genesis.settings.tolerated_lag_ms();
-    let pulses = judge.pulses(Pace::Resting);
-    pulses.any(async |pulse| pulse.leader.is_some() && pulse.lag_ms <= tolerated_ms).await
+async fn visit(client: &Client, network: &impl Dial, replica: usize) -> bool {
+    let tolerated_ms = client.genesis().settings.tolerated_lag_ms();
+    let keeps_up = async {
+        let Ok(judge) = network.dial(replica as ReplicaId).await else { return false };
+        let pulses = judge.pulses(Pace::Resting);
+        pulses.any(async |pulse| pulse.leader.is_some() && pulse.lag_ms <= tolerated_ms).await
+    };
+    client.within(VISIT_TIMEOUT, VISIT_TRIPS, keeps_up).await == Some(true)
 }
 
 /// Parties that started together must not go on visiting together.
@@ -164,4 +169,14 @@ async fn log_changes(mut visits: watch::Receiver<Reached>) {
         }
         logged = missing;
     }
+}
+
+/// W50.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_replica_at_the_end_of_a_slow_link_counts_as_reached() {
+    let judge = crate::far_judge::FarJudge::new(Duration::from_millis(2500));
+    let client = judge.client();
+    client.ready().await;
+    assert!(visit(&client, &judge, 0).await);
 }

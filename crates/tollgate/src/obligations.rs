@@ -13,6 +13,8 @@ use crate::output::rough_span;
 
 /// How long a process that is stopping waits to hear what it leaves behind.
 const PARTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// It gets a round trip more for each of its reads.
+const PARTING_TRIPS: u32 = 3;
 
 /// What one key must stay online for, on one side of the game.
 #[derive(Clone)]
@@ -82,10 +84,10 @@ impl Obligations {
     /// Warns of whatever is open, for a process that is stopping.
     pub async fn warn(&self) {
         let allowance = rough_span(self.client.genesis().settings.allowance_ms);
-        let left = match tokio::time::timeout(PARTING_TIMEOUT, self.open()).await {
-            Ok(None) => return,
-            Ok(Some(open)) => open,
-            Err(_) => "no word from the judge of what is at risk".to_owned(),
+        let left = match self.client.within(PARTING_TIMEOUT, PARTING_TRIPS, self.open()).await {
+            Some(None) => return,
+            Some(Some(open)) => open,
+            None => "no word from the judge of what is at risk".to_owned(),
         };
         tracing::warn!(
             "stopping with {left}; start again soon: the allowance is at most {allowance}"

@@ -26,14 +26,24 @@ pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
 
 /// The model called `name`, and the judge's manifest of it.
 pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model>, Manifest)> {
+    let model = weights(name).await?;
+    let manifest = registered(client, &model).await?;
+    Ok((model, manifest))
+}
+
+/// The model called `name`.
+pub async fn weights(name: ModelName) -> anyhow::Result<Arc<Model>> {
     // It can take minutes, and must not keep a request to stop waiting.
-    let model = tokio::task::spawn_blocking(move || Catalog::from_env().model(&name)).await??;
+    Ok(tokio::task::spawn_blocking(move || Catalog::from_env().model(&name)).await??.into())
+}
+
+/// The judge's manifest of `model`.
+pub async fn registered(client: &Client, model: &Model) -> anyhow::Result<Manifest> {
     let root = model.root();
     let manifest = client.models().await.into_iter().find(|manifest| manifest.root() == root);
-    let manifest = manifest.with_context(|| {
+    manifest.with_context(|| {
         format!("model {root} is unknown to the judge; ask the operator to register it")
-    })?;
-    Ok((Arc::new(model), manifest))
+    })
 }
 
 /// Waits until this machine is fit to play, and says how many times the floor speed it has.

@@ -3,27 +3,31 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::time::Instant;
 use tollgate_client::Client;
 
 /// Several elections.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// On a slow link, a line takes two round trips to be given up and three to be replaced. No request
+/// takes more than three, but for a second replica's word, which needs five.
+const TRIPS: u32 = 10;
 
-/// The judge's reply, or else an error that says where to look.
-pub async fn patiently<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
-    within(PATIENCE, request).await
+const SILENCE: &str = "the judge does not answer; `tollgate operator status` shows its replicas, \
+    and whether they run this release";
+
+/// The judge's reply to a `request` of `client`, or else an error that says where to look.
+pub async fn patiently<T>(client: &Client, request: impl Future<Output = T>) -> anyhow::Result<T> {
+    client.within(PATIENCE, TRIPS, request).await.context(SILENCE)
 }
 
-/// Waits for a new client's first connection, and says how long to wait for two replicas' word. That may
-/// need a second connection between two reads, which on a slow link takes as long as the first did.
-pub async fn patience_for_two(client: &Client) -> anyhow::Result<Duration> {
-    let began = Instant::now();
-    patiently(client.ready()).await?;
-    Ok(PATIENCE + 2 * began.elapsed())
+/// The same for a request on the peers' port, where no link is measured.
+pub async fn patiently_as_peer<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
+    tokio::time::timeout(PATIENCE, request).await.ok().context(SILENCE)
 }
 
-/// Like [`patiently`], with another `patience`.
-pub async fn within<T>(patience: Duration, request: impl Future<Output = T>) -> anyhow::Result<T> {
-    let reply = tokio::time::timeout(patience, request).await.ok();
-    reply.context("the judge does not answer; `tollgate operator status` shows its replicas, and whether they run this release")
+/// W50. The first request of a command waits for its connection too.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_command_gets_its_first_reply_on_the_slowest_link_that_connects() {
+    let client = crate::far_judge::FarJudge::connect(Duration::from_millis(4900));
+    patiently(&client, client.overview()).await.unwrap();
 }

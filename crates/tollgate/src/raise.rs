@@ -19,10 +19,12 @@ pub async fn raise(
     unknown: impl Fn(Credits) -> String,
 ) -> anyhow::Result<(Funds, Credits)> {
     let read = async || {
-        let account = patiently(party.client().account(total.owner(party.key()))).await?;
+        let account =
+            patiently(party.client(), party.client().account(total.owner(party.key()))).await?;
         Ok(account.map(|account| account.funds).unwrap_or_default())
     };
-    let send = async |from, amount| patiently(party.raise(total, from, amount)).await;
+    let send =
+        async |from, amount| patiently(party.client(), party.raise(total, from, amount)).await;
     raise_by(read, send, total, amount, unknown).await
 }
 
@@ -79,8 +81,12 @@ async fn raise_by(
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
 
     use super::*;
+    use crate::far_judge::FarJudge;
 
     const MIN_STAKE: Credits = Credits(100);
     const NOT_BONDED: Refusal = Refusal::NotBonded { min_stake: MIN_STAKE };
@@ -124,5 +130,23 @@ mod tests {
     async fn an_unstaking_that_may_have_been_taken_is_not_sent_again() {
         let error = unstake_all(Unraised::Unknown(NOT_BONDED), funds(50, 400)).await.unwrap_err();
         assert_eq!(format!("{error:#}"), format!("look first: {CHANGED}"));
+    }
+
+    /// W50.
+    #[tokio::test(start_paused = true)]
+    async fn an_unstaking_on_a_slow_link_outlasts_the_loss_of_its_connection() {
+        for trip in [2500, 4000].map(Duration::from_millis) {
+            let judge = FarJudge::new(trip);
+            let party = judge.client().party(tollgate_wire::new_identity());
+            party.client().ready().await;
+            sleep(Duration::from_secs(30)).await;
+            let cut = async {
+                sleep(2 * trip - trip / 10).await;
+                *judge.cut_at.lock().unwrap() = Some(Instant::now());
+            };
+            let unstaking = raise(&party, Total::Unstaked, |_| Ok(Credits(1)), |_| String::new());
+            let (unstaked, ()) = tokio::join!(unstaking, cut);
+            assert!(unstaked.is_ok(), "at {trip:?}: {unstaked:?}");
+        }
     }
 }

@@ -32,6 +32,11 @@ impl Checked {
         *self.lock().entry(word).or_default() |= bit;
     }
 
+    /// Empties it, for all its clones.
+    pub fn clear(&self) {
+        self.lock().clear();
+    }
+
     /// Drops the words that are wholly before `frontier`.
     pub(crate) fn forget_before(&self, frontier: AnswerNo) {
         let mut words = self.lock();

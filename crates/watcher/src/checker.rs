@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tollgate_advocate::{Advocate, Audit, Prosecution, SpareWork};
-use tollgate_client::Client;
+use tollgate_client::{Client, News};
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
 use crate::handful::Handful;
@@ -101,6 +101,9 @@ impl Checker {
                     self.check_unaudited(answer, found, sender.clone());
                 }
                 news = feed.next() => {
+                    if let News::Events { events, .. } = &news {
+                        self.advocate.handle_claims(events);
+                    }
                     self.worklist.handle_news(news);
                     self.progress.is_following = true;
                 }

@@ -19,6 +19,7 @@ mod fetches;
 mod hands;
 mod lag;
 mod pace;
+mod recent;
 mod turns;
 mod urgency;
 
@@ -37,6 +38,7 @@ pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
 use self::lag::{Lag, Reading};
 use self::pace::Pace;
+use self::recent::Recent;
 pub(crate) use self::turns::MOST_KEYS;
 use self::turns::Turns;
 use self::urgency::Urgency;
@@ -72,6 +74,7 @@ pub(crate) struct Scheduler {
     /// The memory of the transcripts that the entries have.
     transcript_bytes: usize,
     fetches: Fetches,
+    recent: Recent,
     pace: Pace,
     lag: Lag,
     hands: Hands,
@@ -115,11 +118,14 @@ pub(crate) struct Job {
     is_abandoned: Arc<AtomicBool>,
 }
 
+fn bytes_of(transcript: &Transcript) -> usize {
+    let Transcript { prompt, output, .. } = transcript;
+    size_of_val(transcript) + size_of_val(&prompt[..]) + size_of_val(&output[..])
+}
+
 impl Entry {
     fn transcript_bytes(&self) -> usize {
-        self.transcript.as_deref().map_or(0, |it| {
-            size_of_val(it) + size_of_val(&it.prompt[..]) + size_of_val(&it.output[..])
-        })
+        self.transcript.as_deref().map_or(0, bytes_of)
     }
 
     /// Keeps the `total` of all entries' bytes up to date.
@@ -158,7 +164,7 @@ impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        let (turns, transcript_bytes, fetches, lag) = Default::default();
+        let (turns, transcript_bytes, fetches, recent, lag) = Default::default();
         Self {
             entries,
             fresh,
@@ -169,6 +175,7 @@ impl Scheduler {
             turns,
             transcript_bytes,
             fetches,
+            recent,
             pace,
             lag,
             hands,
@@ -232,8 +239,8 @@ impl Scheduler {
         let (answer, new) = (duty.answer, (line, duty));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
-            entry
-                .set_transcript(self.cache.transcript(answer).cloned(), &mut self.transcript_bytes);
+            let at_hand = self.cache.transcript(answer).or_else(|| self.recent.get(answer));
+            entry.set_transcript(at_hand.cloned(), &mut self.transcript_bytes);
         }
         self.stats.backlog += usize::from(entry.insert(new));
         self.relist(answer);
@@ -293,6 +300,14 @@ impl Scheduler {
     pub fn open(&mut self, transcript: Arc<Transcript>) {
         self.entries.entry(transcript.answer).or_default();
         self.supply(transcript);
+    }
+
+    /// Takes a new claim, in case it is drawn for an audit. News of that may have come first.
+    pub fn handle_claim(&mut self, transcript: Arc<Transcript>) {
+        if self.entries.get(&transcript.answer).is_some_and(|it| it.transcript.is_none()) {
+            self.supply(transcript.clone());
+        }
+        self.recent.insert(transcript);
     }
 
     /// Supplies a transcript, if its answer has an entry.

@@ -640,3 +640,29 @@ fn no_move_waits_for_its_transcript_or_for_room_in_play_beyond_the_declared_spee
         asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
     }
 }
+
+fn audit(answer: u64) -> Duty {
+    Duty { turn: Turn::Audit, ..pick(answer, Some(answer)) }
+}
+
+/// W55. The claim and the draw come by two feeds, in either order.
+#[test]
+fn an_audit_of_a_new_claim_waits_for_no_fetch() {
+    let mut scheduler = scheduler(2, usize::MAX);
+    scheduler.handle_claim(transcript(0));
+    assert!(!scheduler.add(Line::default(), audit(0)));
+    assert_eq!(scheduler.take().unwrap().duty.answer, AnswerNo(0));
+
+    assert!(scheduler.add(Line::default(), audit(1)));
+    scheduler.handle_claim(transcript(1));
+    assert_eq!(scheduler.take().unwrap().duty.answer, AnswerNo(1));
+}
+
+#[test]
+fn only_the_latest_claims_are_kept_for_their_audits() {
+    let mut scheduler = scheduler(1, usize::MAX);
+    let room = (recent::RECENT_BYTES / bytes_of(&transcript(0))) as u64;
+    (0..=room).for_each(|answer| scheduler.handle_claim(transcript(answer)));
+    assert!(scheduler.add(Line::default(), audit(0)));
+    assert!(!scheduler.add(Line::default(), audit(1)));
+}

@@ -1,19 +1,47 @@
 //! The trip of one batch.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_protocol::{Batch, Lane, Outcome, Refusal, encode};
+use tollgate_wire::Pace;
 
 use super::{Letter, Listener, Party, queued};
+use crate::credit::Slot;
+use crate::queues::Queued;
+use crate::routes::Route;
 
 impl Party {
     /// Sends one batch once. It takes its acts only when there is credit for it. Acts that get no
     /// outcome go back to the head of their queue, so every attempt asks afresh whether they are
     /// wanted, and fills up with those that came since.
+    ///
+    /// On a slow link, acts with deadlines gather behind it for a rest at most. If they waited for its
+    /// outcome, a move would take two round trips from the moment that it was owed, in place of one.
     pub(super) async fn carry(self, lane: Lane) {
+        let (route, slot) = self.client().wait_for_credit(lane).await;
+        let is_far = !route.line.distance().trip.is_zero();
+        let mut delivery = pin!(self.deliver(lane, route, slot));
+        let rest = Pace::Resting.period(&self.client().genesis().settings);
+        let prompt = match is_far && lane.is_timed() {
+            true => tokio::time::timeout(rest, &mut delivery).await.ok(),
+            false => Some((&mut delivery).await),
+        };
+        let is_prompt = prompt.is_some();
+        self.update(|queues| {
+            queues.put_back(lane, prompt.unwrap_or_default());
+            queues.finish(lane);
+        });
+        if !is_prompt {
+            let unanswered = delivery.await;
+            self.update(|queues| queues.put_back(lane, unanswered));
+        }
+    }
+
+    /// Returns the acts that have no outcome.
+    async fn deliver(&self, lane: Lane, route: Route, slot: Slot) -> Vec<Queued<Letter>> {
         let client = self.client();
-        let (route, slot) = client.wait_for_credit(lane).await;
         let load = self.update(|queues| queues.load(lane));
         let letters = load.into_iter().map(|queued| queued.item);
         let (acts, listeners): (Vec<_>, Vec<_>) =
@@ -34,11 +62,7 @@ impl Party {
                 _ => letters.collect(),
             };
         }
-        let unanswered = unanswered.into_iter().map(queued).collect();
-        self.update(|queues| {
-            queues.put_back(lane, unanswered);
-            queues.finish(lane);
-        });
+        unanswered.into_iter().map(queued).collect()
     }
 
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.

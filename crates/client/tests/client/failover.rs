@@ -245,6 +245,96 @@ async fn a_line_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_tr
     }
 }
 
+/// Every call takes most of a response window, and the party has a line to every replica.
+async fn open_with_a_short_window(trip: Duration) -> (Stage, Party) {
+    let stage = Stage::default();
+    stage.edit(|script| {
+        (script.slow_trip, script.feed_delay, script.delay) = (trip, trip, trip);
+        script.response_window_ms = Some(SHORT_WINDOW.as_millis() as u64);
+    });
+    let (stage, party) = stage.begin().await;
+    party.client().watch_all_replicas();
+    sleep(Duration::from_secs(30)).await;
+    (stage, party)
+}
+
+const SHORT_WINDOW: Duration = Duration::from_secs(3);
+
+/// W55. Five rests are less than a round trip, so each replica in turn was left before its feed began.
+#[tokio::test(start_paused = true)]
+async fn a_feed_on_a_slow_link_begins_after_one_round_trip_at_the_first_replica() {
+    for trip in [1700, 2500].map(Duration::from_millis) {
+        let (stage, party) = open_with_a_short_window(trip).await;
+        let mut feed = party.client().feed(Topics { games: true, ..Topics::default() });
+        let first = tokio::time::timeout(trip + ROUND_TRIP, feed.next()).await;
+        assert!(first.is_ok(), "it was asked of {:?}", stage.seen.lock().unwrap().feeds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_on_a_slow_link_still_leaves_a_replica_that_never_sends_it() {
+    let trip = Duration::from_millis(1700);
+    let (stage, party) = open_with_a_short_window(trip).await;
+    stage.edit(|script| script.stuck = vec![1]);
+    let mut feed = party.client().feed(Topics { games: true, ..Topics::default() });
+    tokio::time::timeout(3 * trip + SHORT_WINDOW, feed.next()).await.unwrap();
+    assert_eq!(stage.seen.lock().unwrap().feeds, [1, 2]);
+}
+
+/// W55. News of a move and the move itself take one round trip together, as an act and its outcome do.
+#[tokio::test(start_paused = true)]
+async fn a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before() {
+    let trip = Duration::from_millis(1700);
+    for act in [pick, |answer| Act::challenge(AnswerNo(answer))] {
+        let (_stage, party) = open_with_a_short_window(trip).await;
+        // Its outcome brings the line's credit.
+        party.act(act(0)).await.unwrap();
+        let timed = async |answer| {
+            sleep(Duration::from_millis(50) * answer as u32).await;
+            let began = Instant::now();
+            party.act(act(answer)).await.unwrap();
+            began.elapsed()
+        };
+        let longest = futures::future::join_all((0..200).map(timed)).await.into_iter().max();
+        assert!(longest < Some(trip + SHORT_WINDOW / 8), "one took {longest:?}");
+    }
+}
+
+/// W55. TCP can hold a line back for a round trip, as BBR does every 10 to 20 s. The stage's bulletins take
+/// no time, so a move would be made one round trip after they come.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a move would spend the allowance")]
+async fn news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move() {
+    let trip = Duration::from_millis(1700);
+    let (stage, party) = open_with_a_short_window(trip).await;
+    let mut feed = party.client().feed(Topics { games: true, ..Topics::default() });
+    feed.next().await;
+    let (began, held_at) = (Instant::now(), stage.now());
+    let feeding = *stage.seen.lock().unwrap().feeds.last().unwrap();
+    stage.edit(|script| script.frozen = vec![feeding]);
+    let release = async {
+        sleep(trip).await;
+        stage.edit(|script| script.frozen = vec![]);
+    };
+    let hear = async {
+        while !matches!(feed.next().await, News::Events { now, .. } if now > held_at) {}
+        began.elapsed()
+    };
+    let (took, ()) = tokio::join!(hear, release);
+    assert!(took + trip <= SHORT_WINDOW, "a move would spend the allowance: news took {took:?}");
+}
+
+/// W50. That may take a third connection.
+#[tokio::test(start_paused = true)]
+async fn a_party_on_a_slow_link_gets_a_third_replicas_word_when_two_differ() {
+    let trip = Duration::from_millis(2500);
+    let (stage, party) = open_on_a_slow_link(trip).await;
+    let claim = crate::stage::claim(Root::default(), LogTime(1));
+    stage.edit(|script| (script.claim, script.denying) = (Some(claim), vec![1]));
+    let asking = party.client().agreed_answer(AnswerRef::No(AnswerNo(0)));
+    assert!(tokio::time::timeout(20 * trip, asking).await.expect("it asks for ever").is_some());
+}
+
 /// W54. That takes two calls in a row, which outlast the response window.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {

@@ -61,6 +61,8 @@ pub struct Script {
     pub replies_block: bool,
     /// The one claim in the log. The feed tells of it at every tick.
     pub claim: Option<Transcript>,
+    /// They reply that there is no such claim.
+    pub denying: Vec<ReplicaId>,
     settings: Settings,
     ticks: u64,
 }
@@ -276,6 +278,7 @@ impl Judge for Replica {
                 sleep(script.query_delay).await;
             }
             Ok(match query {
+                Query::Answer { .. } if script.denying.contains(&replica.id) => Reply::Answer(None),
                 Query::Answer { .. } => Reply::Answer(script.claim.map(view)),
                 Query::Overview => Reply::Overview(overview(&script)),
                 _ => Reply::Models(vec![]),

@@ -15,7 +15,7 @@ use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
 use super::{Place, evidence, look_up};
 use crate::output::{Output, harmless, rough_span};
-use crate::patience::{patience_for_two, patiently};
+use crate::patience::patiently;
 
 /// An answer may have thousands of games, and nearly all take the same course.
 const STORIES: usize = 8;
@@ -113,14 +113,16 @@ fn id_or_number(text: &str) -> Result<AnswerRef, &'static str> {
 
 impl Report {
     pub async fn of(client: &Client, place: &Place, answer: AnswerRef) -> anyhow::Result<Self> {
-        let (view, manifest) = look_up(client, answer, patience_for_two(client).await?).await?;
+        let (view, manifest) = look_up(client, answer).await?;
         let id = view.receipt.id;
         let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
-        let transcript = patiently(client.transcripts_of(vec![receipt.answer])).await?.pop();
+        let transcript =
+            patiently(client, client.transcripts_of(vec![receipt.answer])).await?.pop();
         let tokenizer = catalog.tokenizer(&name).ok();
         let tokenizer = tokenizer.filter(|it| Some(it.digest()) == manifest.tokenizer);
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
-        let offer = patiently(client.account(view.server)).await?.and_then(|account| account.offer);
+        let offer =
+            patiently(client, client.account(view.server)).await?.and_then(|account| account.offer);
 
         let refunded = view.is_refunded();
         let mut views = view.games.items;
@@ -128,7 +130,7 @@ impl Report {
         let mut games = vec![];
         for game in views {
             let story = client.story(receipt.answer, game.challenger);
-            let story = if games.len() < STORIES { patiently(story).await? } else { None };
+            let story = if games.len() < STORIES { patiently(client, story).await? } else { None };
             games.push(Game::new(id, &manifest, game, story));
         }
         Ok(Self {

@@ -42,7 +42,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn show(client: &Client, party: PartyKey, output: Output) -> anyhow::Result<()> {
-    let funds = patiently(client.account(party)).await?.map(|account| account.funds);
+    let funds = patiently(client, client.account(party)).await?.map(|account| account.funds);
     let Funds { balance, escrowed, stake, locked, .. } = funds.unwrap_or_default();
     output.print(&Report { party, balance, escrowed, stake, locked })
 }

@@ -35,12 +35,12 @@ pub async fn challenge(
     transcript: &Transcript,
 ) -> anyhow::Result<Status> {
     let (client, answer) = (party.client(), transcript.answer);
-    let terms = patiently(client.overview()).await?.terms;
+    let terms = patiently(client, client.overview()).await?.terms;
     let mut before = Outset { funds: funds(party).await?, own: Credits::ZERO };
-    if patiently(duty(party, answer)).await?.is_none() {
+    if patiently(client, duty(party, answer)).await?.is_none() {
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
-        let server = patiently(client.account(transcript.server)).await?;
+        let server = patiently(client, client.account(transcript.server)).await?;
         let speed = server.map(|server| server.speed).unwrap_or_default();
         let settings = &client.genesis().settings;
         let quote = Quote::new(settings, terms, &manifest, transcript.lengths(), speed);
@@ -69,27 +69,27 @@ pub async fn challenge(
     let _advocate = Advocate::prosecute(client, vec![party.clone()], setup);
     follow(party, answer).await;
     take_back(party, before, terms.min_stake).await?;
-    let view = patiently(client.answer(AnswerRef::No(answer))).await?;
+    let view = patiently(client, client.answer(AnswerRef::No(answer))).await?;
     Ok(view.context("the judge has lost the answer")?.status)
 }
 
 /// Starts a game, or resumes one that an earlier command has let time out.
 async fn begin(party: &Party, answer: AnswerNo) -> Outcome {
-    let outcome = however_long(party.act(Act::challenge(answer))).await;
+    let outcome = however_long(party, party.act(Act::challenge(answer))).await;
     if outcome != Err(Refusal::GameOver) {
         return outcome;
     }
-    let at = however_long(party.client().overview()).await.now;
-    however_long(party.act(Act::Resume { answer, refunds: false, at })).await
+    let at = however_long(party, party.client().overview()).await.now;
+    however_long(party, party.act(Act::Resume { answer, refunds: false, at })).await
 }
 
 /// The judge's reply, once a game may be open.
 ///
 /// Whoever started it may have walked away, and would forfeit if an outage ended the command. No
 /// outage is too long: log time may be standing still.
-async fn however_long<T>(request: impl Future<Output = T>) -> T {
+async fn however_long<T>(party: &Party, request: impl Future<Output = T>) -> T {
     let mut request = std::pin::pin!(request);
-    match patiently(&mut request).await {
+    match patiently(party.client(), &mut request).await {
         Ok(reply) => reply,
         Err(silence) => {
             eprintln!("Still waiting: {silence}. {MAY_BE_OPEN}");
@@ -116,7 +116,7 @@ async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
     eprintln!("A server that falls silent loses, but only after {allowance} or more.");
     let mut told = String::new();
-    while let Some(Duty { round, turn, .. }) = however_long(duty(party, answer)).await {
+    while let Some(Duty { round, turn, .. }) = however_long(party, duty(party, answer)).await {
         let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
         let news = format!("Round {round}: {mover} is to move.");
         if news != told {
@@ -166,7 +166,7 @@ async fn duty(party: &Party, answer: AnswerNo) -> Option<Duty> {
 }
 
 async fn funds(party: &Party) -> anyhow::Result<Funds> {
-    let account = patiently(party.client().account(party.key())).await?;
+    let account = patiently(party.client(), party.client().account(party.key())).await?;
     Ok(account.map(|account| account.funds).unwrap_or_default())
 }
 

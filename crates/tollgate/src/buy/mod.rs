@@ -10,7 +10,6 @@ pub mod stake;
 pub mod verify;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_catalog::ModelName;
@@ -20,7 +19,7 @@ use tollgate_protocol::{AnswerRef, AnswerView, Identity, Manifest};
 use tollgate_wire::{Founding, read_key};
 
 use crate::link;
-use crate::patience::{patiently, within};
+use crate::patience::patiently;
 use crate::up::{Plan, USER};
 
 /// Where a cluster's files are.
@@ -66,18 +65,17 @@ impl Place {
 }
 
 /// An answer with all its games, and the manifest of its model.
-async fn look_up(
-    client: &Client,
-    answer: AnswerRef,
-    patience_for_two: Duration,
-) -> anyhow::Result<(AnswerView, Manifest)> {
-    let view = within(patience_for_two, client.agreed_answer(answer)).await?;
+async fn look_up(client: &Client, answer: AnswerRef) -> anyhow::Result<(AnswerView, Manifest)> {
+    // Two replicas' word may need a second connection, so the first has a wait of its own.
+    patiently(client, client.ready()).await?;
+    let view = patiently(client, client.agreed_answer(answer)).await?;
     let mut view = view.context("no such claim was acknowledged, so nobody has paid for it")?;
     if view.games.next.is_some()
-        && let Some(full) = patiently(client.answer_in_full(answer)).await?
+        && let Some(full) = patiently(client, client.answer_in_full(answer)).await?
     {
         view.games = full.games;
     }
-    let manifest = patiently(client.models()).await?.into_iter().find(|it| it.root() == view.model);
+    let manifest =
+        patiently(client, client.models()).await?.into_iter().find(|it| it.root() == view.model);
     Ok((view, manifest.context("the judge has lost this answer's model")?))
 }

@@ -39,7 +39,7 @@ pub fn stake(args: &Args, output: Output) -> anyhow::Result<()> {
 
 pub fn unstake(args: &Args, output: Output) -> anyhow::Result<()> {
     args.transfer(output, async |party| {
-        let min_stake = patiently(party.client().overview()).await?.terms.min_stake;
+        let min_stake = patiently(party.client(), party.client().overview()).await?.terms.min_stake;
         let amount = |funds| {
             args.amount(withdrawable(funds, min_stake)).with_context(|| {
                 format!(
@@ -66,7 +66,7 @@ impl Args {
         let identity = read_key(&self.key)?;
         self.place.visit_as(Some(identity.clone()), async |client| {
             let party = client.party(identity);
-            patiently(client.account(party.key())).await?.with_context(|| {
+            patiently(client, client.account(party.key())).await?.with_context(|| {
                 format!("{} has no account; ask the operator to issue credits to it", party.key())
             })?;
             act(&party).await?;

@@ -16,7 +16,7 @@ use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
 use super::challenge::challenge;
 use super::{Place, deviation, evidence, look_up};
 use crate::output::Output;
-use crate::patience::{patience_for_two, within};
+use crate::patience::patiently;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -88,9 +88,8 @@ async fn verify(
     has_agreed: &Cell<bool>,
     output: Output,
 ) -> anyhow::Result<Report> {
-    let patience = patience_for_two(client).await?;
-    let (view, manifest) = look_up(client, AnswerRef::Id(id), patience).await?;
-    let transcript = within(patience, client.agreed_transcript(view.receipt.answer)).await?;
+    let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
+    let transcript = patiently(client, client.agreed_transcript(view.receipt.answer)).await?;
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
     let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));

@@ -85,10 +85,10 @@ pub(super) fn confirm(outcome: Result<(), Refusal>) -> anyhow::Result<()> {
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.party()?;
     let client = operator.client();
-    confirm(patiently(operator.amend(|terms| args.applied_to(terms))).await?)?;
-    let Overview { terms, counts, .. } = patiently(client.overview()).await?;
-    let staffing = patiently(client.staffing()).await?;
-    let manifests = patiently(client.models()).await?;
+    confirm(patiently(operator.client(), operator.amend(|terms| args.applied_to(terms))).await?)?;
+    let Overview { terms, counts, .. } = patiently(client, client.overview()).await?;
+    let staffing = patiently(client, client.staffing()).await?;
+    let manifests = patiently(client, client.models()).await?;
     let models = staffing.into_iter().zip(manifests).map(|(staffing, manifest)| Model {
         name: manifest.name,
         seats: staffing.seats,

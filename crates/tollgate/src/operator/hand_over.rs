@@ -7,7 +7,7 @@ use tollgate_wire::ReplicaId;
 
 use super::{Office, replica_parser, status};
 use crate::output::Output;
-use crate::patience::patiently;
+use crate::patience::patiently_as_peer;
 
 /// Have the leader give way to another replica, without an outage
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ struct Report {
 pub async fn execute(Args { to }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     office.operator()?;
     let from = status::survey(&office.cluster).leader()?;
-    let leader = patiently(office.peers()?.hand_over(from, to)).await??;
+    let leader = patiently_as_peer(office.peers()?.hand_over(from, to)).await??;
     let is_as_asked = to.map_or(leader != from, |to| leader == to);
     ensure!(is_as_asked, "the heir did not take over, and replica {leader} was elected; try again");
     output.print(&Report { from, leader })

@@ -8,7 +8,7 @@ use tollgate_wire::ReplicaId;
 
 use super::{HASHING, Office, replicas, status};
 use crate::output::Output;
-use crate::patience::patiently;
+use crate::patience::patiently_as_peer;
 
 /// Replicas copy one another's states, so a count does not say which are right.
 const DIFFERENT: &str = "the states differ; keep every replica's disk as it is, since the majority \
@@ -26,8 +26,9 @@ pub async fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
     let peers = office.peers()?;
     let survey = status::survey(&office.cluster);
     let leader = survey.leader()?;
-    let index =
-        patiently(peers.hash_state(leader)).await?.context("the leader failed; try again")?;
+    let index = patiently_as_peer(peers.hash_state(leader))
+        .await?
+        .context("the leader failed; try again")?;
     let hash = async |replica: ReplicaId| {
         survey.replicas[replica as usize].status.as_ref()?;
         let hash = tokio::time::timeout(HASHING, peers.state_hash(replica, index)).await;

@@ -45,7 +45,9 @@ pub async fn execute(
     if let Some(total) = total {
         let unknown =
             format!("the credits may have been issued; to be sure, repeat with --total {total}");
-        patiently(operator.issue(to, Credits(total))).await.context(unknown)??;
+        patiently(operator.client(), operator.issue(to, Credits(total)))
+            .await
+            .context(unknown)??;
     } else {
         let unknown = |total| {
             format!(
@@ -56,7 +58,8 @@ pub async fn execute(
         let amount = Credits(add.unwrap_or_default());
         raise(&operator, Total::Issued(to), |_| Ok(amount), unknown).await?;
     }
-    let account = patiently(operator.client().account(to)).await.context(ISSUED)?;
+    let account =
+        patiently(operator.client(), operator.client().account(to)).await.context(ISSUED)?;
     let funds = account.map(|account| account.funds).unwrap_or_default();
     output.print(&Report { to, total_issued: funds.total_issued, balance: funds.balance })
 }

@@ -34,7 +34,7 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.party()?;
-    confirm(patiently(operator.permit(to, !deny)).await?)?;
+    confirm(patiently(operator.client(), operator.permit(to, !deny)).await?)?;
     output.print(&Report { to, granted: !deny })
 }
 

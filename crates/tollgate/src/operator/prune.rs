@@ -32,11 +32,11 @@ struct Report {
 
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.party()?;
-    let overview = patiently(operator.client().overview()).await?;
+    let overview = patiently(operator.client(), operator.client().overview()).await?;
     let age_ms = args.older_than.as_millis().try_into().unwrap_or(u64::MAX);
     let first_young = first_young(operator.client(), &overview, age_ms).await?;
     let before = first_young.min(overview.prunable_before);
-    match patiently(operator.act(Act::Prune { before })).await? {
+    match patiently(operator.client(), operator.act(Act::Prune { before })).await? {
         Ok(_) | Err(Refusal::Repeated) => {}
         Err(refusal) => return Err(refusal.into()),
     }
@@ -56,7 +56,7 @@ async fn first_young(
     let mut unknown = overview.pruned_before.0..overview.first_open.0;
     while !unknown.is_empty() {
         let middle = unknown.start.midpoint(unknown.end);
-        let view = patiently(client.answer(AnswerRef::No(AnswerNo(middle)))).await?;
+        let view = patiently(client, client.answer(AnswerRef::No(AnswerNo(middle)))).await?;
         let view = view.context("the judge has lost an answer that it acknowledged")?;
         if view.receipt.window_closes_at.after(age_ms) <= overview.now {
             unknown.start = middle + 1;

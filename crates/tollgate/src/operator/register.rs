@@ -32,7 +32,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let name = args.name.unwrap_or_else(|| args.model.title());
     let manifest = manifest(&args.model, &name)?;
     let root = manifest.image.root;
-    patiently(operator.register(manifest)).await??;
+    patiently(operator.client(), operator.register(manifest)).await??;
     output.print(&Report { name, root: root.to_string() })
 }
 

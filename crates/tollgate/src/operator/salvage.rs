@@ -10,7 +10,7 @@ use tollgate_wire::{REPLICAS, ReplicaId};
 
 use super::{Office, replicas};
 use crate::output::Output;
-use crate::patience::patiently;
+use crate::patience::patiently_as_peer;
 
 /// Go on from the best disk that is left, after three or four are lost for good
 ///
@@ -69,7 +69,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let epoch = epoch_from(term / TERMS_PER_EPOCH + 1, clock_s);
     let order = Salvage { boot: best.boot, term: epoch.saturating_mul(TERMS_PER_EPOCH) };
     let order = operator.sign(office.cluster.genesis.cluster, order);
-    patiently(peers.salvage(*replica, &order)).await??;
+    patiently_as_peer(peers.salvage(*replica, &order)).await??;
     output.print(&Report { replica: *replica, last_index: best.last.index, epoch })
 }
 

@@ -8,7 +8,7 @@ use tollgate_wire::ReplicaId;
 
 use super::{Office, replica_parser};
 use crate::output::Output;
-use crate::patience::patiently;
+use crate::patience::patiently_as_peer;
 
 /// Let a restarted replica rejoin though too few of its peers can confirm its disk
 ///
@@ -51,7 +51,7 @@ pub async fn execute(
         office.cluster.genesis.cluster,
         Vouch { boot: report.boot, accepts_loss: accept_loss },
     );
-    let report = patiently(peers.vouch(replica, &vouch)).await??;
+    let report = patiently_as_peer(peers.vouch(replica, &vouch)).await??;
     output.print(&Report { replica, last_index: report.last.index })
 }
 

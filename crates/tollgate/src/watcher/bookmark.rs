@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -76,8 +76,8 @@ struct Mark {
 pub struct Bookmark {
     file: Option<PathBuf>,
     watch: Watch,
-    /// What the last life left.
-    found: Mark,
+    /// What the last life left, unless the judge has turned out to have lost any of it.
+    found: Mutex<Arc<Mark>>,
     /// What has been dealt with out of order, in this life or an earlier one.
     checked: Checked,
     /// Wrong answers that still stand. The judge may not have heard of their challenges yet.
@@ -87,7 +87,7 @@ pub struct Bookmark {
     /// Held while the file is replaced.
     writing: Mutex<()>,
     /// Who is told of the answers.
-    client: Option<Client>,
+    client: OnceLock<Client>,
 }
 
 impl Bookmark {
@@ -113,8 +113,9 @@ impl Bookmark {
         let found = found.unwrap_or_default();
         let checked = Checked::from_words(found.checked.clone());
         let finds = Mutex::new(found.finds.clone());
-        let (accused, writing) = Default::default();
-        Ok(Self { file, watch, found, checked, finds, accused, writing, client: None })
+        let found = Mutex::new(Arc::new(found));
+        let (accused, writing, client) = Default::default();
+        Ok(Self { file, watch, found, checked, finds, accused, writing, client })
     }
 
     /// Whether any weights in `cache` have been made since its file was written. Those may have replaced rotten ones.
@@ -131,18 +132,24 @@ impl Bookmark {
 
     /// Forgets what it has found if the judge has lost any of those answers, which a watcher that was
     /// down cannot have noticed. From now on it saves the landmarks of `client`.
-    pub async fn held_to(mut self, client: &Client) -> Self {
-        let landmarks = join_all(self.found.landmarks.iter().map(|&it| client.still_has(it)));
-        let place = OptionFuture::from(self.found.place.map(|it| client.still_has_place(it)));
+    ///
+    /// Checks and finds must wait for this. Games need not: they only write to the bookmark, and to forget
+    /// what they have noted meanwhile costs a replay at most.
+    pub async fn hold_to(&self, client: &Client) {
+        let found = self.found();
+        let landmarks = join_all(found.landmarks.iter().map(|&it| client.still_has(it)));
+        let place = OptionFuture::from(found.place.map(|it| client.still_has_place(it)));
         let (has_landmarks, has_place) = tokio::join!(landmarks, place);
         if has_landmarks.contains(&false) || has_place == Some(false) {
             tracing::warn!(
                 "the judge has lost answers that its bookmark had passed, or their verdicts; \
                  checking every open answer again"
             );
-            (self.found, self.checked, self.finds) = Default::default();
+            *self.found.lock().expect("no holder panics") = Arc::default();
+            self.checked.clear();
+            self.finds().clear();
         }
-        Self { client: Some(client.clone()), ..self }
+        self.client.get_or_init(|| client.clone());
     }
 
     /// Has the next life find no bookmark, whatever this one still saves. A judge that has lost
@@ -162,7 +169,7 @@ impl Bookmark {
 
     /// The answers that earlier lives have left to be challenged, oldest first.
     pub fn earlier_finds(&self) -> Vec<AnswerNo> {
-        self.found.finds.keys().copied().collect()
+        self.found().finds.keys().copied().collect()
     }
 
     /// Whether this is the claim that was found wrong under that number, by a replay that is still trusted.
@@ -172,18 +179,21 @@ impl Bookmark {
 
     /// The first answer that may not have been dealt with.
     pub fn start(&self) -> AnswerNo {
-        self.found.exceptions.first().copied().unwrap_or(self.found.frontier)
+        let found = self.found();
+        found.exceptions.first().copied().unwrap_or(found.frontier)
     }
 
     /// Whether an earlier life has dealt with `answer`.
     fn has_passed(&self, answer: AnswerNo) -> bool {
-        answer < self.found.frontier && !self.found.exceptions.contains(&answer)
+        let found = self.found();
+        answer < found.frontier && !found.exceptions.contains(&answer)
     }
 
     /// Whether this life is to check `answer`. A lie that an audit has found need not be in the share.
     pub fn selects(&self, answer: AnswerNo, is_in_share: impl FnOnce() -> bool) -> bool {
-        self.found.exceptions.contains(&answer)
-            || self.found.finds.contains_key(&answer)
+        let found = self.found();
+        found.exceptions.contains(&answer)
+            || found.finds.contains_key(&answer)
             || (!self.has_passed(answer) && is_in_share())
     }
 
@@ -241,7 +251,7 @@ impl Bookmark {
         self: Arc<Self>,
         progress: watch::Receiver<Progress>,
     ) -> anyhow::Result<()> {
-        let (mut saved, mut has_warned) = (self.found.clone(), false);
+        let (mut saved, mut has_warned) = (Mark::clone(&self.found()), false);
         let mut took = Duration::ZERO;
         loop {
             tokio::time::sleep(SAVE_EVERY.max(took * REST_RATIO)).await;
@@ -249,8 +259,8 @@ impl Bookmark {
             let checked = self.checked.words();
             let frontier = progress.borrow().frontier;
             let mut mark = Mark { checked, ..self.mark(frontier) };
-            mark.landmarks.extend(self.client.iter().flat_map(Client::landmarks));
-            mark.place = self.client.as_ref().and_then(Client::place).max(self.found.place);
+            mark.landmarks.extend(self.client.get().into_iter().flat_map(Client::landmarks));
+            mark.place = self.client.get().and_then(Client::place).max(self.found().place);
             if mark == saved {
                 continue;
             }
@@ -274,11 +284,11 @@ impl Bookmark {
 
     /// What this life, which has come to `frontier`, and the earlier ones have dealt with in order.
     fn mark(&self, frontier: AnswerNo) -> Mark {
-        let furthest = frontier.max(self.found.frontier);
+        let furthest = frontier.max(self.found().frontier);
         let mut exceptions = BTreeSet::from_iter(
             self.accused().range(..furthest).take(MOST_EXCEPTIONS + 1).copied(),
         );
-        exceptions.extend(self.found.exceptions.range(frontier..));
+        exceptions.extend(self.found().exceptions.range(frontier..));
         let finds = self.finds().iter().take(MOST_EXCEPTIONS).map(|(&no, &it)| (no, it)).collect();
         let frontier = exceptions.iter().nth(MOST_EXCEPTIONS).copied().unwrap_or(furthest);
         exceptions.retain(|&answer| answer < frontier);
@@ -305,6 +315,10 @@ impl Bookmark {
         let draft = file.with_extension("new");
         fs::write(&draft, self.watch.seal(&mark))?;
         fs::rename(draft, file)
+    }
+
+    fn found(&self) -> Arc<Mark> {
+        self.found.lock().expect("no holder panics").clone()
     }
 
     fn accused(&self) -> MutexGuard<'_, BTreeSet<AnswerNo>> {
@@ -589,7 +603,7 @@ mod tests {
             Watch { model: Root::from([1; 32]), ..watch },
             Watch { share: 0.5, ..watch },
         ] {
-            assert_eq!(open(other).found, Mark::default());
+            assert_eq!(*open(other).found(), Mark::default());
         }
         let file = bookmark.file.unwrap();
         let bytes = fs::read(&file).unwrap();
@@ -597,7 +611,7 @@ mod tests {
             let mut flipped = bytes.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
             fs::write(&file, flipped).unwrap();
-            assert_eq!(open(watch).found, Mark::default());
+            assert_eq!(*open(watch).found(), Mark::default());
         }
     }
 }

@@ -19,7 +19,7 @@ use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party};
 use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Side, Speed, Status,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Status,
     Transcript,
 };
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
@@ -32,7 +32,7 @@ use crate::device::Hardware;
 use crate::hooks::Hooks;
 use crate::link;
 use crate::obligations::Obligations;
-use crate::party::{RETRY, fitness, load, stake};
+use crate::party::{RETRY, fitness, registered, stake, weights};
 use crate::soundness::Soundness;
 
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
@@ -133,9 +133,19 @@ async fn start(
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
-    let (model, manifest) = load(&client, args.model).await?;
-    let (bookmark, obligations) =
-        check_last_life(&party, &manifest, has_file, args.data.as_deref(), args.share).await?;
+    let model = weights(args.model).await?;
+    // Games wait for these, and each round trip comes out of the allowance.
+    let (manifest, overview, view) =
+        tokio::join!(registered(&client, &model), client.overview(), client.account(party.key()));
+    let manifest = manifest?;
+    let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share)?;
+    let obligations =
+        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    if view.is_some_and(|it| has_other_models(&it, manifest.root())) {
+        // First, so that no audit can come after the check.
+        seat::leave_others(&party, manifest.root()).await?;
+        obligations.check(&manifest, args.share == 0.0).await?;
+    }
 
     let has_duties = async || obligations.is_any_open().await;
     let opened = args.hardware.open(model.clone(), &manifest, has_duties, probes).await;
@@ -148,7 +158,7 @@ async fn start(
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
     let soundness = Arc::<Soundness>::default();
-    let first_new = AnswerNo(client.overview().await.counts.claimed);
+    let first_new = AnswerNo(overview.counts.claimed);
     setup.notify =
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
@@ -159,6 +169,7 @@ async fn start(
         stopping.stop_challenging();
     });
 
+    bookmark.hold_to(&client).await;
     let accuse = Arc::new(accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes));
     let is_in_share = secret_share(party.identity(), args.share);
     let earlier = bookmark.clone();
@@ -220,15 +231,20 @@ async fn start(
     Ok((obligations, seat, watching))
 }
 
-/// Holds the bookmark to the judge's log, and refuses a start that would abandon games on another model.
-/// Neither depends on the other, and games wait for both, so their reads are made together.
-async fn check_last_life(
+/// Whether a start with `model` may have a seat to leave, or games that it would abandon.
+fn has_other_models(account: &AccountView, model: Root) -> bool {
+    account.seats.iter().any(|seat| seat.is_taken && seat.model != model)
+        || account.obligations.iter().any(|obligation| obligation.model != model)
+}
+
+/// What the last life left. It has yet to be [held to](Bookmark::hold_to) the judge's log.
+fn open_bookmark(
     party: &Party,
     manifest: &Manifest,
     has_file: bool,
     data: Option<&Path>,
     share: f64,
-) -> anyhow::Result<(Arc<Bookmark>, Obligations)> {
+) -> anyhow::Result<Arc<Bookmark>> {
     let client = party.client();
     let watch = Watch {
         cluster: client.cluster(),
@@ -238,19 +254,11 @@ async fn check_last_life(
         share,
     };
     let bookmark = Bookmark::open(data, watch)?;
-    let obligations =
-        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
-    let (bookmark, may_start) = tokio::join!(bookmark.held_to(client), async {
-        // First, so that no audit can come after the check.
-        seat::leave_others(party, manifest.root()).await?;
-        anyhow::Ok(obligations.check(manifest, share == 0.0).await?)
-    });
     let catalog = tollgate_catalog::Catalog::from_env();
     if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
         disown_finds_now(&bookmark);
     }
-    may_start?;
-    Ok((Arc::new(bookmark), obligations))
+    Ok(Arc::new(bookmark))
 }
 
 /// Challenges what earlier lives found wrong, with no replay. They had begun to, so this risks nothing that

@@ -12,6 +12,8 @@ use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
+/// It gets so many round trips more: a read, the act and another read, and one to spare.
+const LEAVING_TRIPS: u32 = 4;
 
 /// Leaves the seats that `party` has for any model but `model`, whose audits this process could not do.
 pub async fn leave_others(party: &Party, model: Root) -> Result<(), Refusal> {
@@ -102,8 +104,9 @@ impl Seat {
     /// The audits that it has been given are still owed.
     pub async fn leave(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        let leaving = tokio::time::timeout(LEAVING_TIMEOUT, self.party.seat(self.model, false));
-        if self.is_taken() && !matches!(leaving.await, Ok(Ok(()))) {
+        let leaving = self.party.seat(self.model, false);
+        let leaving = self.client().within(LEAVING_TIMEOUT, LEAVING_TRIPS, leaving);
+        if self.is_taken() && leaving.await != Some(Ok(())) {
             tracing::warn!("it could not leave its seat; start it again, or the bond may be lost");
         }
     }

@@ -1,15 +1,18 @@
 //! What a start and the advocate's notices do to the bookmark.
 
+use std::future::pending;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tempfile::TempDir;
 use tokio::time::Instant;
+use tollgate_advocate::Setup;
 use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
-use tollgate_model::Model;
-use tollgate_protocol::{Claim, Order, Root, Sampling, Settings, Tariff, Task, Terms};
+use tollgate_model::{Engine, Model};
+use tollgate_protocol::{Claim, Identity, Order, Root, Sampling, Settings, Tariff, Task, Terms};
 use tollgate_vm::tokens_root;
-use tollgate_wire::{Cursor, new_identity};
+use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 
 use super::*;
 use crate::far_judge::{FarJudge, LAST_INDEX, landmark};
@@ -98,20 +101,31 @@ async fn a_challenge_that_missed_the_window_does_not_hold_the_bookmark_back() {
 const TRIP: Duration = Duration::from_millis(2500);
 const FRONTIER: AnswerNo = AnswerNo(9);
 
+fn leave_bookmark(data: &Path, party: &Party, landmarks: &[Landmark], place: u64) {
+    let (cluster, model) = (party.client().cluster(), Model::tiny().root());
+    let watch = Watch { cluster, epoch: 0, model, key: party.key(), share: 1.0 };
+    Bookmark::open(Some(data), watch).unwrap().save_at(FRONTIER, landmarks, Cursor::at(place));
+}
+
+fn trips(span: Duration) -> u32 {
+    span.div_duration_f32(TRIP).round() as u32
+}
+
 /// Where a restarted watcher takes up its checks, and the round trips that it has needed to learn that.
 async fn restart_on_a_slow_link(landmarks: &[Landmark], place: u64) -> (AnswerNo, u32) {
     let (data, client) = (tempfile::tempdir().unwrap(), FarJudge::connect(TRIP));
     let party = client.party(new_identity());
     client.ready().await;
-    let (cluster, model) = (client.cluster(), Model::tiny().root());
-    let watch = Watch { cluster, epoch: 0, model, key: party.key(), share: 1.0 };
-    let last_life = Bookmark::open(Some(data.path()), watch).unwrap();
-    last_life.save_at(FRONTIER, landmarks, Cursor::at(place));
+    leave_bookmark(data.path(), &party, landmarks, place);
 
     let began = Instant::now();
-    let (_, manifest) = load(&client, ModelName::Tiny).await.unwrap();
-    let checked = check_last_life(&party, &manifest, false, Some(data.path()), 1.0).await;
-    (checked.unwrap().0.start(), began.elapsed().div_duration_f32(TRIP).round() as u32)
+    let manifest = registered(&client, &Model::tiny()).await.unwrap();
+    let bookmark = open_bookmark(&party, &manifest, false, Some(data.path()), 1.0).unwrap();
+    // Its games may take note of a lie meanwhile.
+    bookmark.hold(LIE);
+    bookmark.hold_to(&client).await;
+    assert!(bookmark.holds(LIE));
+    (bookmark.start(), trips(began.elapsed()))
 }
 
 /// W55. One is for the models, and three are for the place.
@@ -131,10 +145,75 @@ async fn a_start_forgets_its_bookmark_if_any_one_of_those_reads_shows_a_loss() {
     }
 }
 
+/// W55. A lie whose window closes meanwhile stands. The stake and the seat then take more round trips.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its checks have waited")]
+async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most() {
+    let (_, trips) = restart_on_a_slow_link(&[landmark(0)], 1).await;
+    assert!(trips <= 1, "its checks have waited for {trips} round trips");
+}
+
+/// Gives a start a client that has been connected since some moment.
+struct Connected(Client, Instant);
+
+impl Hooks for Connected {
+    fn connect(&self, _: &Directory) -> Client {
+        self.0.clone()
+    }
+
+    fn adapt_games(&self, _: &Client, _: &Engine, setup: Setup) -> Setup {
+        let trips = trips(self.1.elapsed());
+        assert!(trips <= 1, "its games have waited for {trips} round trips");
+        setup
+    }
+}
+
+/// Those of a watcher whose files are in `data`. Nothing answers at the cluster file's addresses.
+fn args_in(data: &Path, identity: &Identity) -> Args {
+    let nowhere = |replica| {
+        let [parties, peers, http] = [1, 2, 3].map(|port| format!("127.0.0.{replica}:{port}"));
+        Addresses { parties, peers, http }
+    };
+    let founding = found((1..=5).map(nowhere).collect(), Settings::default(), Terms::default());
+    let [cluster, key] = ["cluster", "key"].map(|name| data.join(name));
+    founding.unwrap().cluster.write(&cluster).unwrap();
+    write_key(&key, identity).unwrap();
+    let paths = [("cluster", &*cluster), ("key", &key), ("data", data)];
+    let paths = paths.map(|(flag, path)| format!("--{flag}={}", path.display()));
+    let rest = ["watcher", "--model=tiny", "--http=127.0.0.1:0", "--threads=1"].map(String::from);
+    let command = <Args as clap::Args>::augment_args(clap::Command::new("watcher"));
+    let matches = command.get_matches_from(rest.into_iter().chain(paths));
+    clap::FromArgMatches::from_arg_matches(&matches).unwrap()
+}
+
 /// W55. The judge hears the watcher all through its start, so that comes out of its allowance.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its games have waited")]
 async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_most() {
-    let (_, trips) = restart_on_a_slow_link(&[landmark(0)], 1).await;
-    assert!(trips <= 1, "its games have waited for {trips} round trips");
+    let (data, judge) = (tempfile::tempdir().unwrap(), FarJudge::new(TRIP));
+    let party = judge.client().party(new_identity());
+    party.client().ready().await;
+    leave_bookmark(data.path(), &party, &[landmark(0)], 1);
+
+    let hooks = Connected(party.client().clone(), Instant::now());
+    let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
+    let asked_at = || *judge.asked_for_duties_at.lock().unwrap();
+    tokio::select! {
+        ended = start(args, &probes, &hooks, pending().boxed().shared()) => panic!("{:?}", ended.err()),
+        () = until(async || asked_at().is_some()) => {}
+    }
+    // The second is the games' own, for their feed to begin.
+    assert_eq!(trips(asked_at().unwrap() - hooks.1), 2);
+}
+
+/// W50. A seat that is left behind is drawn for audits that nobody does, and loses its bond.
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_stops_on_a_slow_link_leaves_its_seat() {
+    let judge = FarJudge::new(TRIP);
+    let party = judge.client().party(new_identity());
+    let account = || judge.account.lock().unwrap().clone();
+    let seat = Seat::new(party, Model::tiny().root(), true);
+    seat.review(&account(), Speed::FLOOR, false).await;
+    assert!(account().seats[0].is_taken);
+    seat.leave().await;
+    assert!(!account().seats[0].is_taken);
 }
