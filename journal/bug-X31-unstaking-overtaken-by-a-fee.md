@@ -19,7 +19,12 @@ A first fix gave up on every such act, and still failed once in 53 commands, amo
 
 **Cost.** Two more queries and one more act for each such refusal.
 
-**What is left.** With two `verify --challenge` at a time on each key, one of 36 that ran to their end had its *challenge* refused in the same words. By reading, the other command took its stake back between this one's staking and its challenge.
-The words are then true, no game is open, and the command can be run again.
+**A challenge that was overtaken.** With two `verify --challenge` at a time on each key, one of 36 that ran to their end had its *challenge* refused in the same words. By reading, the other command took its stake back between this one's staking and its challenge.
+No game was open then, so the lie could stand unless the command was run again.
+
+A challenge that is refused for want of stake is now staked for and made again (`enter`). That is only if the free stake has fallen short, or something has been unstaked, since the command staked.
+So each try follows from what another has done. At its end the command takes back what it has put in over all its tries.
+tollgate `a_challenge_whose_stake_another_command_has_taken_back_is_staked_for_again` fails without that. Its stake is at a real judge, and the challenge is a stand-in. Each further try costs two queries and two acts.
+On real processes the race did not come again, in about 65 such commands with the fix and as many without.
 
 **A tester's attack.** About 3,650 commands ran on a selling server's key, most while replicas were killed and paused, and every total was exact. None ended with "may have taken effect", so only a unit test covers that.

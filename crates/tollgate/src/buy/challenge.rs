@@ -45,24 +45,8 @@ pub async fn challenge(
         let settings = &client.genesis().settings;
         let quote = Quote::new(settings, terms, &manifest, transcript.lengths(), speed);
         let at_risk = quote.bond + quote.reserve;
-        // Fees come out of the stake, and must not leave it under the least that is bonded.
-        let short = |funds: Funds| Ok((terms.min_stake + at_risk).max(funds.stake) - funds.stake);
-        let staked = raise(party, Total::Staked, short, |_| STILL_STAKED.into()).await;
-        let (funds, staked) = staked.context("cannot stake the bond")?;
-        let funds = Funds {
-            stake: funds.stake + staked,
-            total_staked: funds.total_staked + staked,
-            ..funds
-        };
-        before = Outset { funds, own: staked };
-        eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
-        match begin(party, answer).await {
-            Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => {}
-            Err(refusal) => {
-                take_back(party, before, terms.min_stake).await?;
-                return Err(refusal).context("the judge refused the challenge");
-            }
-        }
+        before =
+            enter(party, terms.min_stake, at_risk, async || begin(party, answer).await).await?;
     }
     // It asks the judge which games are open, and plays them until it is dropped.
     let setup = Setup::new(manifest, Arc::new(OneBond(Honest(engine))));
@@ -71,6 +55,46 @@ pub async fn challenge(
     take_back(party, before, terms.min_stake).await?;
     let view = patiently(client, client.answer(AnswerRef::No(answer))).await?;
     Ok(view.context("the judge has lost the answer")?.status)
+}
+
+/// Stakes what a game needs, and has `begin` open it.
+///
+/// Stake is not locked until then. Another command on this key may take it back, or lock it for a game of
+/// its own. The stake is then made up again, or the lie would stand.
+async fn enter(
+    party: &Party,
+    min_stake: Credits,
+    at_risk: Credits,
+    begin: impl AsyncFn() -> Outcome,
+) -> anyhow::Result<Outset> {
+    // Fees come out of the stake, and must not leave it under the least that is bonded.
+    let short = |funds: Funds| (min_stake + at_risk).max(funds.stake) - funds.stake;
+    let mut last: Option<Outset> = None;
+    loop {
+        let staked = raise(party, Total::Staked, |it| Ok(short(it)), |_| STILL_STAKED.into()).await;
+        if let (Err(_), Some(last)) = (&staked, last) {
+            take_back(party, last, min_stake).await?;
+        }
+        let (found, staked) = staked.context("cannot stake the bond")?;
+        let own = last.map_or(Credits::ZERO, |last| last.own.min(found.stake + found.locked));
+        let (stake, total_staked) = (found.stake + staked, found.total_staked + staked);
+        let outset = Outset { funds: Funds { stake, total_staked, ..found }, own: own + staked };
+        if last.replace(outset).is_none() {
+            eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
+        }
+        let refusal = match begin().await {
+            Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => return Ok(outset),
+            Err(refusal) => refusal,
+        };
+        // Only another's doing leads to another try, so a refusal that no stake would mend ends the command.
+        let is_overtaken =
+            |now: Funds| short(now) > Credits::ZERO || now.total_unstaked > found.total_unstaked;
+        let lacked_stake = matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. });
+        if !lacked_stake || !is_overtaken(funds(party).await.context(STILL_STAKED)?) {
+            take_back(party, outset, min_stake).await?;
+            return Err(refusal).context("the judge refused the challenge");
+        }
+    }
 }
 
 /// Starts a game, or resumes one that an earlier command has let time out.
@@ -220,4 +244,67 @@ fn two_games_on_one_key_never_take_back_more_than_they_put_in_and_won() {
     // Or it is the same command run again, and the first had put in nothing.
     let again = Outset { funds: funds(70, 28, 100), own: Credits::ZERO };
     assert_eq!(again.surplus(funds(105, 0, 100)), Credits::ZERO);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tollgate_client::Client;
+    use tollgate_judge::LocalJudge;
+    use tollgate_protocol::{Done, Settings, Terms};
+
+    use super::*;
+
+    const AT_RISK: Credits = Credits(1000);
+
+    /// What a key with `staked` has staked once a command has entered its game and taken its own back, and how
+    /// often that has challenged. `check` stands in for the judge's check of each challenge, and is told its number.
+    async fn play(
+        staked: Credits,
+        check: impl AsyncFn(&Party, u32) -> Outcome,
+    ) -> (anyhow::Result<()>, Credits, u32) {
+        let data = tempfile::tempdir().unwrap();
+        let judge = LocalJudge::start(data.path(), Settings::default(), Terms::default()).unwrap();
+        judge.ready().await;
+        let client = Client::connect(judge.cluster());
+        let party = client.party(tollgate_wire::new_identity());
+        client.party(judge.operator().clone()).issue(party.key(), Credits(1 << 40)).await.unwrap();
+        party.stake(staked).await.unwrap();
+
+        let (min_stake, tries) = (Terms::default().min_stake, Cell::new(0));
+        let begin = async || check(&party, tries.replace(tries.get() + 1)).await;
+        let played = match enter(&party, min_stake, AT_RISK, begin).await {
+            Ok(outset) => take_back(&party, outset, min_stake).await,
+            Err(error) => Err(error),
+        };
+        (played, funds(&party).await.unwrap().stake, tries.get())
+    }
+
+    /// X31. The other command has put in all that this one needs, or nearly all, and takes it back.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_challenge_whose_stake_another_command_has_taken_back_is_staked_for_again() {
+        let min_stake = Terms::default().min_stake;
+        for others in [min_stake + AT_RISK, min_stake] {
+            let check = async |party: &Party, number| {
+                if number == 0 {
+                    party.unstake(others).await.unwrap();
+                }
+                let is_bonded = party.client().account(party.key()).await.unwrap().is_bonded;
+                is_bonded.then_some(Done::Accepted).ok_or(Refusal::NotBonded { min_stake })
+            };
+            let (played, left, tries) = play(others, check).await;
+            played.unwrap();
+            assert_eq!((left, tries), (Credits::ZERO, 2));
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_challenge_that_is_refused_with_its_stake_in_place_is_not_made_again() {
+        let min_stake = Terms::default().min_stake;
+        let refuse = async |_: &Party, _| Err(Refusal::NotBonded { min_stake });
+        let (played, left, tries) = play(Credits(7), refuse).await;
+        assert_eq!(played.unwrap_err().to_string(), "the judge refused the challenge");
+        assert_eq!((left, tries), (Credits(7), 1));
+    }
 }
