@@ -38,3 +38,6 @@ A reviewer found three places where this was looser than before, and each is men
 - A kill or a pause that began after the retry had been answered excused a second payment. It no longer does.
 - The 30 s for the judge to recover began only after a slow drain. They now also run from the end of the other faults.
 - No drain was blocked to its end any more. The new scenario `blocked-drain` does that.
+
+Another reviewer found that only the replicas were held to those earlier 30 s. Purchases must now go on within them too, unless every gateway or every honest server is draining.
+`blocked-drain` does not assert that its drain was blocked. The record has how long it took.

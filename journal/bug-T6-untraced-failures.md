@@ -164,4 +164,5 @@ Six tests of the gateway also failed on two shared cores that were being stopped
 ### A port that was taken
 
 mirrors `five_replicas_that_go_back_to_old_disks_are_caught` once failed as its cluster started, since the gateway's port was in use. Other clusters, outside the tests, were running on that machine.
-Who held the port was not found. By reading, a node that outlives its cluster's claim on a block of ports could do it too.
+The test of metrics gave up its claim on a block of ports as soon as it had started a standby there. A cluster could then take that block, and choose its first port before the standby had bound it.
+That fits the port and the moment, though who held it was not seen. The test now keeps its claim, and each wait for such a service asserts that its block is claimed. That assertion failed before the change.

@@ -32,3 +32,5 @@ A second reviewer said how to make each as strict as it had been, and that was d
 
 - The first buys from a real server again, in a second purchase. A decline is excused, there and in the third, only if another client's read took 250 ms meanwhile.
 - In the second a read that is given up keeps its place again. Only a new term empties the line.
+
+That client's time to connect counted as a read, which made the excuse too easy on a busy machine. It is now connected beforehand, as a third reviewer asked.

@@ -356,7 +356,7 @@ class Market:
                 self.change_disk(node, how)
             self.start(nodes)
         fault = self.fault(how, nodes, lambda: (self.terminate if how == "term" else self.kill)(nodes), lift, **expected)
-        fault.may_drain, fault.has_replica = how == "term", any(node in self.judges for node in nodes)
+        fault.may_drain, fault.nodes = how == "term", nodes
         return fault
 
     def lose(self, nodes):

@@ -102,10 +102,13 @@ class Stage:
                     else:
                         alone[fault] = pool.submit(hold_alone, fault, applying)
                 sleep(seconds)
-            # The judge has no longer to recover because a party is still draining.
-            if alone and not any(fault.has_replica for fault in alone):
+            # The others have no longer to recover because a party is still draining.
+            draining = [node for fault in alone for node in fault.nodes]
+            if draining and not any(node in self.m.judges for node in draining):
                 start = now()
                 self.m.ready(self.m.judges)
+                if all(any(node not in draining for node in needed) for needed in (self.gateways, self.servers)):
+                    self.buy_some()
                 self.note("recovery", start=start, end=now())
         for held in alone.values():
             held.result()

@@ -21,10 +21,12 @@ class Hold(unittest.TestCase):
             m.send = lambda nodes, number: woken.set()
             m.terminate = lambda nodes: seen.append("drained" if woken.wait(30) else "the pause outlasted the drain")
             m.start = lambda nodes: seen.append("started")
-            stage, node = SimpleNamespace(m=m, note=m.note, recover=lambda: seen.append("recovered")), SimpleNamespace(name="node")
+            node, other = SimpleNamespace(name="node"), SimpleNamespace(name="other")
+            stage = SimpleNamespace(m=m, note=m.note, gateways=[other], servers=[node, other], buy_some=mock.Mock(), recover=lambda: seen.append("recovered"))
             Stage.hold(stage, 0, *[m.paused([node]), m.down([node], "term")][::order])
             self.assertEqual(seen, ["drained", "started", "recovered"])
             m.ready.assert_called_once()
+            stage.buy_some.assert_called_once()
 
 
 if __name__ == "__main__":

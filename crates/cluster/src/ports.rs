@@ -37,6 +37,11 @@ impl Ports {
         Self::claim(first - 1).map_or_else(|| Self::starting_at(0), Ok)
     }
 
+    /// Whether some cluster still holds the block that `address` is in.
+    pub fn is_claimed(address: SocketAddr) -> bool {
+        listen(address.port() / BLOCK * BLOCK).is_err()
+    }
+
     fn claim(start: u16) -> Option<Self> {
         Some(Self { left: start + 1..start + BLOCK, claims: vec![listen(start).ok()?] })
     }

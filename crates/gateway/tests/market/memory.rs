@@ -32,6 +32,7 @@ struct Stall {
 impl Stall {
     async fn open() -> Self {
         let (square, mut runs) = (Square::open().await, None);
+        square.reader().await;
         let context = square.manifest.context;
         let shrink = |config: &mut Config| {
             let setup = Setup { hand_bytes: 0, ..square.setup() };

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::sync::OnceCell;
 use tollgate_advocate::{Advocate, Setup};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
@@ -36,6 +37,7 @@ pub struct Square {
     pub buyer: Buyer,
     pub dir: TempDir,
     pub endpoints: Arc<Endpoints>,
+    reader: OnceCell<Client>,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Square {
         client.party(judge.operator().clone()).register(manifest.clone()).await.unwrap();
         let endpoints = Arc::<Endpoints>::default();
         let buyer = Buyer::new(client.clone(), endpoints.clone(), manifest.clone());
-        Self { judge, client, model, manifest, buyer, dir, endpoints }
+        Self { judge, client, model, manifest, buyer, dir, endpoints, reader: OnceCell::new() }
     }
 
     /// A buyer that shares no memory with any other, as after a restart.
@@ -176,11 +178,21 @@ impl Square {
         run(&self.model, &task(), &PROMPT).1.output().to_vec()
     }
 
+    /// A client that no party shares, once it has been served.
+    pub async fn reader(&self) -> &Client {
+        let connect = async || {
+            let client = Client::connect(self.judge.cluster());
+            client.overview().await;
+            client
+        };
+        self.reader.get_or_init(connect).await
+    }
+
     /// Does `work`, and says whether another client's reads were held up meanwhile. Only then may a
     /// server decline for want of a judge.
     pub async fn beside_reads<T>(&self, work: impl Future<Output = T>) -> (T, bool) {
         const SLOW: Duration = Duration::from_millis(250);
-        let client = Client::connect(self.judge.cluster());
+        let client = self.reader().await;
         let (mut read_at, mut was_slow) = (std::time::Instant::now(), false);
         let reading = async {
             loop {

@@ -41,11 +41,11 @@ fn promtool_accepts_every_roles_metrics_and_the_alerts_use_no_others() {
     assert_passes(&mut promtool("check rules alerts.yml"));
     assert_passes(&mut promtool("test rules alerts.test.yml"));
 
-    let dir = tempfile::tempdir().unwrap();
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let local = Local::up(dir.path(), "--servers 1 --watchers 1");
     local.chat("server-0");
     join(dir.path(), "standby.key");
-    let mut standby = stand_by(dir.path(), &mut Ports::starting_at(0).unwrap(), "server-0");
+    let mut standby = stand_by(dir.path(), &mut ports, "server-0");
     standby.wait_until("not named");
     let standby = get(&format!("http://{}/metrics", standby.http)).unwrap().1;
     let (scrape, mut all) = (dir.path().join("scrape"), String::new());

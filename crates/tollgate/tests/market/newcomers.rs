@@ -53,6 +53,10 @@ impl Service {
     }
 
     pub fn wait_until(&mut self, readiness: &str) {
+        assert!(
+            Ports::is_claimed(self.http.parse().unwrap()),
+            "another test may be given its port"
+        );
         eventually(readiness, || {
             let ended = self.process.try_wait().unwrap();
             assert_eq!(ended, None, "{}", fs::read_to_string(&self.log).unwrap());
