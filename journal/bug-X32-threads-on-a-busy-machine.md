@@ -38,4 +38,5 @@ On a busy one, a test of several threads may do part of its work on one.
 
 **The limit.** A machine that is too busy for one thread still loses its buyers.
 
-**A tester's attack.** 129 runs on three models, at 1 to 32 threads, with busy loops and 3,413 pauses, gave the roots and tokens of one thread, and none hung. By reading, a long pause in mid-wait leaves the work on one thread for as long again.
+**A tester's attack.** 129 runs on three models, at 1 to 32 threads, with busy loops and 3,413 pauses, gave the roots and tokens of one thread, and none hung.
+By reading, a long pause in mid-wait left the work on one thread for as long again. A stall now counts for a second at most, and `a_long_pause_in_a_wait_does_not_keep_the_helpers_away_for_as_long_again` fails without that.

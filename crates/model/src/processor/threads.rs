@@ -31,6 +31,9 @@ const LINGERING_POLLS: usize = 4096;
 /// A wait that is longer than this is a stall.
 const STALL: Duration = Duration::from_millis(1);
 
+/// A longer stall counts as this long. The whole process may have been paused.
+const LONGEST_STALL: Duration = Duration::from_secs(1);
+
 thread_local!(static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 
 /// The caller's thread, and any helpers.
@@ -220,7 +223,7 @@ pub fn wait_until(mut is_over: impl FnMut() -> bool) {
         std::thread::yield_now();
     }
     if let Some(stall) = first_offered_at.map(|at| at.elapsed()).filter(|&wait| wait > STALL) {
-        STALLED.set(STALLED.get() + stall);
+        STALLED.set(STALLED.get() + stall.min(LONGEST_STALL));
     }
 }
 
@@ -276,4 +279,19 @@ fn after_a_pass_has_mostly_stalled_its_next_step_and_the_next_pass_wait_for_no_h
     };
     assert!((0..100).any(goes_alone));
     assert!(waits_for_helper(&pass_with_helpers(&threads)), "the helper is called back");
+}
+
+#[test]
+fn a_long_pause_in_a_wait_does_not_keep_the_helpers_away_for_as_long_again() {
+    let threads = Threads::new(2);
+    let (pass, mut polls) = (pass_with_helpers(&threads), 0);
+    wait_until(|| {
+        polls += 1;
+        polls > POLLS && {
+            std::thread::sleep(2 * LONGEST_STALL);
+            true
+        }
+    });
+    drop(pass);
+    assert!(threads.begin_pass(usize::MAX).threads() > 1);
 }
