@@ -2,6 +2,7 @@
 //! erase themselves.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ pub(crate) fn warn_once(message: String) {
     }
     match tracing::enabled!(tracing::Level::WARN) {
         true => tracing::warn!("{message}"),
-        false => eprintln!("warning: {message}"),
+        false => _ = writeln!(io::stderr(), "warning: {message}"),
     }
 }
 

@@ -4,12 +4,15 @@
 //! faces strangers gets a runtime of its own instead. However busy it is, it takes no thread from
 //! the rest, and a panic in it ends that runtime alone, with all the state that it could have spoilt.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::cell::OnceCell;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
+
+use crate::stderr::{flush_stderr, say};
 
 thread_local! {
     /// On a bulkhead's threads, the way to tell it of a panic.
@@ -19,13 +22,21 @@ thread_local! {
 /// From now on a panic aborts the process, unless it happens [`in_bulkhead`], or on a thread whose name
 /// ends in `lane`. Those run a server's sales, and catch their own panics.
 pub fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        // The standard report would wait for a log that has stalled.
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or("<unnamed>");
+        say(format_args!("\nthread '{name}' {panic}"));
+        if trace.status() == BacktraceStatus::Captured {
+            say(trace);
+        }
         match ALARM.try_with(|alarm| alarm.get().cloned()) {
             Ok(Some(alarm)) => alarm.notify_one(),
-            _ if std::thread::current().name().is_some_and(|name| name.ends_with("lane")) => {}
-            _ => std::process::abort(),
+            _ if name.ends_with("lane") => {}
+            _ => {
+                flush_stderr();
+                std::process::abort()
+            }
         }
     }));
 }

@@ -3,6 +3,7 @@
 mod bulkhead;
 mod logs;
 mod probes;
+mod stderr;
 
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 pub use logs::start_logging;
 pub use probes::Probes;
+pub use stderr::{flush_stderr, say};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_listener::Listener;
 pub use tollgate_listener::http::serve;
@@ -50,6 +52,7 @@ pub fn run_probed_with<W: Future<Output = anyhow::Result<()>>>(
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
         tokio::spawn(serve_probes(bind(http)?, probes.router().merge(routes)));
         let work = tokio::select! {
+            biased;
             work = start(&probes, stop.clone()) => work?,
             () = stop.clone() => return Ok(()),
         };
@@ -85,7 +88,7 @@ async fn serve_probes(socket: TcpListener, router: Router) {
 
 /// Runs a role to its end, with logs on stderr. `$TOLLGATE_LOG` filters them.
 pub fn run(role: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    start_logging(DEFAULT_LOG)?;
+    logs::start_logging_to(|| stderr::Queued, DEFAULT_LOG)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(role);
     // A replay that is still running is of no use to anyone now. But the judge must hear goodbye, or

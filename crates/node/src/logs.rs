@@ -5,6 +5,7 @@ use std::io::{IsTerminal, stderr};
 
 use anyhow::{Context, bail};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::MakeWriter;
 
 const FILTER: &str = "TOLLGATE_LOG";
 // JSON lines suit a collector; there is no gain to measure. They are off by default, since text is
@@ -13,11 +14,19 @@ const FILTER: &str = "TOLLGATE_LOG";
 const FORMAT: &str = "TOLLGATE_LOG_FORMAT";
 
 /// Sends logs to stderr, filtered by `$TOLLGATE_LOG` or else by `default`. With
-/// `TOLLGATE_LOG_FORMAT=json`, each line is one JSON object.
+/// `TOLLGATE_LOG_FORMAT=json`, each line is one JSON object. Whoever logs a line waits for it, so this is
+/// not for a role.
 pub fn start_logging(default: &str) -> anyhow::Result<()> {
+    start_logging_to(stderr, default)
+}
+
+pub(crate) fn start_logging_to(
+    writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+    default: &str,
+) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(env::var(FILTER).as_deref().unwrap_or(default))
         .with_context(|| format!("write {FILTER} like `warn,tollgate=debug`"))?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match env::var(FORMAT).as_deref() {
         Ok("text") | Err(VarError::NotPresent) => logs.with_ansi(stderr().is_terminal()).init(),
         Ok("json") => logs.json().flatten_event(true).init(),

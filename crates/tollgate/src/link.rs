@@ -60,9 +60,11 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
         // The second is this very program, even if its file has since been removed.
         for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])
         {
+            tollgate_node::flush_stderr();
             let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
             tracing::error!(%error, "cannot run {}", program.display());
         }
+        tollgate_node::flush_stderr();
         std::process::exit(1);
     });
 }

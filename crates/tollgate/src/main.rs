@@ -191,13 +191,15 @@ fn main() -> ExitCode {
         }
         cli.command.execute(if cli.json { Output::Json } else { Output::Text })
     };
-    match Cli::read().and_then(execute) {
+    let status = match Cli::read().and_then(execute) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::print_error(&error);
             ExitCode::FAILURE
         }
-    }
+    };
+    tollgate_node::flush_stderr();
+    status
 }
 
 #[test]

@@ -22,6 +22,7 @@ impl Output {
             Self::Text => report.to_string(),
             Self::Json => serde_json::to_string(report)?,
         };
+        tollgate_node::flush_stderr();
         match writeln!(io::stdout(), "{text}") {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),
@@ -41,7 +42,7 @@ impl Output {
 
 /// Prints an error and its causes on stderr, as one line even if a cause quotes hostile input.
 pub fn print_error(error: &anyhow::Error) {
-    eprintln!("error: {}", format!("{error:#}").replace(char::is_control, " "));
+    tollgate_node::say(format!("error: {error:#}").replace(char::is_control, " "));
 }
 
 /// Text from strangers, with nothing left in it that could drive a terminal.

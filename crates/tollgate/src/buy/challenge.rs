@@ -9,6 +9,7 @@ use anyhow::Context;
 use tollgate_advocate::{Advocate, Setup, check_fitness};
 use tollgate_client::Party;
 use tollgate_model::Engine;
+use tollgate_node::say;
 use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Outcome, Refusal, Scope, Status,
@@ -80,7 +81,9 @@ async fn enter(
         let (stake, total_staked) = (found.stake + staked, found.total_staked + staked);
         let outset = Outset { funds: Funds { stake, total_staked, ..found }, own: own + staked };
         if last.replace(outset).is_none() {
-            eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
+            say(format!(
+                "Playing, with {at_risk} credits at risk. Stopping now could forfeit them."
+            ));
         }
         let refusal = match begin().await {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => return Ok(outset),
@@ -116,7 +119,7 @@ async fn however_long<T>(party: &Party, request: impl Future<Output = T>) -> T {
     match patiently(party.client(), &mut request).await {
         Ok(reply) => reply,
         Err(silence) => {
-            eprintln!("Still waiting: {silence}. {MAY_BE_OPEN}");
+            say(format!("Still waiting: {silence}. {MAY_BE_OPEN}"));
             request.await
         }
     }
@@ -138,13 +141,13 @@ impl Strategy for OneBond {
 /// Tells how the game goes, until it ends.
 async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
-    eprintln!("A server that falls silent loses, but only after {allowance} or more.");
+    say(format!("A server that falls silent loses, but only after {allowance} or more."));
     let mut told = String::new();
     while let Some(Duty { round, turn, .. }) = however_long(party, duty(party, answer)).await {
         let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
         let news = format!("Round {round}: {mover} is to move.");
         if news != told {
-            eprintln!("{news}");
+            say(&news);
             told = news;
         }
         tokio::time::sleep(POLL).await;

@@ -76,7 +76,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     loop {
         match args.place.visit_as(challenger.clone(), command)? {
             Some(report) => return output.print(&report),
-            None => eprintln!("The judge has begun a new epoch. Looking the answer up again."),
+            None => {
+                tollgate_node::say("The judge has begun a new epoch. Looking the answer up again.")
+            }
         }
     }
 }
@@ -132,6 +134,7 @@ async fn verify(
 fn agrees() -> anyhow::Result<bool> {
     let mut reply = String::new();
     if stdin().is_terminal() {
+        tollgate_node::flush_stderr();
         eprint!("This answer is wrong. Stake a bond and challenge it? [y/N] ");
         stdin().read_line(&mut reply)?;
     }

@@ -94,10 +94,10 @@ impl Local {
         while tokio::time::timeout(Duration::from_millis(100), &mut stop).await.is_err() {
             for (name, status) in self.supervisor.reap() {
                 let log = self.supervisor.log(&name);
-                eprintln!(
+                tollgate_node::say(format!(
                     "{name} ended ({status}); see {}, and run its argv to restart it",
                     log.display()
-                );
+                ));
             }
         }
     }

@@ -10,6 +10,7 @@ mod floods;
 mod games;
 mod gpus;
 mod local;
+mod logs;
 mod lying_mirrors;
 mod mirrors;
 mod monitoring;
