@@ -120,7 +120,7 @@ impl Client {
 
     fn over(genesis: Genesis, router: Arc<Router>, lines: Arc<JoinSet<()>>) -> Self {
         let (counters, runtime) = (Counters::default(), Handle::current());
-        let turns = Turns::new();
+        let turns = Turns::new(genesis.settings.challenge_window_ms);
         let backlog = Backlog::default();
         Self(Arc::new(Shared { genesis, router, counters, turns, backlog, runtime, lines }))
     }

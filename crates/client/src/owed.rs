@@ -5,20 +5,27 @@
 //!
 //! A **look** finds out whether there is such work. It keeps the line short in the same way, but looks
 //! may be many, so they wait in a lane of their own and stay out of the way of owed reads.
+//!
+//! What must be short is the time in the replica's line. So a lane widens while its replies are quick.
+//! Otherwise its own narrowness would keep looks late, and so keep it narrow, for as long as users came.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_wire::MAX_QUERIES;
 
 use crate::Client;
 
 /// Other reads are not stopped altogether, since owed work may be stuck for a reason of its own.
 const BESIDE_LATE_WORK: usize = 16;
+/// A full lane widens by half after this many rounds of quick replies, which is as many reads as a proof has.
+const ROUNDS_TO_WIDEN: usize = 4;
+/// A reply is quick if it takes at most one such part of the challenge window.
+const QUICK_PARTS: u64 = 32;
 /// With so many pieces of owed work late, they may be what keeps each other waiting.
 const BACKLOG: usize = 64;
 /// A read that is given up may be in a replica's line still. So beside late work, the next waits this long.
@@ -46,7 +53,58 @@ pub(crate) struct Turns {
 /// Reads that are not owed wait in one of these first, so that few of them are ever in line for `all`.
 struct Lane {
     any_time: Semaphore,
-    beside_late_work: Arc<Semaphore>,
+    beside_late_work: Arc<Narrows>,
+}
+
+/// Bounds a lane's reads under way while work is late.
+struct Narrows {
+    permits: Arc<Semaphore>,
+    quick: Duration,
+    width: Mutex<Width>,
+}
+
+struct Width {
+    wanted: usize,
+    /// Permits, taken or not. Those beyond `wanted` are forgotten as they come back.
+    issued: usize,
+    quick_replies: usize,
+}
+
+impl Narrows {
+    fn new(quick: Duration) -> Arc<Self> {
+        let width = Width { wanted: BESIDE_LATE_WORK, issued: BESIDE_LATE_WORK, quick_replies: 0 };
+        let permits = Arc::new(Semaphore::new(BESIDE_LATE_WORK));
+        Arc::new(Self { permits, quick, width: Mutex::new(width) })
+    }
+
+    fn width(&self) -> MutexGuard<'_, Width> {
+        self.width.lock().expect("no holder panics")
+    }
+
+    fn reset(&self) {
+        let mut width = self.width();
+        (width.wanted, width.quick_replies) = (BESIDE_LATE_WORK, 0);
+        width.issued -= self.permits.forget_permits(width.issued - BESIDE_LATE_WORK);
+    }
+
+    fn give_back(&self, permit: OwnedSemaphorePermit, was_quick: bool) {
+        let mut width = self.width();
+        if !was_quick {
+            width.wanted = BESIDE_LATE_WORK.max(width.wanted - 1);
+        } else if self.permits.available_permits() == 0 {
+            width.quick_replies += 1;
+        }
+        if width.quick_replies >= ROUNDS_TO_WIDEN * width.wanted {
+            (width.wanted, width.quick_replies) = (MAX_QUERIES.min(width.wanted * 3 / 2), 0);
+            let more = width.wanted.saturating_sub(width.issued);
+            self.permits.add_permits(more);
+            width.issued += more;
+        }
+        if width.issued > width.wanted {
+            width.issued -= 1;
+            permit.forget();
+        }
+    }
 }
 
 /// How many pieces of work are late.
@@ -70,10 +128,11 @@ impl Lateness {
 }
 
 impl Turns {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(challenge_window_ms: u64) -> Self {
+        let quick = Duration::from_millis(challenge_window_ms / QUICK_PARTS);
         let lane = || Lane {
             any_time: Semaphore::new(MAX_QUERIES),
-            beside_late_work: Arc::new(Semaphore::new(BESIDE_LATE_WORK)),
+            beside_late_work: Narrows::new(quick),
         };
         let late = watch::Sender::default();
         Self { all: Semaphore::new(MAX_QUERIES), looks: lane(), others: lane(), late }
@@ -94,7 +153,9 @@ impl Turns {
             beside = tokio::select! {
                 biased;
                 () = self.until(Lateness::is_none) => None,
-                permit = lane.beside_late_work.clone().acquire_owned() => permit.ok(),
+                permit = lane.beside_late_work.permits.clone().acquire_owned() => {
+                    permit.ok().map(|permit| (lane.beside_late_work.clone(), permit, Instant::now()))
+                }
             };
         }
         Turn { _among_all: self.all.acquire().await.ok(), beside }
@@ -122,7 +183,14 @@ impl Turns {
         if let Ok(done) = timeout(patience, &mut work).await {
             return done;
         }
-        self.late.send_modify(|late| *late.of(urgency) += 1);
+        self.late.send_modify(|late| {
+            if late.is_none() {
+                // Nothing has bounded the line since they were last of use.
+                self.looks.beside_late_work.reset();
+                self.others.beside_late_work.reset();
+            }
+            *late.of(urgency) += 1;
+        });
         let _late = Late(self, urgency);
         work.await
     }
@@ -131,21 +199,25 @@ impl Turns {
 /// Leave to have one read under way.
 pub(crate) struct Turn<'a> {
     _among_all: Option<SemaphorePermit<'a>>,
-    beside: Option<OwnedSemaphorePermit>,
+    beside: Option<(Arc<Narrows>, OwnedSemaphorePermit, Instant)>,
 }
 
 impl Turn<'_> {
     pub(crate) fn handle_reply(mut self) {
-        self.beside = None;
+        if let Some((narrows, permit, taken_at)) = self.beside.take() {
+            narrows.give_back(permit, taken_at.elapsed() <= narrows.quick);
+        }
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        if let (Some(beside), Ok(runtime)) = (self.beside.take(), Handle::try_current()) {
+        if let (Some((narrows, permit, _)), Ok(runtime)) =
+            (self.beside.take(), Handle::try_current())
+        {
             runtime.spawn(async move {
                 sleep(AFTER_ABANDONED).await;
-                drop(beside);
+                narrows.give_back(permit, false);
             });
         }
     }

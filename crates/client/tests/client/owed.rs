@@ -123,3 +123,57 @@ async fn an_election_does_not_send_the_whole_line_again_beside_late_work() {
         () = watch => assert!((1..64).contains(&(sent() - MAX_QUERIES)), "it sent {}", sent()),
     }
 }
+
+/// X36. Purchases come ten times as fast as 16 reads at a time could serve them, and a look is late for a while.
+#[tokio::test(start_paused = true)]
+async fn a_late_look_does_not_keep_later_ones_late_for_ever() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.query_delay = DELAY);
+    let (client, mut looks) = (party.client().clone(), JoinSet::new());
+    let stuck = client.clone();
+    tokio::spawn(async move { stuck.look(DELAY, sleep(10 * DELAY)).await });
+    let look = |client: Client| async move {
+        let began = Instant::now();
+        client.look(2 * DELAY, client.models()).await;
+        began.elapsed()
+    };
+    for _ in 0..100 {
+        (0..160).for_each(|_| drop(looks.spawn(look(client.clone()))));
+        sleep(DELAY).await;
+    }
+    let took = look(client).await;
+    assert!(took < 2 * DELAY, "it took {took:?}");
+}
+
+/// X36. The line must still be short for the late work.
+#[tokio::test(start_paused = true)]
+async fn a_lane_that_has_widened_narrows_when_replies_are_slow_and_when_work_is_late_anew() {
+    let (stage, party) = Stage::open().await;
+    let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
+    let slow = Duration::from_millis(client.genesis().settings.challenge_window_ms / 31);
+    let in_one_round = async |delay: Duration, after_rounds: u32| {
+        stage.edit(|script| script.query_delay = delay);
+        sleep(after_rounds * delay).await;
+        let before = sent();
+        sleep(delay).await;
+        sent() - before
+    };
+    let late = || client.owed(DELAY, std::future::pending());
+    let widen = async || {
+        sleep(2 * DELAY).await;
+        let crowd = crowd(client, 4 * MAX_QUERIES);
+        sleep(DELAY / 2).await;
+        assert_eq!(in_one_round(DELAY, 0).await, 16);
+        assert!(in_one_round(DELAY, 16).await > 64);
+        crowd
+    };
+    stage.edit(|script| script.query_delay = DELAY);
+    let crowd = tokio::select! { () = late() => unreachable!(), crowd = widen() => crowd };
+    crowd.join_all().await;
+    let narrow = async {
+        let _crowd = widen().await;
+        // A few of those that are so late go another way too.
+        assert!(in_one_round(slow, 2).await < 32);
+    };
+    tokio::select! { () = late() => unreachable!(), () = narrow => {} }
+}
