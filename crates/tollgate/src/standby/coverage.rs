@@ -20,6 +20,8 @@ struct Reading {
     gaps: Vec<String>,
     /// How many servers have used up over half of an allowance.
     late: usize,
+    /// How many of their answers are not settled, and so may yet need it.
+    pending: u64,
     /// The sum of their declared speeds, in floor speeds.
     needed_speed: u64,
 }
@@ -36,6 +38,8 @@ impl Coverage {
         probes.gauge("standby_uncovered_servers", help, level(|it| it.gaps.len() as f64));
         let help = "Its servers that have used up over half of an allowance";
         probes.gauge("standby_late_servers", help, level(|it| it.late as f64));
+        let help = "Its servers' answers that are not settled";
+        probes.gauge("standby_pending_answers", help, level(|it| it.pending as f64));
         let help = "The sum of the speeds that its servers have declared, in floor speeds";
         probes.gauge("standby_needed_speed", help, level(|it| it.needed_speed as f64));
         let standby = standby.clone();
@@ -74,6 +78,12 @@ async fn read(standby: &Party, servers: &[PartyKey], model: Root) -> Reading {
     let half_ms = client.genesis().settings.allowance_ms / 2;
     let speeds = accounts.iter().flatten().map(|account| account.speed.floors());
     Reading {
+        pending: accounts
+            .iter()
+            .flatten()
+            .flat_map(|it| &it.obligations)
+            .map(|it| it.answers)
+            .sum(),
         needed_speed: speeds.fold(0, u64::saturating_add),
         gaps: servers.iter().zip(&accounts).filter_map(gap).collect(),
         late: accounts.iter().flatten().filter(|account| account.allowance_ms < half_ms).count(),

@@ -59,10 +59,10 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     );
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let standing_by = start(args, probes, &*hooks, stop.clone()).await?;
+        let (obligations, standing_by) = start(args, probes, &*hooks, stop.clone()).await?;
         Ok(async move {
             tokio::select! {
-                () = stop => Ok(()),
+                () = obligations.warn_at(stop) => Ok(()),
                 error = standing_by => Err(error),
             }
         })
@@ -74,7 +74,7 @@ async fn start(
     probes: &Probes,
     hooks: &dyn Hooks,
     stop: Stop,
-) -> anyhow::Result<impl Future<Output = anyhow::Error> + use<>> {
+) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Error> + use<>)> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
@@ -118,11 +118,12 @@ async fn start(
     probes.gauge("standby_speed", help, move || speed.floors() as f64);
     tracing::info!(key = %party.key(), "standing by, at {speed} times the floor speed");
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
-    Ok(async move {
+    let standing_by = async move {
         let _defending = advocate;
         tokio::select! {
             error = soundness.guard(model) => error,
             error = pledge::keep(&party, server) => error,
         }
-    })
+    };
+    Ok((obligations, standing_by))
 }

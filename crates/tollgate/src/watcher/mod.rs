@@ -5,12 +5,14 @@ mod seat;
 #[cfg(test)]
 mod tests;
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -104,12 +106,22 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let (obligations, seat, watching) = start(args, probes, &*hooks, stop.clone()).await?;
-        let parting = async move {
-            stop.await;
-            tokio::join!(seat.leave(), obligations.warn());
-        };
+        let probes = probes.clone();
         Ok(async move {
+            let connected = OnceCell::new();
+            let started = tokio::select! {
+                biased;
+                started = start(args, &probes, &*hooks, stop.clone(), &connected) => Some(started?),
+                () = stop.clone() => None,
+            };
+            let Some((obligations, seat, watching)) = started else {
+                OptionFuture::from(connected.get().map(part_from_last_life)).await;
+                return Ok(());
+            };
+            let parting = async move {
+                stop.await;
+                tokio::join!(seat.leave(), obligations.warn());
+            };
             tokio::select! {
                 () = parting => Ok(()),
                 result = watching => result,
@@ -118,11 +130,19 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     })
 }
 
+/// For a process that is stopped as it starts. Its key may still have a seat, and games.
+async fn part_from_last_life(party: &Party) {
+    let (client, key) = (party.client().clone(), party.key());
+    let obligations = Obligations { client, key, side: Side::Challenger };
+    tokio::join!(seat::leave_all(party), obligations.warn());
+}
+
 async fn start(
     args: Args,
     probes: &Probes,
     hooks: &dyn Hooks,
     stop: Stop,
+    connected: &OnceCell<Party>,
 ) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
@@ -130,7 +150,7 @@ async fn start(
     let (data, cluster) = (args.data.clone(), client.cluster());
     link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
     link::publish(probes, &client, &directory);
-    let party = client.party(identity);
+    let party = connected.get_or_init(|| client.party(identity)).clone();
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
     let model = weights(args.model).await?;

@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
@@ -23,6 +24,20 @@ pub async fn leave_others(party: &Party, model: Root) -> Result<(), Refusal> {
         tracing::warn!("it has left this key's seat for model {:.16}", seat.model);
     }
     Ok(())
+}
+
+/// Leaves every seat that `party` has, for a process that is stopping before it knows its model.
+pub async fn leave_all(party: &Party) {
+    let leaving = async {
+        let seats = party.client().account(party.key()).await.into_iter().flat_map(|it| it.seats);
+        try_join_all(seats.filter(|seat| seat.is_taken).map(|seat| party.seat(seat.model, false)))
+            .await
+    };
+    if !matches!(tokio::time::timeout(LEAVING_TIMEOUT, leaving).await, Ok(Ok(_))) {
+        tracing::warn!(
+            "it could not leave any seat that it has; start it again, or the bond may be lost"
+        );
+    }
 }
 
 pub struct Seat {

@@ -13,7 +13,7 @@ use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
 
 use crate::by_hand::Hand;
-use crate::local::{Local, eventually};
+use crate::local::{Local, eventually, get};
 use crate::newcomers::{Service, join, run};
 use crate::resent::ActOnce;
 
@@ -118,6 +118,27 @@ fn a_watcher_leaves_the_seat_that_its_key_has_for_another_model() {
     let seats = || run(dir, "operator audits").unwrap()["models"][1]["seats"].clone();
     assert_eq!(seats(), 1);
     Service::start(dir, &mut ports, "watcher", "key = 'me.key'").wait_until("ready");
+    assert_eq!(seats(), 0);
+}
+
+/// X37. A try shows nothing if the watcher had started by then, or if the judge was too slow for it.
+#[test]
+fn a_watcher_that_is_stopped_as_it_starts_leaves_the_seat_of_its_last_life() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    run(dir, "operator audits --ration 1").unwrap();
+    let seats = || run(dir, "operator audits").unwrap()["models"][0]["seats"].clone();
+    let mut last_life = || {
+        let killed = Service::start(dir, &mut ports, "watcher", "key = 'me.key'");
+        eventually("it has a seat", || (seats() == 1).then_some(()));
+        drop(killed);
+        let watcher = Service::start(dir, &mut ports, "watcher", "key = 'me.key'");
+        eventually("it is alive", || get(&format!("http://{}/livez", watcher.http)));
+        watcher.stop()
+    };
+    let tells = |log: &String| !log.contains("watching, at") && !log.contains("could not leave");
+    assert!((0..20).map(|_| last_life()).any(|log| tells(&log)));
     assert_eq!(seats(), 0);
 }
 

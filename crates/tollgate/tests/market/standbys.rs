@@ -122,6 +122,23 @@ fn an_honest_standby_leaves_a_lost_cheaters_wrong_answer_to_time_out() {
     );
 }
 
+/// W56. It steps in only after half an allowance, so its own games do not tell whether it is needed.
+#[test]
+fn a_standby_shows_and_warns_of_a_challenged_answer_that_it_has_not_stepped_in_on() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let flags = "--watchers 0 --challenge-window 1h --allowance 4h";
+    let (mut local, dir) = (Local::up(dir.path(), flags), dir.path());
+    join(dir, "standby.key");
+    name(&mut local, SERVER, key(&dir.join("standby.key")));
+    let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
+    local.kill(SERVER);
+    let _game = challenger.challenge(&id);
+    let mut standby = stand_by(dir, &mut ports, SERVER);
+    standby.wait_until("ready");
+    assert_eq!(level(&standby, "standby_pending_answers"), 1.0);
+    assert!(standby.stop().contains("stopping with"));
+}
+
 #[test]
 fn a_standby_refuses_to_start_for_two_servers() {
     let servers = [(); 2].map(|()| tollgate_wire::new_identity().key().to_string());
