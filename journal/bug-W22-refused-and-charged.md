@@ -318,3 +318,12 @@ The first test dates a file back. The second uses up a process's files, with a c
 **Cost.** A gateway opens `/dev/null` once a second, and dates each such file once a minute.
 
 **Limit.** A twin's 90 minutes count from the last minute in which the first gateway ran with the purchase. So a longer pause of either gateway still makes a retry at the twin pay again, as in [W39](bug-W39-pause-counted-against-a-retry.md#two-more-waits).
+
+## Two finds of a later tester
+
+**A twin took up a failed purchase for 30 minutes, and not 90.** After a wait of 31, both users paid twice. Such a file is dated back by an hour, which counted towards its age.
+A twin now allows for that, and so may take up an abandoned purchase for 150 minutes. `a_twin_takes_up_a_purchase_that_failed_89_minutes_ago` fails without it.
+
+**A kill can give one answer to two requests.** It must fall between a response's last write and the removal of its file. That was so in 14 of 30 aimed kills, and nine answers went out twice in 71 random ones.
+The second request has the same user and body and no key, and pays nothing. There is no cure: the write and the removal cannot be one step, and to remove first made users pay twice.
+`a_new_request_gets_a_new_answer_though_its_gateway_was_killed_as_the_last_went_out` is expected to fail.

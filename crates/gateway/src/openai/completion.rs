@@ -46,6 +46,8 @@ pub struct Completion {
     dispatch: Arc<Dispatch>,
     /// Why nothing can be ordered for a retry that finds no answer.
     unorderable: Option<ApiError>,
+    /// Only for a retry that may buy again after an audit.
+    shortage: Option<Shortage>,
     heading: Heading,
     include_usage: bool,
     /// Only if the response is streamed.
@@ -60,6 +62,19 @@ pub struct Completion {
     /// The echo, until it has been sent.
     unsent: String,
     steering: Vec<u32>,
+}
+
+/// A balance that ruled servers out. It may have been in an answer that is then refunded.
+struct Shortage {
+    user: PartyKey,
+    balance: Credits,
+}
+
+impl Shortage {
+    async fn may_be_over(&self, gateway: &Gateway) -> bool {
+        let account = timeout(budget::PATIENCE, gateway.client.account(self.user)).await;
+        !account.is_ok_and(|it| it.is_none_or(|it| it.funds.balance <= self.balance))
+    }
 }
 
 /// Some of a stream's events, and the completion if more are to come.
@@ -78,12 +93,15 @@ impl Completion {
         let (endpoint, ticket) = (request.endpoint, &dispatch.ticket);
         let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
         let lengths = Lengths { steering: steering.len() as u32, ..lengths };
-        let (servers, unorderable) = match route(&gateway, &request, user.key(), lengths).await {
+        let mut shortage = None;
+        let routed = route(&gateway, &request, user.key(), lengths, &mut shortage).await;
+        let (servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
             Err(error) if ticket.is_retry => (gateway.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
+        let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
         if !ticket.save().await {
             return Err(ApiError::out_of_files());
         }
@@ -144,6 +162,7 @@ impl Completion {
             gateway,
             dispatch,
             unorderable,
+            shortage,
             heading,
             tokens,
         })
@@ -186,7 +205,17 @@ impl Completion {
 
     async fn bought(&mut self) -> Result<Bought, ApiError> {
         let ended = (&mut self.purchase).await;
-        let (id, result) = ended.unwrap_or((self.heading.id, Err(Failure::Unserved)));
+        let (id, mut result) = ended.unwrap_or((self.heading.id, Err(Failure::Unserved)));
+        // With the refund, an earlier try may buy the next answer from a server that this one had ruled out.
+        if let (Some(shortage), Err(Failure::Challenged { .. } | Failure::Unserved)) =
+            (&self.shortage, &result)
+        {
+            if shortage.may_be_over(&self.gateway).await {
+                (result, self.unorderable) = (Err(Failure::Unserved), None);
+            } else if self.unorderable.is_some() {
+                result = Err(Failure::Unserved);
+            }
+        }
         if matches!(
             result,
             Ok(_)
@@ -245,12 +274,13 @@ impl Completion {
     }
 }
 
-/// The servers that the request allows and its user can afford.
+/// The servers that the request allows and its user can afford. It notes a balance that rules any out.
 async fn route(
     gateway: &Gateway,
     request: &Request,
     user: PartyKey,
     lengths: Lengths,
+    shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
     let Gateway { client, buyer, directory, budgets, .. } = gateway;
     let servers = directory.route(request.only.as_deref(), lengths)?;
@@ -266,6 +296,7 @@ async fn route(
     let Some(available) = budgets.limit(user, needed, most, balance).await else {
         return Ok(servers);
     };
+    *shortage = Some(Shortage { user, balance: available });
     if available < needed {
         return Err(ApiError::unfunded(needed, available));
     }

@@ -883,6 +883,33 @@ mod tests {
     }
 
     /// W22.
+    #[tokio::test]
+    async fn a_twin_takes_up_a_purchase_that_failed_89_minutes_ago() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
+        let failed = ordered(&first, &ann, b"hi").await;
+        failed.begin().end_unserved().await;
+        let file = disk::open(&failed.file().unwrap().0).unwrap();
+        let dated = file.metadata().unwrap().modified().unwrap();
+        file.set_modified(dated - Duration::from_secs(89 * 60)).unwrap();
+        failed.leave();
+        assert_eq!(request(&other, &ann, b"hi").await.nonce, failed.nonce, "it has paid again");
+    }
+
+    /// Known issue W22. The kill comes between the response's last write and the removal of its file.
+    #[tokio::test]
+    #[should_panic(expected = "one answer has gone to two requests")]
+    async fn a_new_request_gets_a_new_answer_though_its_gateway_was_killed_as_the_last_went_out() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let first = beside(cache.path(), 1);
+        let mut delivered = ordered(&first, &ann, b"hi").await;
+        let _open = delivered.finish();
+        kill(&first);
+        let next = request(&beside(cache.path(), 11), &ann, b"hi").await;
+        assert_ne!(next.nonce, delivered.nonce, "one answer has gone to two requests");
+    }
+
+    /// W22.
     #[tokio::test(start_paused = true)]
     async fn a_retry_that_a_stopping_gateway_refuses_leaves_its_purchase_for_the_next() {
         let ann = Identity::from_secret([1; 32]);

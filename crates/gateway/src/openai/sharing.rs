@@ -21,7 +21,7 @@ use super::nonces::Fingerprint;
 use super::saved::{self, Record};
 use crate::disk;
 
-/// Half an hour more than a failed purchase's file is [dated back](saved::put_first).
+/// The least for which a twin takes a purchase up. A file may be older by as much as it is [dated back](saved::put_first).
 pub const TAKEN_WITHIN: Duration = Duration::from_secs(90 * 60);
 /// The extension of a file beside each folder whose gateway follows the rule. Older releases do not.
 const MARK: &str = "shared";
@@ -121,7 +121,7 @@ pub fn free_in(
 ) -> io::Result<Vec<(Record, PathBuf, Duration)>> {
     let age = |file: File| {
         let age = file.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
-        (age <= TAKEN_WITHIN).then_some(age)
+        (age <= TAKEN_WITHIN + saved::DATED_BACK).then_some(age)
     };
     let mut free = vec![];
     for folder in folders {
