@@ -33,7 +33,10 @@ pub async fn leave_all(party: &Party) {
         try_join_all(seats.filter(|seat| seat.is_taken).map(|seat| party.seat(seat.model, false)))
             .await
     };
-    if !matches!(tokio::time::timeout(LEAVING_TIMEOUT, leaving).await, Ok(Ok(_))) {
+    if !matches!(
+        party.client().within(LEAVING_TIMEOUT, LEAVING_TRIPS + 1, leaving).await,
+        Some(Ok(_))
+    ) {
         tracing::warn!(
             "it could not leave any seat that it has; start it again, or the bond may be lost"
         );

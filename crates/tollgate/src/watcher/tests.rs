@@ -197,8 +197,9 @@ async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_mo
     let hooks = Connected(party.client().clone(), Instant::now());
     let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
     let asked_at = || *judge.asked_for_duties_at.lock().unwrap();
+    let connected = std::cell::OnceCell::new();
     tokio::select! {
-        ended = start(args, &probes, &hooks, pending().boxed().shared()) => panic!("{:?}", ended.err()),
+        ended = start(args, &probes, &hooks, pending().boxed().shared(), &connected) => panic!("{:?}", ended.err()),
         () = until(async || asked_at().is_some()) => {}
     }
     // The second is the games' own, for their feed to begin.
