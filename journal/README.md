@@ -276,9 +276,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](../README.md#known-issues) |
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |
-| [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | [Yes](../README.md#known-issues) |
+| [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | No |
 | [X34](bug-X34-two-more-freezes.md) | Log time stood still for over five seconds after a run of faults | No |
-| [X35](bug-X35-old-file-on-an-empty-disk.md) | One start with an old cluster file shuts an empty disk out for good | [Yes](../README.md#known-issues) |
+| [X35](bug-X35-old-file-on-an-empty-disk.md) | One start with an old cluster file shut an empty disk out for good | No |
 | [X36](bug-X36-narrow-for-ever.md) | Once some looks were late, a busy buyer never caught up | No |
 | [X37](bug-X37-stopped-as-it-starts.md) | A watcher that was stopped as it started kept its seat | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |

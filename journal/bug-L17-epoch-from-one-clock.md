@@ -50,15 +50,48 @@ An upstream's snapshot must now be of the very epoch that the replicas have name
 
 **Cost.** A mirror that reaches only its upstream hears of a new epoch 5 s later. One whose three replicas have been given up, and still serve in an epoch other than the first, is warned by its upstream only while that moves.
 
+## Two restores with one number
+
+The clocks may read the same second both times, or be within a minute behind the backup's epoch. The two logs then used the same terms for other entries.
+In a test, an old disk joined the working judge, and a linearizable read of it gave the other history's balance.
+
+**Fix** (`judge::rejoin::restores`). A restore begins at one of the first 65,536 terms of its epoch, by a hash of the five disks that met for it. Every disk that joins keeps that term, as it already did.
+A roll call counts a disk as silent if it has gone on from another term of the same epoch. So the old disk gets no floor, a working judge goes on, and one with no leader waits. The waiting replicas say why, and `salvage` refuses to choose.
+
+**Why that loses nothing.** It only takes answers out of a roll call, as a cut would. Rosters are still exchanged, so whoever was shut out before still is.
+A replica goes by its own restore, or by the leader's if it has none. So a peer that lies about its restore silences only itself, unless it also passes for the leader of an empty disk.
+
+**Tests.** `a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_judge` and `disks_of_two_restores_that_got_one_epoch_do_not_go_on_together` fail without it.
+`one_peer_that_names_another_restore_does_not_part_a_replica_from_the_rest` pins the last point.
+With real processes, a backup that was 55 s ahead of the clocks was restored twice into one epoch. An earlier build then gave reads that went back, and with the fix the old disk waited while the other four served.
+
+**Cost.** A restored judge's first term is no longer the first of its epoch. No format changes. An old disk waits, where one of a lower epoch stops.
+
+## An old disk of a higher epoch: two fixes that lost data
+
+Both were built and undone.
+
+| What was built | What it cured | The run in which it failed |
+|---|---|---|
+| A judge that has a leader turns two such disks away, and not only one | `two_such_disks_shut_nobody_out` | `two_disks_from_after_a_restore_stop_three_from_before_it_that_have_a_leader`. The three old disks went on beside the two right ones, and a read gave 5,000 after 7,000 had been confirmed |
+| Replicas that have no leader turn one such disk away too | `nor_does_one_that_starts_while_there_is_no_leader` | `four_disks_from_before_a_restore_do_not_go_on_beside_one_from_after_it`. The only right disk stopped as undone. Once it had been moved aside as it advised, the four old ones went on, and a read gave 5,000 |
+
+No clock is wrong at any restore in the failing runs. Both tests stay, so that neither fix is made again.
+
+**No rule on the replicas can do better.** Restore one backup twice, on five empty disks each time. Let the clocks read 11:00 at one restore, and 12:00 at the other.
+Nothing passes from the first restore to the second, so the ten disks are the same whichever came first. Now start three or four disks of 11:00 beside the rest of 12:00.
+If 11:00 came second, those are right, and should go on. If it came first, they lack what was confirmed since, and must not. The replicas see the same in both cases, so a rule that goes on in one loses data in the other.
+The clocks at that start do not tell either, since they may have been set back after both restores. A name for each restore tells the two apart, but does not order them. Only the operator knows, so the judge waits.
+
 ## What is left
 
 All of it needs three wrong clocks, and a disk or a mirror from before the restore.
 
 - **Two old disks, or one that starts while the judge has no leader, still shut the others out.** Two also make a right replica stop at its next start, as if it were the old one. No disk is erased, and `salvage` does not choose.
-  For two there is no rule: three of a lower epoch beside two of a higher are just what [L19](bug-L19-outvoted-by-given-up-disks.md) has, where the two are right. Likewise, one beside four that have no leader may be the only right disk.
-  `two_such_disks_shut_nobody_out` is expected to fail.
+  That has [no fix](#an-old-disk-of-a-higher-epoch-two-fixes-that-lost-data). `two_such_disks_shut_nobody_out` and `nor_does_one_that_starts_while_there_is_no_leader` are expected to fail.
+  By reading, an old disk of the same epoch can shut the others out too, if its roster has later starts.
 - **A mirror still believes an upstream that stopped in the higher epoch** if it starts while no three replicas answer, or if that upstream lies about its last head. It then stops.
   The first hears just what it would after a true restore, and the second what it would if its replicas had been given up. It must believe the upstream in those cases. `nor_does_one_that_starts_while_no_replica_answers` is expected to fail.
-- **Two restores can still get one number,** if the clocks read the same second, are within a minute behind the backup's epoch both times, or by a chance of one in 4,093. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)).
-
-A random name for each restore was not built. It would tell two histories apart, as their epochs now do, but not say which should stop.
+- **A salvage can still get the number of another salvage or a restore,** and nothing tells their disks apart. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)). The second must go on from disks that the first gave up, with the clocks at the same second.
+  `nor_does_a_disk_of_another_salvage_with_the_same_epoch` is expected to fail. The fix for restores was not extended to it: replicas that run on through a salvage call no roll, and so would not learn its first term.
+  By reading, two restores are not told apart either by a chance of one in 65,536, or by a process of the first that still runs.

@@ -43,12 +43,30 @@ The first fix held in 12 returns of 12 in which two peers' logs still reached ba
 
 **Cost.** One more question to each peer before a snapshot of a later epoch. It goes out together with the other.
 
+## Histories that parted well before the new epoch
+
+After [L3](bug-L3-advice-that-loses-data.md), the peers' head of that number may still be of the old epoch. The replica then called itself deviant, or took a snapshot in place of its undone entries.
+It also took that snapshot if fewer than three peers had the head, or if all its undone entries came after its checkpoint.
+
+**Fix.** It now also asks its peers for their *milestones*, the log's hash at the 1st, 2nd, 4th... entry of each term. It works out its own up to its last committed entry, from the log where it has yet to apply that.
+It stops as undone if two peers of a later epoch have other milestones within the stretch that both sides keep.
+
+**Why that loses nothing.** It only adds a reason to stop, which keeps the disk. A sound replica's committed entries are the judge's, so its milestones are too. They depend on the log alone, so a replica whose state is wrong is still called deviant.
+Peers of an earlier epoch do not count, so disks that a salvage gave up stop nobody ([L19](bug-L19-outvoted-by-given-up-disks.md)).
+
+**Tests.** `so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch` and `such_a_replica_takes_no_snapshot_in_place_of_its_undone_entries` fail without it. The second also fails if only applied entries are compared.
+`a_replica_that_missed_an_epoch_and_has_nothing_undone_takes_a_snapshot` is the other side.
+With real processes, the tester's two cases said that their entries are undone, and three true deviants still stopped as deviants.
+
+**Cost.** One more kind of question between replicas, with an answer of up to 12 KiB. It goes out together with the others, and a release that does not know it counts as silent.
+Before a snapshot of a later epoch, a replica reads and hashes its log since its checkpoint.
+
+**Considered, and not built:** to stop as undone whenever the quorum's head has another term or index. The state decides where heads fall, so a true deviant's may differ in that way too.
+
 ## What is left
 
-Such peers' head of that number is still of the old epoch if the histories part well before the new one begins, as after [L3](bug-L3-advice-that-loses-data.md). The replica then calls itself deviant, or takes a snapshot in place of its undone entries.
-`so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch` is expected to fail.
-By reading, it also takes such a snapshot if fewer than three peers answer with that head. They keep their last 8,192, which is over two hours.
+A replica keeps 1,024 milestones, which is at least thirty terms. Peers that have had more elections than that since can show nothing by them, and only their heads are left.
+A replica that was merely away for so long must take their snapshot, and this one looks the same to them. `nor_does_it_once_its_peers_have_had_hundreds_of_elections` is expected to fail.
+By reading, the same holds while fewer than two peers of a later epoch answer.
 
-One fix was considered and not built: to stop as undone whenever the quorum's head has another term or index. The state decides where heads fall, so a true deviant's may differ in that way too. It would then leave no `state/deviant`, and could be started again.
-
-A last tester had a sound replica take a snapshot across a vouch or a salvage that lost nothing. It served in six runs of six, within 4.3 s.
+A tester had a sound replica take a snapshot across a vouch or a salvage that lost nothing. It served in six runs of six, within 4.3 s. That was before the milestones were compared.

@@ -115,8 +115,28 @@ impl Contradictions {
         self.halt.check()
     }
 
-    /// The reason to stop, if enough peers' logs rule out `committed`.
+    /// The reason to stop, if enough peers rule out `committed`, by their logs or by what outlasts those.
     pub async fn undoing(&self, committed: Position) -> Option<Stopped> {
+        let (by_logs, by_milestones) =
+            join(self.undoing_by_logs(committed), self.undoing_by_milestones(committed)).await;
+        by_logs.or(by_milestones)
+    }
+
+    /// Milestones depend on the log alone, so a replica whose state is wrong has the quorum's. Only
+    /// peers of a later epoch count: those of an earlier one may be what the operator gave up.
+    async fn undoing_by_milestones(&self, committed: Position) -> Option<Stopped> {
+        let answers = join_all(others(self.id).map(|peer| self.peers.milestones(peer))).await;
+        let later = answers.iter().flatten().filter(|(last, _)| last.epoch() > committed.epoch());
+        later.clone().nth(WITNESSES - 1)?;
+        let machine = self.machine.clone();
+        let reading = self.host.cpu.run(Pool::Log, move || machine.milestones_up_to(committed));
+        let (own_last, own) = self.halt.disk(reading.await.ok()?).ok()?;
+        let witnesses =
+            later.filter(|(last, theirs)| own.have_parted(theirs, own_last.index.min(last.index)));
+        (witnesses.count() >= WITNESSES).then(|| Stopped::Undone(lacks(committed)))
+    }
+
+    async fn undoing_by_logs(&self, committed: Position) -> Option<Stopped> {
         let answers = join_all(others(self.id).map(|peer| self.peers.contradicts(peer, committed)));
         let witnesses = answers.await.into_iter().flatten().filter(|&it| it).count();
         (witnesses >= WITNESSES).then(|| Stopped::Undone(lacks(committed)))

@@ -145,6 +145,7 @@ impl Replica {
                 let entry = raft::position(Wire::decode(entry)?);
                 Answer::Contradicts(self.contradictions.contradicts(entry).await?)
             }
+            Asked::Milestones(_) => Answer::Milestones(encode(&self.machine.milestones()).into()),
             Asked::Ping(_) if self.leadership.borrow().leader != Some(self.id) => {
                 Answer::Done(Nothing {})
             }
@@ -382,6 +383,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Footing(_)
         | Asked::Testify(_)
         | Asked::Contradicts(_)
+        | Asked::Milestones(_)
         | Asked::WantSnapshot(_) => caller != Caller::Operator,
     }
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::signed::hash;
 use crate::{Genesis, LogTime, Root, Signable};
 
-/// A judge that is restored from a backup begins at a multiple of this term, above all earlier ones.
+/// How many terms an epoch has. A judge that is restored from a backup begins in a new one.
 pub const TERMS_PER_EPOCH: u64 = 1 << 20;
 
 /// The end of the chain, as of one entry. Only numbered ones are signed.

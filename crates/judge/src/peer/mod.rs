@@ -19,6 +19,7 @@ pub(crate) use self::hashes::{Footing, Made, Testimony, Wanted};
 pub use self::report::{Disk, Report, Salvage, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
+use crate::state::Milestones;
 use crate::{Position, ReplicaId};
 
 /// How many replicas must have made a hash for it to count.
@@ -109,6 +110,14 @@ impl Peers {
         let entry = proto::Position { term: entry.term, index: entry.index };
         match self.ask(peer, request::Kind::Contradicts(entry)).await? {
             response::Kind::Contradicts(does) => Ok(does),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The last entry that `peer` has applied, and the milestones of its log up to there.
+    pub(crate) async fn milestones(&self, peer: ReplicaId) -> io::Result<(Position, Milestones)> {
+        match self.ask(peer, request::Kind::Milestones(Nothing {})).await? {
+            response::Kind::Milestones(milestones) => borsh::from_slice(&milestones),
             _ => Err(unexpected()),
         }
     }

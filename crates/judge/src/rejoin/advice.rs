@@ -1,6 +1,7 @@
 //! What a replica that cannot rejoin tells the operator. No advice here can lose data unannounced.
 
 use super::gate::{Gate, everyone, has_whole_majority, is_newly_restored, needs_salvage};
+use super::restores::{first_term_to_keep, is_of_other_restore};
 use crate::peer::{Disk, Report, others};
 use crate::{Position, ReplicaId};
 
@@ -17,8 +18,6 @@ pub fn describe(
 ) -> String {
     let silent =
         others(id).zip(peers).filter_map(|(peer, report)| report.is_none().then_some(peer));
-    let list =
-        |peers: &[_]| Vec::from_iter(peers.iter().map(|it| format!("replica {it}"))).join(", ");
     let silent = Vec::from_iter(silent);
     let foreign = Vec::from_iter(silent.iter().copied().filter(|&peer| is_other_release(peer)));
     // They are not gone, so this is no time to speak of vouching.
@@ -56,6 +55,20 @@ pub fn describe(
     }
 }
 
+/// What stands in the way if `peers` are [of another restore](super::restores) than some replica.
+pub fn describe_other_restore(peers: &[ReplicaId]) -> String {
+    format!(
+        "two restores were given one epoch, and the disks at {} are of another restore than the \
+         rest. Find out which restore came last. Stop the replicas of the other, move their \
+         directories aside and keep them, and start them on empty ones",
+        list(peers)
+    )
+}
+
+fn list(peers: &[ReplicaId]) -> String {
+    Vec::from_iter(peers.iter().map(|it| format!("replica {it}"))).join(", ")
+}
+
 /// Why the operator's word is not enough. Nobody can vouch for a disk that is known to be lost.
 pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'static str> {
     let unrestored =
@@ -79,6 +92,14 @@ pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'stat
 /// Why nobody can tell which of the five `reports` has the log to go on from. Wrong clocks can give a
 /// later epoch a lower number, so logs of different epochs have no order.
 pub fn refusal_to_salvage(reports: &[(ReplicaId, Report)]) -> Option<String> {
+    for (_, one) in reports {
+        let kept = first_term_to_keep(one, &[]);
+        let others = reports.iter().filter(|(_, it)| is_of_other_restore(it, kept));
+        let others = Vec::from_iter(others.map(|&(replica, _)| replica));
+        if !others.is_empty() {
+            return Some(describe_other_restore(&others));
+        }
+    }
     let logs = reports.iter().map(|(replica, report)| (replica, report.last));
     let logs = Vec::from_iter(logs.filter(|(_, last)| *last != Position::default()));
     logs.iter().find(|(_, last)| last.epoch() != logs[0].1.epoch())?;

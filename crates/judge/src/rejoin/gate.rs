@@ -250,13 +250,6 @@ pub fn mark_with_floor(own: &Report, is_open: bool) -> Disk {
     if is_open { disk.max(Disk::Whole) } else { disk }
 }
 
-/// The first term after the restore from which the judge goes on. Nobody goes on from a newly
-/// restored disk, and nobody may ever.
-pub fn restore_to_join(own: &Report, peers: &[Option<Report>]) -> u64 {
-    let reports = everyone(own, peers).filter(|report| !is_newly_restored(report));
-    reports.map(|report| report.restored).max().unwrap_or_default()
-}
-
 /// The first term after the last restore, if two peers have gone on from that. One might lie, or
 /// have been restored by mistake.
 pub fn last_restore(peers: &[Option<Report>]) -> Option<u64> {

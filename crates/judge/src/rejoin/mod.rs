@@ -4,6 +4,7 @@ mod advice;
 mod gate;
 #[cfg(test)]
 mod model;
+mod restores;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,12 +19,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{REPLICAS, Signable, Signed, TERMS_PER_EPOCH};
 
 pub use self::advice::refusal_to_salvage;
-use self::advice::{SUPERSEDED, describe, refusal_to_vouch};
+use self::advice::{SUPERSEDED, describe, describe_other_restore, refusal_to_vouch};
 pub use self::gate::needs_salvage;
 use self::gate::{
     Gate, barrier_leader, everyone, has_witnesses, is_newly_restored, last_restore, latest_leader,
-    mark_with_floor, next_mark, restore_to_join,
+    mark_with_floor, next_mark,
 };
+use self::restores::{first_term, first_term_to_keep, is_of_other_restore, restore_to_join};
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Vote};
 use crate::peer::{Disk, Peers, Report, Salvage, Vouch, others};
@@ -68,6 +70,8 @@ pub(crate) struct Rejoin {
     is_dated: AtomicBool,
     /// When each peer last showed that it runs another release. Only the advice depends on it.
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// The peers that the last roll call left out as [of another restore](restores). Likewise.
+    of_other_restore: parking_lot::Mutex<Vec<ReplicaId>>,
 }
 
 impl Rejoin {
@@ -97,6 +101,7 @@ impl Rejoin {
             calling: Mutex::new(()),
             is_dated: false.into(),
             other_releases: <_>::default(),
+            of_other_restore: <_>::default(),
         }
     }
 
@@ -305,6 +310,10 @@ impl Rejoin {
     }
 
     fn advice(&self, own: &Report, peers: &[Option<Report>]) -> String {
+        let of_other_restore = self.of_other_restore.lock().clone();
+        if !of_other_restore.is_empty() && self.gate().floor().is_none() {
+            return describe_other_restore(&of_other_restore);
+        }
         let shown = self.other_releases.lock().clone();
         let is_other_release =
             |peer| shown.get(&peer).is_some_and(|at| at.elapsed() < OTHER_RELEASE_FOR);
@@ -348,9 +357,19 @@ impl Rejoin {
             report.take_if(|report| !self.roster.lists(peer, report.boot));
         }
         let mut own = self.report().await?;
+        let kept = first_term_to_keep(&own, &peers);
+        *self.of_other_restore.lock() =
+            Vec::from_iter(others(self.id).zip(&mut peers).filter_map(|(peer, report)| {
+                report.take_if(|report| is_of_other_restore(report, kept)).map(|_| peer)
+            }));
         let is_undone = last_restore(&peers) > Some(own.restored.max(own.last.term));
         if is_undone && own.last != Position::default() && own.disk != Disk::Source {
-            self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
+            if self.roster.has_had_floor() {
+                self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
+            }
+            // It holds only a backup, and may be one of several that were restored together. So it is
+            // a copy like any other, and stops only if the judge contradicts it.
+            own.disk = Disk::Blank;
         }
         self.halt.check()?;
         let mark = next_mark(&own, &peers, self.gate().is_settled(&peers));
@@ -362,7 +381,7 @@ impl Rejoin {
                 self.peers.middle_clock_s(others(self.id), Some(self.unix_time_s())).await
         {
             let epoch = epoch_from(own.restored / TERMS_PER_EPOCH, clock_s);
-            own.restored = epoch.saturating_mul(TERMS_PER_EPOCH);
+            own.restored = first_term(epoch, disks);
             self.raise_term(own.restored).await?;
             self.roster.mark(Disk::Source, own.restored)?;
             self.roster.make_source(disks)?;

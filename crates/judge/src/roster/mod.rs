@@ -53,7 +53,7 @@ pub(crate) struct Record {
     latest: Credentials,
     /// The latest that have had a floor.
     seated: Credentials,
-    /// The serial under which this disk was first used, or last rejoined.
+    /// The serial under which this disk last had a floor, if it has had one.
     serial: Option<u64>,
     disk: Disk,
     /// The first term after the last restore that this disk has been through, or 0.
@@ -177,7 +177,7 @@ impl Roster {
         let saved = host.log.record().map(|bytes| borsh::from_slice::<Record>(&bytes));
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
-        let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
+        let rank = Rank { serial, is_on_own_disk: record.serial.is_none_or(|it| it >= serial) };
         let born = *record.born.get_or_insert(host.boot);
         let since = Position::default();
         let own = Incarnation { rank, since, number: host.started_us, boot: host.boot, born };
@@ -263,6 +263,11 @@ impl Roster {
             Disk::Whole if is_outdated => (Disk::Blank, record.restored),
             disk => (disk, record.restored),
         }
+    }
+
+    /// Whether any run has had a floor on this disk. If none has, it holds a backup or nothing.
+    pub fn has_had_floor(&self) -> bool {
+        self.known.borrow().record.serial.is_some()
     }
 
     /// The run that first used this disk, and the disks that it excuses.

@@ -5,6 +5,7 @@
 //! in rows of the state, and so is part of every checkpoint, snapshot and backup.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,8 +14,9 @@ use tollgate_rules::{FORMAT, Rules, Store, Table};
 use tollgate_wire::Cursor;
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
+use crate::Position;
 use crate::feed::KEPT_MILESTONES;
-use crate::host::{LogEntry, Row, TableNo};
+use crate::host::{LogDisk, LogEntry, Row, TableNo};
 
 /// A head closes each such period of log time.
 pub const HEAD_PERIOD_MS: u64 = 1000;
@@ -25,7 +27,7 @@ pub const STRETCH_BYTES: u64 = 4 << 20;
 const KEPT_HEADS: u64 = 8192;
 const CHAIN_ROW: &[u8] = b"chain";
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
     /// As of the last entry, with the number of the last head.
     end: Head,
@@ -57,21 +59,10 @@ impl Chain {
         rules: &mut Rules<impl Store>,
         is_wanted: bool,
     ) -> Option<Head> {
+        self.link(entry);
         let end = &mut self.end;
         let has_ticked_over = rules.now().0 / HEAD_PERIOD_MS > end.now.0 / HEAD_PERIOD_MS;
-        if end.term != entry.position.term {
-            self.term_start = entry.position.index;
-        }
-        end.term = entry.position.term;
-        end.index = entry.position.index;
         end.now = rules.now();
-        end.log = Head::link(FORMAT, end.log, end.term, end.index, &entry.commands);
-        if (end.index.saturating_sub(self.term_start) + 1).is_power_of_two() {
-            if self.milestones.len() == KEPT_MILESTONES {
-                self.milestones.pop_front();
-            }
-            self.milestones.push_back((end.index, abridge(end.log)));
-        }
         end.absorb(&results);
         self.stretch_bytes += (entry.commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
         if !(is_wanted || has_ticked_over || self.stretch_bytes >= STRETCH_BYTES) {
@@ -83,6 +74,37 @@ impl Chain {
         end.absorb(&rules.ledger_page(end.number));
         rules.store_mut().put(Table::Singles, &head_row(end.number), encode(end).into());
         Some(*end)
+    }
+
+    /// Takes the next entry into all that depends on the log alone.
+    fn link(&mut self, entry: &LogEntry) {
+        let end = &mut self.end;
+        if end.term != entry.position.term {
+            self.term_start = entry.position.index;
+        }
+        end.term = entry.position.term;
+        end.index = entry.position.index;
+        end.log = Head::link(FORMAT, end.log, end.term, end.index, &entry.commands);
+        if (end.index.saturating_sub(self.term_start) + 1).is_power_of_two() {
+            if self.milestones.len() == KEPT_MILESTONES {
+                self.milestones.pop_front();
+            }
+            self.milestones.push_back((end.index, abridge(end.log)));
+        }
+    }
+
+    /// The last entry, and the milestones up to it.
+    pub fn into_milestones(self) -> (Position, Milestones) {
+        (Position { term: self.end.term, index: self.end.index }, Milestones(self.milestones))
+    }
+
+    /// Links the entries of `log` up to `index` without applying them, as far as it holds them.
+    pub fn link_up_to(&mut self, log: &dyn LogDisk, index: u64) -> io::Result<()> {
+        for next in self.end.index + 1..=index {
+            let Some(entry) = log.read(next..next + 1, usize::MAX)?.pop() else { break };
+            self.link(&entry);
+        }
+        Ok(())
     }
 
     /// The feed's place after the last entry, which is at `index`.
@@ -118,8 +140,8 @@ pub fn head_in(row: &Row) -> Option<Head> {
     is_head.then(|| borsh::from_slice(&row.value).ok())?
 }
 
-/// The milestones of a log, oldest first, as a backup has them.
-#[derive(Default)]
+/// The milestones of a log, oldest first, as a backup or a peer has them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Milestones(VecDeque<(u64, u32)>);
 
 impl Milestones {
@@ -134,6 +156,13 @@ impl Milestones {
     pub fn rule_out(&self, earlier: &Self) -> bool {
         let (Some(oldest), Some(last)) = (self.0.front(), earlier.0.back()) else { return false };
         oldest.0 <= last.0 && !self.0.contains(last)
+    }
+
+    /// Whether two logs that have both reached `index` are sure to have parted by then.
+    pub fn have_parted(&self, other: &Self, index: u64) -> bool {
+        let (Some(one), Some(another)) = (self.0.front(), other.0.front()) else { return false };
+        let is_kept_by_both = |it: &&(u64, u32)| (one.0.max(another.0)..=index).contains(&it.0);
+        self.0.iter().filter(is_kept_by_both).ne(other.0.iter().filter(is_kept_by_both))
     }
 }
 
@@ -187,7 +216,6 @@ mod tests {
     use tollgate_rules::MemoryStore;
 
     use super::*;
-    use crate::Position;
 
     const OPERATOR: PartyKey = PartyKey([0; 32]);
 
@@ -209,6 +237,23 @@ mod tests {
             chain.extend(&entry, results, &mut rules, true).unwrap()
         };
         [1, 2, 3].map(extend)[2]
+    }
+
+    #[test]
+    fn logs_have_parted_only_if_they_differ_in_a_milestone_that_both_would_keep() {
+        let log = |milestones: &[(u64, u32)]| Milestones(milestones.iter().copied().collect());
+        let own = log(&[(1, 1), (2, 2), (4, 4), (8, 8)]);
+        for (other, index, have_parted) in [
+            (log(&[(4, 4), (8, 8), (11, 0)]), 10, false),
+            (log(&[(1, 1), (2, 2)]), 3, false),
+            (log(&[(11, 0)]), 10, false),
+            (log(&[]), 10, false),
+            (log(&[(4, 4), (8, 8), (10, 0)]), 10, true),
+            (log(&[(4, 4), (8, 0)]), 10, true),
+        ] {
+            assert_eq!(own.have_parted(&other, index), have_parted);
+            assert_eq!(other.have_parted(&own, index), have_parted);
+        }
     }
 
     #[test]

@@ -76,7 +76,7 @@ pub(crate) struct Machine {
     /// Held while the rows on the disk change, and by whoever needs them not to.
     rewriting: tokio::sync::Mutex<()>,
     schedule: Mutex<Schedule>,
-    /// Used only with the rules locked.
+    /// It changes only with the rules locked.
     chain: Mutex<Chain>,
     heads: watch::Sender<Heads>,
     hashes: watch::Sender<Hashes>,
@@ -173,6 +173,18 @@ impl Machine {
 
     pub fn heads(&self) -> watch::Receiver<Heads> {
         self.heads.subscribe()
+    }
+
+    /// The last applied entry, and the milestones up to it.
+    pub fn milestones(&self) -> (Position, Milestones) {
+        self.chain.lock().clone().into_milestones()
+    }
+
+    /// The same, once the log's entries up to `committed` have been applied too. Blocks.
+    pub fn milestones_up_to(&self, committed: Position) -> io::Result<(Position, Milestones)> {
+        let mut chain = self.chain.lock().clone();
+        chain.link_up_to(&*self.host.log, committed.index)?;
+        Ok(chain.into_milestones())
     }
 
     /// Whether a checkpoint could be made now without holding up the rules.

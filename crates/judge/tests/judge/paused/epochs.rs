@@ -1,7 +1,7 @@
 //! An epoch that the operator begins differs from all before it, and those have no say in it.
 
 use tollgate_judge::host::LogDisk;
-use tollgate_judge::{Salvage, Stopped, restore_onto};
+use tollgate_judge::{Report, Salvage, Standing, Stopped, restore_onto};
 use tollgate_protocol::TERMS_PER_EPOCH;
 
 use super::hosts::{A_WHILE, Hosts, Start};
@@ -25,6 +25,12 @@ impl Hosts {
         self.connect(&all);
         self.assert_balance(&all, 100).await;
         all
+    }
+
+    async fn salvage_in(&self, process: usize, epoch: u64) -> std::io::Result<Report> {
+        let (peers, id) = (self.peers(process), self[process].id);
+        let order = Salvage { boot: peers.report(id).await?.boot, term: epoch * TERMS_PER_EPOCH };
+        peers.salvage(id, &identity(0).sign(genesis().cluster, order)).await
     }
 }
 
@@ -102,6 +108,162 @@ async fn two_such_disks_shut_nobody_out() {
     assert_eq!(hosts.balance(all[0]).await, Some(7000), "the old disks have shut the judge out");
 }
 
+/// Restarts `all` after a power cut, those from `first_old` on with their `old_disks`.
+async fn restart_beside(
+    hosts: &mut Hosts,
+    all: &mut [usize; 5],
+    old_disks: [Start; 5],
+    first_old: usize,
+) {
+    let disks = all.map(|it| hosts.kill(it));
+    for (id, (disk, old_disk)) in disks.into_iter().zip(old_disks).enumerate() {
+        all[id] = hosts.start(id, if id < first_old { disk } else { old_disk }).await;
+    }
+    hosts.connect(all);
+}
+
+/// Waits, and does as each replica advises that says that its entries are undone.
+async fn empty_those_that_stop(hosts: &mut Hosts, all: &mut [usize; 5]) {
+    sleep(A_WHILE).await;
+    for process in &mut *all {
+        if let Some(Stopped::Undone(_)) = hosts[*process].replica.stopped().now_or_never() {
+            *process = hosts.wipe(*process).await;
+        }
+    }
+    hosts.connect(all);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old disk has shut the judge out")]
+async fn nor_does_one_that_starts_while_there_is_no_leader() {
+    let (mut hosts, mut all, _, old_disks) =
+        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    restart_beside(&mut hosts, &mut all, old_disks, 4).await;
+    empty_those_that_stop(&mut hosts, &mut all).await;
+    assert_eq!(hosts.balance(all[0]).await, Some(7000), "the old disk has shut the judge out");
+}
+
+/// L17. The last test's two restores in the other order, so no clock is wrong. No replica can tell.
+#[tokio::test(start_paused = true)]
+async fn four_disks_from_before_a_restore_do_not_go_on_beside_one_from_after_it() {
+    let (mut hosts, mut all, _, old_disks) =
+        restored_twice([NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
+    restart_beside(&mut hosts, &mut all, old_disks, 1).await;
+    empty_those_that_stop(&mut hosts, &mut all).await;
+    for process in all {
+        assert_ne!(hosts.balance(process).await, Some(5000), "a write is lost");
+    }
+}
+
+/// L17. Likewise `two_such_disks_shut_nobody_out`. All five were started on old disks by mistake.
+#[tokio::test(start_paused = true)]
+async fn two_disks_from_after_a_restore_stop_three_from_before_it_that_have_a_leader() {
+    let (mut hosts, mut all, _, old_disks) =
+        restored_twice([NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
+    let [_, _, _, disks @ ..] = all.map(|it| hosts.kill(it));
+    restart_beside(&mut hosts, &mut all, old_disks, 0).await;
+    hosts.assert_balance(&all, 5000).await;
+    all[3..].iter().for_each(|&it| drop(hosts.kill(it)));
+    hosts.assert_balance(&all[..3], 5000).await;
+    for (id, disk) in (3..).zip(disks) {
+        all[id] = hosts.start(id, disk).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    for process in all {
+        assert_ne!(hosts.balance(process).await, Some(5000), "a write is lost");
+    }
+}
+
+/// L17. The clocks read the same second both times, and the old disks' logs are the longer.
+#[tokio::test(start_paused = true)]
+async fn disks_of_two_restores_that_got_one_epoch_do_not_go_on_together() {
+    for first_old in 1..5 {
+        let (mut hosts, mut all, first, old_disks) = restored_twice([NOON_S; 5], [NOON_S; 5]).await;
+        assert_eq!(hosts.epoch(all[0]), first);
+        sleep(SECOND).await;
+        restart_beside(&mut hosts, &mut all, old_disks, first_old).await;
+        sleep(A_WHILE).await;
+        for process in all {
+            assert_ne!(hosts.balance(process).await, Some(5000), "a write is lost");
+        }
+        assert!(hosts.obstacle(all[0]).contains("another restore"), "{}", hosts.obstacle(all[0]));
+        let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
+        assert!(hosts.salvage_in(*source, NOON_S + 1).await.is_err());
+
+        for process in &mut all[first_old..] {
+            *process = hosts.wipe(*process).await;
+        }
+        hosts.connect(&all);
+        if first_old < 3 {
+            sleep(SECOND).await;
+            let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
+            hosts.salvage_in(*source, NOON_S + 1).await.unwrap();
+        }
+        hosts.assert_balance(&all, 7000).await;
+        all.into_iter().for_each(|it| drop(hosts.kill(it)));
+    }
+}
+
+/// L17. An empty disk beside it joins the judge, and is not taken for one of the other restore.
+#[tokio::test(start_paused = true)]
+async fn a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_judge() {
+    // Each further process gives the second restore other disks, and so another first term.
+    for restarts in 0..4 {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        let mut backup = vec![];
+        hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+        all = hosts.restore(all, &backup, [NOON_S; 5]).await;
+        assert!(hosts.issue(&all, 5000).await);
+        sleep(A_WHILE).await;
+        let mut old_disk = hosts.kill(all[4]);
+        for _ in 0..restarts {
+            let brief = hosts.start(4, old_disk).await;
+            old_disk = hosts.kill(brief);
+        }
+        all = hosts.restore(all, &backup, [NOON_S; 5]).await;
+        assert!(hosts.issue(&all, 7000).await);
+
+        hosts.kill(all[4]);
+        all[4] = hosts.start(4, old_disk).await;
+        all[3] = hosts.wipe(all[3]).await;
+        hosts.connect(&all);
+        hosts.assert_silent(&all[4..]).await;
+        assert!(hosts.obstacle(all[4]).contains("another restore"), "{}", hosts.obstacle(all[4]));
+        all[3] = hosts.restart(all[3]).await;
+        hosts.connect(&all);
+        hosts.assert_balance(&all[..4], 7000).await;
+        all.into_iter().for_each(|it| drop(hosts.kill(it)));
+    }
+}
+
+/// L17. The second salvage is from disks that the first gave up, and the clocks read the same second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has joined the judge")]
+async fn nor_does_a_disk_of_another_salvage_with_the_same_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut disks = all.map(|it| Some(hosts.kill(it)));
+    let mut old_disks = vec![];
+    for (survivor, balance) in [(0, 5000), (1, 7000)] {
+        old_disks = Vec::from_iter(all.map(|it| hosts.kill(it)));
+        for (id, process) in all.iter_mut().enumerate() {
+            let disk = disks[id].take_if(|_| id == survivor).unwrap_or_default();
+            *process = hosts.start(id, disk).await;
+        }
+        hosts.connect(&all);
+        sleep(SECOND).await;
+        hosts.salvage_in(all[survivor], NOON_S).await.unwrap();
+        assert!(hosts.issue(&all, balance).await);
+        sleep(if survivor == 0 { A_WHILE } else { SECOND }).await;
+    }
+    hosts.kill(all[4]);
+    all[4] = hosts.start(4, old_disks.remove(4)).await;
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    let standing = hosts.peers(all[4]).report(4).await.map_or(Standing::Closed, |it| it.standing);
+    assert_eq!(standing, Standing::Closed, "it has joined the judge");
+}
+
 /// The other four start with it, so they have no leader yet and heed it.
 #[tokio::test(start_paused = true)]
 async fn a_salvage_does_not_choose_among_disks_of_different_epochs() {
@@ -114,11 +276,7 @@ async fn a_salvage_does_not_choose_among_disks_of_different_epochs() {
     all[4] = hosts.start(4, old_disk).await;
     hosts.connect(&all);
     sleep(A_WHILE).await;
-    let salvage = async |hosts: &Hosts, process: usize| {
-        let (peers, id) = (hosts.peers(process), hosts[process].id);
-        let (boot, term) = (peers.report(id).await?.boot, (NOON_S + 1) * TERMS_PER_EPOCH);
-        peers.salvage(id, &identity(0).sign(genesis().cluster, Salvage { boot, term })).await
-    };
+    let salvage = async |hosts: &Hosts, process| hosts.salvage_in(process, NOON_S + 1).await;
     let refusal = salvage(&hosts, all[4]).await.expect_err("it has chosen").to_string();
     assert!(refusal.contains("different epochs"), "{refusal}");
 

@@ -4,7 +4,7 @@ use std::io;
 
 use tollgate_client::News;
 use tollgate_judge::host::{LogDisk, StateDisk};
-use tollgate_judge::{Report, Salvage, Stopped, Vouch, restore_onto};
+use tollgate_judge::{Disk, Report, Salvage, Stopped, Vouch, restore_onto};
 use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
 
 use super::hosts::{A_WHILE, Hosts, Start};
@@ -978,10 +978,9 @@ async fn a_replica_that_is_outvoted_over_undone_entries_says_that_they_are_undon
     assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
 }
 
-/// X30. Three old images part the histories within an epoch, so its peers' head is of that one too.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it calls itself deviant")]
-async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch() {
+/// Three old images part the histories within an epoch, so the peers' heads are of that one too. Three
+/// peers then begin a new epoch, purge their logs and restart. Gives those, and a disk with undone entries.
+async fn parted_well_before_an_epoch(has_checkpoint: bool) -> (Hosts, [usize; 3], usize, Start) {
     let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
     let images =
         [a, b, c].map(|it| Start { log: hosts[it].log.after_power_cut(), ..Start::default() });
@@ -989,9 +988,14 @@ async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_e
     hosts.connect(&[d, e]);
     assert!(hosts.issue(&[a], 5000).await);
     sleep(3 * SECOND).await;
-    hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+    if has_checkpoint {
+        hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+    }
     sleep(3 * SECOND).await;
-    let [disk, ..] = [a, b, c].map(|it| hosts.kill(it));
+    let [mut disk, ..] = [a, b, c].map(|it| hosts.kill(it));
+    if !has_checkpoint {
+        disk.state = <_>::default();
+    }
 
     let mut all = vec![];
     for (id, image) in [a, b, c].into_iter().zip(images) {
@@ -1006,7 +1010,13 @@ async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_e
     restart_with_short_logs(&mut hosts, &mut rest).await;
     sleep(4 * A_WHILE).await;
     restart_with_short_logs(&mut hosts, &mut rest).await;
+    (hosts, rest, a, disk)
+}
 
+/// X30.
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_epoch() {
+    let (mut hosts, rest, a, disk) = parted_well_before_an_epoch(true).await;
     let a = hosts.start(a, disk).await;
     hosts.connect(&[&[a], &rest[..]].concat());
     hosts.connect(&rest);
@@ -1015,28 +1025,134 @@ async fn so_does_one_whose_history_parted_from_its_peers_well_before_their_new_e
     assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
 }
 
-/// X33. The third meets its last peer late, and the first then reaches nobody for a while.
+/// X30. It reaches only two of them, and its undone entries may all be later than its checkpoint.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is from before a restore")]
-async fn one_backup_that_is_restored_on_three_hosts_stops_no_replica() {
-    let (mut hosts, mut all) = Hosts::founded().await;
-    let backup = hosts.backup(all[0]).await;
+async fn such_a_replica_takes_no_snapshot_in_place_of_its_undone_entries() {
+    for has_checkpoint in [true, false] {
+        let (mut hosts, rest, a, disk) = parted_well_before_an_epoch(has_checkpoint).await;
+        let a = hosts.start(a, disk).await;
+        hosts.connect(&[&[a], &rest[..]].concat());
+        hosts.hide(a, rest.into_iter().find(|&it| !hosts.leads(it)).unwrap());
+        let why = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+        assert_eq!(hosts[a].reading("snapshots_installed"), 0, "it has written over them");
+        assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+        rest.into_iter().for_each(|it| drop(hosts.kill(it)));
+    }
+}
+
+/// X30. A replica keeps 1,024 milestones, and each term adds some.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has written over them")]
+async fn nor_does_it_once_its_peers_have_had_hundreds_of_elections() {
+    let (mut hosts, rest, a, disk) = parted_well_before_an_epoch(true).await;
+    for _ in 0..300 {
+        sleep(SECOND).await;
+        let leader = rest.into_iter().find(|&it| hosts.leads(it)).unwrap();
+        hosts[leader].replica.hand_over(None).await.unwrap();
+    }
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[&[a], &rest[..]].concat());
+    let why = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+    assert_eq!(hosts[a].reading("snapshots_installed"), 0, "it has written over them");
+    assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+}
+
+/// X30. The other side: it was only away, with entries after its checkpoint, and the last were never committed.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_an_epoch_and_has_nothing_undone_takes_a_snapshot() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    hosts.peers(a).hash_state(hosts[a].id).await.unwrap();
+    for heir in [b, a] {
+        sleep(3 * SECOND).await;
+        let leader = [a, b].into_iter().find(|&it| hosts.leads(it)).unwrap();
+        hosts[leader].replica.hand_over(Some(hosts[heir].id)).await.unwrap();
+    }
+    sleep(3 * SECOND).await;
+    hosts.connect(&[a]);
+    hosts.connect(&[b, c, d, e]);
+    assert!(!hosts.issue(&[a], 5000).await);
+    let [disk, _] = [a, b].map(|it| hosts.kill(it));
+    let mut rest = [c, d, e];
+    restart_with_short_logs(&mut hosts, &mut rest).await;
+    sleep(4 * A_WHILE).await;
+
+    let a = hosts.start(a, disk).await;
+    hosts.connect(&[&[a], &rest[..]].concat());
+    hosts.assert_balance(&[a], 100).await;
+    assert_eq!(hosts[a].reading("snapshots_installed"), 1);
+}
+
+/// The first three are restored. The third meets its last peer late, and the others then go on without
+/// the first, which has taken an earlier epoch.
+async fn restored_on_three_hosts(hosts: &mut Hosts, all: &mut [usize; 5], backup: &[u8]) {
     for process in &mut all[..3] {
-        *process = hosts.restore_one(*process, &backup).await;
+        *process = hosts.restore_one(*process, backup).await;
     }
     for process in &mut all[3..] {
         *process = hosts.wipe(*process).await;
     }
-    let [a, _, c, _, e] = all;
-    hosts.connect(&all);
+    let [a, _, c, _, e] = *all;
+    hosts.connect(all);
     hosts.hide(c, e);
     sleep(5 * SECOND).await;
-    hosts.connect(&all);
+    hosts.connect(all);
     hosts.connect(&[a]);
+}
+
+/// X33.
+#[tokio::test(start_paused = true)]
+async fn one_backup_that_is_restored_on_three_hosts_stops_no_replica() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let backup = hosts.backup(all[0]).await;
+    restored_on_three_hosts(&mut hosts, &mut all, &backup).await;
     hosts.assert_balance(&all[1..], 100).await;
 
     hosts.connect(&all);
-    let stopped = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+    let stopped = timeout(A_WHILE, hosts[all[0]].replica.stopped()).await;
     assert!(stopped.is_err(), "{stopped:?}");
     hosts.assert_balance(&all, 100).await;
+    let report = hosts.peers(all[0]).report(hosts[all[0]].id).await.unwrap();
+    assert_eq!(report.disk, Disk::Whole);
+}
+
+/// X33. For all that it knows, the restore is a later one, and another disk has stood in for it since.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_the_others_went_on_without_is_not_whole_before_it_has_caught_up() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let backup = hosts.backup(all[0]).await;
+    restored_on_three_hosts(&mut hosts, &mut all, &backup).await;
+    hosts.assert_balance(&all[1..], 100).await;
+    let [a, rest @ ..] = all;
+    // It hears all four, and none of those can call it or each other.
+    hosts.connect(&all);
+    rest.into_iter().for_each(|it| hosts.connect(&[it]));
+    sleep(SECOND).await;
+    assert_eq!(hosts.peers(a).report(hosts[a].id).await.unwrap().disk, Disk::Blank);
+}
+
+/// X33. While it is away the judge is restored again, from an earlier backup.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_that_the_others_went_on_without_stops_if_its_entries_are_undone() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let earlier = hosts.backup(all[0]).await;
+    assert!(hosts.issue(&all, 5000).await);
+    let later = hosts.backup(all[0]).await;
+    restored_on_three_hosts(&mut hosts, &mut all, &later).await;
+    hosts.assert_balance(&all[1..], 5000).await;
+    let disk = hosts.kill(all[0]);
+    all[4] = hosts.restore_one(all[4], &earlier).await;
+    for process in &mut all[..4] {
+        hosts.kill(*process);
+        let start = Start { wall_clock_s: Some(|| 1000), ..Start::default() };
+        *process = hosts.start(hosts[*process].id as usize, start).await;
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+
+    hosts.kill(all[0]);
+    all[0] = hosts.start(hosts[all[0]].id as usize, disk).await;
+    hosts.connect(&all);
+    let stopped = timeout(A_WHILE, hosts[all[0]].replica.stopped()).await;
+    assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
+    hosts.assert_balance(&all[1..], 100).await;
 }

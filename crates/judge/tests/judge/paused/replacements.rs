@@ -301,7 +301,6 @@ async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
 
 /// X35. A successor loses its disk, and is started once with the file from before its `replace`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is still shut out")]
 async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_has_the_new() {
     let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
     let new = replace(&mut hosts, id, &[a, b, c, d]).await;
@@ -315,4 +314,20 @@ async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_ha
     hosts.connect(&[a, b, c, d, mended]);
     sleep(A_WHILE).await;
     assert!(hosts.balance(mended).await == Some(5000), "it is still shut out");
+}
+
+/// X35. The old host's disk has never had a floor, so with the new file it ranks as an empty one does.
+#[tokio::test(start_paused = true)]
+async fn a_host_that_never_rejoined_and_takes_its_successors_place_loses_nothing() {
+    let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
+    let old = hosts.wipe(id).await;
+    sleep(SECOND).await;
+    let new = replace(&mut hosts, id, &[a, b, c, d]).await;
+    let old = hosts.start(id, Start { serial: 1, started_us: 1 << 60, ..hosts.kill(old) }).await;
+    hosts.connect(&[c, d, old]);
+    hosts.assert_silent(&[c, d, old]).await;
+
+    hosts.connect(&[a, b, c, d, old]);
+    hosts.assert_balance(&[a, b, c, d, old], 5000).await;
+    assert!(hosts.obstacle(new).contains(SHUT_OUT));
 }
