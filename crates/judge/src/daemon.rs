@@ -220,7 +220,7 @@ fn run(
         book.clone(),
         directory.clone(),
         secrets.clone(),
-        secrets.peer_tls(&cluster),
+        secrets.peer_tls(&cluster).map_err(misconfigured)?,
         for_peers,
     ));
     let following = book.clone().follow(directory.clone(), secrets.clone());

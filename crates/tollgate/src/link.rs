@@ -6,13 +6,15 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Relay};
 use tollgate_node::{Probes, Stop};
+use tollgate_protocol::{Query, Reply, Settings};
 use tollgate_wire::{
     Dial, Directory, FileError, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS, ReplicaId,
     mistakes_tickets,
@@ -28,6 +30,8 @@ const SLOWEST_REVISIT: Duration = Duration::from_secs(30);
 const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// It gets the round trips of a connection and a first pulse too.
 const VISIT_TRIPS: u32 = 3;
+/// Long enough for a connection and a read on a slow link.
+const SETTINGS_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a party that hears no replica asks whether their release is the cause.
 const RELEASE_PAUSE: Duration = Duration::from_secs(5);
 
@@ -69,8 +73,59 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
     });
 }
 
-/// Publishes how much of the judge `client` reaches, and logs it whenever that changes.
+/// Ends this process if most replicas have other settings than its cluster file. Nothing waits for this.
+///
+/// Only a file that cannot show its own genesis to be right needs it.
+pub fn exit_at_other_settings(directory: &Directory) {
+    let (cluster, directory) = (directory.cluster(), directory.clone());
+    if cluster.is_genesis_certified() {
+        return;
+    }
+    tokio::spawn(async move {
+        let asked = (0..REPLICAS as ReplicaId).map(|replica| settings_of(&directory, replica));
+        let ours = cluster.genesis.settings;
+        if let Some(theirs) = majority(FuturesUnordered::from_iter(asked)).await
+            && theirs != ours
+        {
+            tracing::error!(
+                "the settings in the cluster file are not the judge's, which has {theirs:?}; get a \
+                 new copy of the file from the operator"
+            );
+            tollgate_node::flush_stderr();
+            std::process::exit(1);
+        }
+    });
+}
+
+/// What most replicas say, as soon as they have. One or two may lie.
+async fn majority(mut answers: impl Stream<Item = Settings> + Unpin) -> Option<Settings> {
+    let mut heard = vec![];
+    while let Some(answer) = answers.next().await {
+        heard.push(answer);
+        if heard.iter().filter(|&&it| it == answer).count() > REPLICAS / 2 {
+            return Some(answer);
+        }
+    }
+    None
+}
+
+/// Asks until `replica` answers.
+async fn settings_of(directory: &Directory, replica: ReplicaId) -> Settings {
+    let mut pause = FIRST_REVISIT;
+    loop {
+        let ask = async { directory.dial(replica).await?.query(Query::Overview).await };
+        if let Ok(Ok(Reply::Overview(overview))) = timeout(SETTINGS_TIMEOUT, ask).await {
+            return overview.settings;
+        }
+        sleep(around(pause)).await;
+        pause = SLOWEST_REVISIT.min(2 * pause);
+    }
+}
+
+/// Publishes how much of the judge `client` reaches, and logs it whenever that changes. It also
+/// [holds the cluster file to the judge's settings](exit_at_other_settings).
 pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
+    exit_at_other_settings(directory);
     let probed = client.clone();
     probes.gauge("connected", "1 while it hears a replica that has a leader", move || {
         u8::from(probed.is_ready()).into()
@@ -181,4 +236,14 @@ async fn a_replica_at_the_end_of_a_slow_link_counts_as_reached() {
     let client = judge.client();
     client.ready().await;
     assert!(visit(&client, &judge, 0).await);
+}
+
+#[tokio::test]
+async fn two_replicas_do_not_speak_for_the_judges_settings() {
+    use futures::stream::{iter, pending};
+
+    let (right, wrong) = (Settings::default(), Settings { arity: 9, ..Settings::default() });
+    assert_eq!(majority(iter([wrong, wrong, right, right])).await, None);
+    assert_eq!(majority(iter([wrong, wrong, right, right, right])).await, Some(right));
+    assert_eq!(majority(iter([right; 3]).chain(pending())).await, Some(right));
 }

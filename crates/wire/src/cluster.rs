@@ -1,4 +1,8 @@
 //! The cluster file: all that anyone needs to find the judge and to know it for the real one.
+//!
+//! A node whose genesis differs from the judge's by one digit plays by other rules. So the name in the
+//! authority's certificate holds a digest of the genesis, and a file that does not match it is refused.
+//! The replicas' certificates repeat that name, so a file in which both are changed reaches nobody.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -6,10 +10,13 @@ use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{Genesis, REPLICAS};
+use tollgate_protocol::{Genesis, REPLICAS, encode};
 use tonic::transport::{Certificate, ClientTlsConfig};
 
 use crate::{BadCluster, FileError, Relocation, ReplicaId, file, tls};
+
+/// What comes before the digest of the genesis, in the authority's name.
+const GENESIS_LABEL: &str = "genesis ";
 
 /// The public description of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +88,21 @@ impl Cluster {
         self.relocations.iter().find(|it| it.replica == replica).map_or(0, |it| it.serial)
     }
 
+    /// Tells its genesis from any other.
+    pub fn genesis_digest(&self) -> String {
+        digest(&self.genesis)
+    }
+
+    /// Whether [`read`](Self::read) can check its genesis. Not so if an earlier release founded it.
+    pub fn is_genesis_certified(&self) -> bool {
+        self.authority_name_has(GENESIS_LABEL)
+    }
+
+    fn authority_name_has(&self, text: &str) -> bool {
+        let has = |name: &[u8]| name.windows(text.len()).any(|it| it == text.as_bytes());
+        self.roots().is_ok_and(|store| store.roots.iter().any(|root| has(&root.subject)))
+    }
+
     /// For a party, to know `replica` from an impostor.
     pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
         tls::prefer_cheap_key_exchange();
@@ -112,8 +134,24 @@ impl Cluster {
             ));
         }
         let Genesis { settings, terms, .. } = &self.genesis;
-        settings.check().and(terms.check()).map_err(|refusal| refusal.to_string())
+        settings.check().and(terms.check()).map_err(|refusal| refusal.to_string())?;
+        if self.is_genesis_certified() && !self.authority_name_has(&genesis_name(&self.genesis)) {
+            return Err("[genesis] is not what this cluster was founded with, and can never \
+                change; get a new copy of this file from the operator"
+                .to_owned());
+        }
+        Ok(())
     }
+}
+
+/// 128 bits in hex, since a part of a certificate's name has at most 64 characters.
+fn digest(genesis: &Genesis) -> String {
+    hex::encode(&blake3::derive_key("tollgate 1 genesis digest", &encode(genesis))[..16])
+}
+
+/// The part of the authority's name that stands for `genesis`.
+pub(crate) fn genesis_name(genesis: &Genesis) -> String {
+    format!("{GENESIS_LABEL}{}", digest(genesis))
 }
 
 /// A certificate names a replica's place and not its host, so a replica can move without a new one.

@@ -9,7 +9,7 @@ use rcgen::{
 };
 use tollgate_protocol::{ClusterId, Genesis, Identity, PartyKey, Settings, Terms};
 
-use crate::cluster::{host, tls_name};
+use crate::cluster::{genesis_name, host, tls_name};
 use crate::{
     Addresses, Cluster, FileError, ReplicaId, ReplicaSecrets, file, new_identity, random, read_key,
     write_key,
@@ -68,8 +68,8 @@ pub fn found(
     let operator = new_identity();
     let identities = std::array::from_fn(|_| new_identity());
     let replicas = identities.each_ref().map(Identity::key);
-    let authority = authority(id)?;
     let genesis = Genesis { cluster: id, operator: operator.key(), replicas, settings, terms };
+    let authority = authority(&genesis)?;
     let cluster =
         Cluster { authority: authority.pem(), genesis, replicas: addresses, relocations: vec![] };
     cluster.check().map_err(BadCluster)?;
@@ -89,9 +89,11 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
-fn authority(cluster: ClusterId) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+fn authority(genesis: &Genesis) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("Tollgate cluster {cluster:.16}"));
+    let name = &mut params.distinguished_name;
+    name.push(DnType::CommonName, format!("Tollgate cluster {:.16}", genesis.cluster));
+    name.push(DnType::OrganizationalUnitName, genesis_name(genesis));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     CertifiedIssuer::self_signed(params, new_key()?)

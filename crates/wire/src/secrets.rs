@@ -4,9 +4,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Identity, PartyKey};
-use tonic::transport::ServerTlsConfig;
 
-use crate::{Cluster, FileError, ReplicaId, file, tls};
+use crate::{FileError, ReplicaId, file};
 
 /// Bytes from the operating system that nobody can guess.
 pub fn random<const N: usize>() -> [u8; N] {
@@ -78,12 +77,5 @@ impl ReplicaSecrets {
     /// Signs receipts, heads and snapshots. No other replica has it.
     pub fn identity(&self) -> Identity {
         Identity::from_secret(self.secret)
-    }
-
-    /// For the port that replicas call. Only those of `cluster` may connect.
-    pub fn peer_tls(&self, cluster: &Cluster) -> ServerTlsConfig {
-        tls::prefer_cheap_key_exchange();
-        let identity = tonic::transport::Identity::from_pem(&self.certificate, &self.tls_key);
-        ServerTlsConfig::new().identity(identity).client_ca_root(cluster.certificate())
     }
 }

@@ -1,19 +1,34 @@
-//! TLS at the parties' port, set up so that a handshake is cheap.
+//! TLS at a replica's ports, set up so that a handshake is cheap and reads no wall clock.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio_rustls::rustls::client::WantsClientCert;
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::crypto::ring::{self, kx_group};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::time_provider::TimeProvider;
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Cluster, PADDED_HTTP2, ReplicaSecrets};
 
 const HTTP2: &[u8] = b"h2";
+
+/// Always says that the year 2000 begins. A cluster's certificates are valid from 1975 to 4096, and are
+/// never renewed. So the true time could only shut out a host whose clock is wrong.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(946_684_800)))
+    }
+}
 
 /// By default a client begins with P-384, which costs a replica many times as much as X25519.
 fn provider() -> CryptoProvider {
@@ -44,12 +59,16 @@ impl Cluster {
         config.map(|config| speaking(config, &[HTTP2])).map_err(io::Error::other)
     }
 
-    fn trusting(&self) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    pub(crate) fn roots(&self) -> io::Result<RootCertStore> {
         let mut roots = RootCertStore::empty();
         roots.add(certificate(&self.authority)?).map_err(io::Error::other)?;
-        let builder = ClientConfig::builder_with_provider(provider().into());
+        Ok(roots)
+    }
+
+    fn trusting(&self) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+        let builder = ClientConfig::builder_with_details(provider().into(), Arc::new(FixedTime));
         let builder = builder.with_safe_default_protocol_versions().map_err(io::Error::other)?;
-        Ok(builder.with_root_certificates(roots))
+        Ok(builder.with_root_certificates(self.roots()?))
     }
 }
 
@@ -63,17 +82,30 @@ impl ReplicaSecrets {
         PrivateKeyDer::from_pem_slice(self.tls_key.as_bytes()).map_err(io::Error::other)
     }
 
-    /// For the port that parties call. Anyone may connect.
-    pub fn party_tls(&self) -> io::Result<TlsAcceptor> {
-        let mut config = ServerConfig::builder_with_provider(provider().into())
+    fn server_config(&self, callers: Arc<dyn ClientCertVerifier>) -> io::Result<ServerConfig> {
+        ServerConfig::builder_with_details(provider().into(), Arc::new(FixedTime))
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
-            .with_no_client_auth()
+            .with_client_cert_verifier(callers)
             .with_single_cert(vec![certificate(&self.certificate)?], self.private_key()?)
-            .map_err(io::Error::other)?;
+            .map_err(io::Error::other)
+    }
+
+    /// For the port that parties call. Anyone may connect.
+    pub fn party_tls(&self) -> io::Result<TlsAcceptor> {
+        let mut config = self.server_config(WebPkiClientVerifier::no_client_auth())?;
         config.alpn_protocols = vec![PADDED_HTTP2.to_vec(), HTTP2.to_vec()];
         // No client resumes a session.
         config.send_tls13_tickets = 0;
+        Ok(Arc::new(config).into())
+    }
+
+    /// For the port that replicas call. Only those of `cluster` may connect.
+    pub fn peer_tls(&self, cluster: &Cluster) -> io::Result<TlsAcceptor> {
+        let members =
+            WebPkiClientVerifier::builder_with_provider(cluster.roots()?.into(), provider().into());
+        let mut config = self.server_config(members.build().map_err(io::Error::other)?)?;
+        config.alpn_protocols = vec![HTTP2.to_vec()];
         Ok(Arc::new(config).into())
     }
 }

@@ -78,10 +78,13 @@ async fn a_party_believes_only_the_replica_that_it_dialled() {
 #[tokio::test]
 async fn a_party_is_not_let_in_at_the_peers_port() {
     let Founding { cluster, replicas, .. } = founding();
-    let mut server = server().tls_config(replicas[0].peer_tls(&cluster)).unwrap();
+    let tls = replicas[0].peer_tls(&cluster).unwrap();
     let routes =
-        server.add_service(service(Arc::new(Blank), cluster.clone().into(), <_>::default()));
-    assert!(ask(&cluster, |incoming| routes.serve_with_incoming(incoming)).await.is_err());
+        server().add_service(service(Arc::new(Blank), cluster.clone().into(), <_>::default()));
+    let serve = |incoming: TcpIncoming| {
+        routes.serve_with_incoming(incoming.and_then(move |it| tls.accept(it)))
+    };
+    assert!(ask(&cluster, serve).await.is_err());
 }
 
 #[test]
@@ -127,6 +130,31 @@ fn a_cluster_file_of_another_version_or_with_an_unknown_field_is_refused() {
         fs::write(&path, text.replace(from, to)).unwrap();
         assert!(Cluster::read(&path).unwrap_err().to_string().contains(hint));
     }
+}
+
+#[test]
+fn a_cluster_file_is_refused_if_its_genesis_was_edited_but_not_if_its_addresses_were() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("cluster.toml");
+    let Founding { cluster, .. } = founding();
+    cluster.write(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let read_with = |from: &str, to: &str| {
+        fs::write(&path, text.replace(from, to)).unwrap();
+        Cluster::read(&path)
+    };
+    let other_key = new_identity().key().to_string();
+    for (from, to) in [
+        ("arity = 32", "arity = 33"),
+        ("challenge_window_ms = 6", "challenge_window_ms = 2"),
+        ("burn_percent = 50", "burn_percent = 51"),
+        (&cluster.genesis.operator.to_string(), &other_key),
+        (&cluster.genesis.replicas[3].to_string(), &other_key),
+    ] {
+        let error = read_with(from, to).expect_err(to).to_string();
+        assert!(error.contains("[genesis] is not"), "{error}");
+    }
+    assert_eq!(read_with("127.0.0.1:1", "tunnel:2").unwrap().replicas[0].parties, "tunnel:2");
 }
 
 /// X27. A key that is in the way stops the first where a kill might.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Identity;
 use tollgate_wire::{Addresses, Cluster, Directory, Relocation, ReplicaSecrets};
 use tonic::Status;
-use tonic::metadata::MetadataMap;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 
 use super::gossip;
 use super::pass::Passes;
@@ -50,6 +50,7 @@ pub struct AddressBook {
     /// The serial of that address.
     serial: u64,
     pub passes: Passes,
+    pub genesis_digest: AsciiMetadataValue,
 }
 
 impl AddressBook {
@@ -75,6 +76,7 @@ impl AddressBook {
             own: (secrets.replica, cluster.replicas[secrets.replica as usize].parties.clone()),
             serial: relocation.map_or(0, |it| it.serial),
             passes: Passes::draw(),
+            genesis_digest: cluster.genesis_digest().parse().expect("it is in hex"),
         })
     }
 

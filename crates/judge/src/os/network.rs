@@ -11,13 +11,14 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_protocol::Identity;
 use tollgate_wire::{Cluster, Directory, OTHER_RELEASE, REPLICAS, ReplicaSecrets};
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 use tonic::server::NamedService;
-use tonic::transport::{Channel, Server, ServerTlsConfig};
+use tonic::transport::{Channel, Server};
 use tonic::{Code, Status, Streaming};
 
 use super::addresses::{AddressBook, CALLER};
@@ -45,6 +46,11 @@ const FORMAT: &str = "tollgate-format";
 pub const OUR_FORMAT: u64 = (super::directory::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
 /// What a caller with another is told. Releases know each other by these very words.
 const OTHER_FORMAT: &str = "I run a release with another format; run the same one";
+/// The header in which a caller gives the digest of its genesis, for the same reason. A cluster file
+/// from an earlier release cannot show that it was changed. Such a release sends no digest, and is let in.
+const GENESIS: &str = "tollgate-genesis";
+const OTHER_GENESIS: &str = "our cluster files differ in [genesis]; give the host whose file was \
+    changed a new copy, and empty its data directory if it began with that file";
 
 /// Calls to the replicas in an [`AddressBook`].
 pub struct GrpcNetwork {
@@ -94,6 +100,7 @@ impl Network for GrpcNetwork {
             None => tonic::Request::new(Outgoing(requests)),
         };
         request.metadata_mut().insert(FORMAT, OUR_FORMAT.into());
+        request.metadata_mut().insert(GENESIS, self.book.genesis_digest.clone());
         let (book, shut_out) = (self.book.clone(), self.shut_out.clone());
         let explain = move |status: Status| {
             if status.code() == Code::PermissionDenied {
@@ -144,7 +151,7 @@ pub async fn serve_peers(
     book: Arc<AddressBook>,
     directory: Directory,
     secrets: ReplicaSecrets,
-    tls: ServerTlsConfig,
+    tls: TlsAcceptor,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
     let cluster = directory.cluster();
@@ -157,15 +164,21 @@ pub async fn serve_peers(
         visitors: Pace::new(visitors::PAUSE),
         members: Default::default(),
     };
+    let handshakes = peer_port::admitted(listener, &cluster, &secrets)
+        .filter_map(|connection| ready(connection.ok()))
+        .map(move |connection| tokio::spawn(tls.accept(connection)));
+    // The listener's room bounds how many are under way. One that fails must not end the server.
+    let connections = handshakes
+        .buffer_unordered(usize::MAX)
+        .filter_map(|handshake| ready(handshake.ok().filter(Result::is_ok)));
     Server::builder()
-        .tls_config(tls)?
         .http2_keepalive_interval(Some(PING))
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .add_service(Porter(Arc::new(service)))
-        .serve_with_incoming(peer_port::admitted(listener, &cluster, &secrets))
+        .serve_with_incoming(connections)
         .await
 }
 
@@ -266,6 +279,9 @@ impl Peer for Service {
         if requests.metadata().get(FORMAT) != Some(&OUR_FORMAT.into()) {
             return Err(Status::failed_precondition(OTHER_FORMAT));
         }
+        if requests.metadata().get(GENESIS).is_some_and(|it| *it != self.book.genesis_digest) {
+            return Err(Status::failed_precondition(OTHER_GENESIS));
+        }
         let caller =
             requests.extensions().get::<Identified>().cloned().expect("it has come by `Porter`")?;
         let address = requests.metadata().get(CALLER).and_then(|it| it.to_str().ok());
@@ -349,7 +365,7 @@ async fn a_member_that_announces_more_than_its_allowance_is_refused() {
     for (id, socket) in (0..).zip(sockets) {
         let (replica, secrets) = (judge.replica(id).unwrap().clone(), judge.secrets(id).clone());
         let book = Arc::new(AddressBook::new(&cluster, &secrets).unwrap());
-        let (tls, listener) = (secrets.peer_tls(&cluster), Listener::for_few(socket));
+        let (tls, listener) = (secrets.peer_tls(&cluster).unwrap(), Listener::for_few(socket));
         let directory = cluster.clone().into();
         books.push(book.clone());
         tokio::spawn(serve_peers(replica, book, directory, secrets, tls, listener));

@@ -2,6 +2,7 @@
 
 mod audits;
 mod by_hand;
+mod cluster_files;
 mod decoys;
 mod evidence;
 mod explorer;
