@@ -45,3 +45,5 @@ A second tester found that the mend still took up to 1,080 of the key's own stak
 So one that is run again after a kill leaves the bond and some winnings staked, for `tollgate unstake`.
 
 `issue --add`, `stake` and `unstake` also fail against a judge of an earlier release, which cannot read the new act.
+
+A third tester found that `issue --add` did not say that it had issued, if only the printing of its report failed, as on a full disk. It does now. `an_issue_whose_report_cannot_be_written_says_that_it_has_issued` fails without that.

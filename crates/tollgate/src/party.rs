@@ -61,7 +61,7 @@ pub async fn fitness(
 }
 
 /// Stakes what it may, once that is enough to be bonded. Without a `limit`, `kept_percent` of
-/// its credits stay in its balance.
+/// its credits stay in its balance. With one, as many stay there as it has ever unstaked.
 pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, probes: &Probes) {
     let (client, key) = (party.client(), party.key());
     loop {
@@ -70,19 +70,23 @@ pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, prob
         let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
         let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
         let kept = credits.percent(kept_percent).min(credits - min_stake.min(credits));
-        let most = funds.total_staked + funds.balance;
-        let total = limit.map_or(most - kept.min(funds.balance), |limit| most.min(limit));
+        let all_but = |kept: Credits| funds.total_staked + funds.balance - kept.min(funds.balance);
+        let total = limit.map_or(all_but(kept), |limit| all_but(funds.total_unstaked).min(limit));
         let more = total.max(funds.total_staked) - funds.total_staked;
         let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
         if is_enough && party.stake(total).await.is_ok() {
             return;
         }
-        let why = format!("{key} cannot stake {min_stake} credits; add credits, or raise --stake");
+        let why = format!(
+            "{key} cannot stake {min_stake} credits; add credits, raise --stake, or put \
+             back what was unstaked with `tollgate stake`"
+        );
         wait(probes, why).await;
     }
 }
 
-async fn wait(probes: &Probes, why: String) {
+/// Says `why` the role is not ready, and pauses.
+pub async fn wait(probes: &Probes, why: String) {
     tracing::warn!("not ready yet: {why}");
     probes.ready_when(move || Err(why.clone()));
     sleep(RETRY).await;

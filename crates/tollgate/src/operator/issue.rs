@@ -61,7 +61,9 @@ pub async fn execute(
     let account =
         patiently(operator.client(), operator.client().account(to)).await.context(ISSUED)?;
     let funds = account.map(|account| account.funds).unwrap_or_default();
-    output.print(&Report { to, total_issued: funds.total_issued, balance: funds.balance })
+    output
+        .print(&Report { to, total_issued: funds.total_issued, balance: funds.balance })
+        .context(ISSUED)
 }
 
 impl fmt::Display for Report {

@@ -160,6 +160,38 @@ fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_unless_it_has_no_
 }
 
 #[test]
+fn a_restarted_watcher_leaves_out_what_was_taken_out_though_its_limit_is_not_reached() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    join(dir, "me.key");
+    let mut stake_after_start = || {
+        let settings = "key = 'me.key'\nstake = 100_000_000";
+        let mut watcher = Service::start(dir, &mut ports, "watcher", settings);
+        watcher.wait_until("ready");
+        watcher.stop();
+        run(dir, "balance --key me.key").unwrap()["stake"].clone()
+    };
+    assert_eq!(stake_after_start(), 9_000_000);
+    run(dir, "unstake 2000000 --key me.key").unwrap();
+    assert_eq!(stake_after_start(), 7_000_000);
+    let key = tollgate_wire::read_key(&dir.join("me.key")).unwrap().key();
+    run(dir, &format!("operator issue {key} --add 500000")).unwrap();
+    assert_eq!(stake_after_start(), 7_500_000, "new credits are still staked");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_issue_whose_report_cannot_be_written_says_that_it_has_issued() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    let key = tollgate_wire::new_identity().key();
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let output = tollgate(dir, &format!("operator issue {key} --add 1000")).stdout(full).output();
+    let said = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(said.contains("the credits have been issued"), "{said}");
+}
+
+#[test]
 fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
