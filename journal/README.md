@@ -218,6 +218,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [Yes](../README.md#known-issues) |
 | [W56](bug-W56-standby-stopped-too-soon.md) | The guide had a standby stopped before it was needed | No |
 | [W57](bug-W57-refund-behind-a-retry.md) | A retry that could afford nothing ended a purchase that another gateway went on with | No |
+| [W58](bug-W58-edited-genesis.md) | One wrong digit in a cluster file made a lie final, or lost a right answer | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -244,6 +245,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [C22](bug-C22-filler-read-as-a-row.md) | One query from a stranger aborted any replica | No |
 | [C23](bug-C23-reads-given-up-in-line.md) | Purchases gave up in a long line of reads, and none ever ended | No |
 | [C24](bug-C24-log-that-fails.md) | A log that could not be written ended or hung any role | No |
+| [C25](bug-C25-clock-before-1975.md) | A host whose wall clock was before 1975 could not reach the judge | No |
+| [C26](bug-C26-locked-archive.md) | An explorer's reads kept its mirror from starting | No |
 | [X1](bug-X1-list-of-pages.md) | A check passes 1 ms among very many challengers | No |
 | [X2](bug-X2-default-chat.md) | A chat with no `max_tokens` always got 503 on `up --model gemma3` | No |
 | [X3](bug-X3-locked-out-buyer.md) | A server shut an honest buyer out for ten minutes | No |
@@ -281,6 +284,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X35](bug-X35-old-file-on-an-empty-disk.md) | One start with an old cluster file shut an empty disk out for good | No |
 | [X36](bug-X36-narrow-for-ever.md) | Once some looks were late, a busy buyer never caught up | No |
 | [X37](bug-X37-stopped-as-it-starts.md) | A watcher that was stopped as it started kept its seat | No |
+| [X38](bug-X38-staked-again.md) | A watcher's restart staked again what had been unstaked | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

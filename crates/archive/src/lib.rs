@@ -56,7 +56,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Tells a lack of room, and a write that may have failed for that, from damage.
+    /// Tells a lack of room, a write that may have failed for that, and another's lock from damage.
     pub fn kind(&self) -> std::io::ErrorKind {
         use std::io::ErrorKind;
 
@@ -65,6 +65,9 @@ impl Error {
             Self::Database(error) => match error.sqlite_error_code() {
                 Some(ErrorCode::DiskFull) => ErrorKind::StorageFull,
                 Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => ErrorKind::WriteZero,
+                Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed) => {
+                    ErrorKind::ResourceBusy
+                }
                 _ => ErrorKind::Other,
             },
             Self::Io(error) => error.kind(),

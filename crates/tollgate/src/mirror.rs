@@ -1,5 +1,6 @@
 //! `tollgate mirror`: checks the judge by running its log, keeps its history, and relays its feed.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -58,8 +59,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_node::run_probed_with(args.http, routes(status.clone()), async |probes, stop| {
         let directory = link::directory(&args.cluster, Some(&args.data))?;
         let in_data = || format!("cannot use {}", args.data.display());
-        let (config, threads) =
-            block_in_place(|| configure(&args, &directory)).with_context(in_data)?;
+        link::exit_at_other_settings(&directory);
+        let (config, threads) = configure(&args, &directory, probes).await.with_context(in_data)?;
         let mirror = Mirror::open(config).await.with_context(in_data)?;
         publish(probes, status.get_or_init(|| mirror.status()));
         if let Some(address) = args.relay {
@@ -78,11 +79,27 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     })
 }
 
-fn configure(args: &Args, directory: &Directory) -> anyhow::Result<(Config, impl Send + use<>)> {
+async fn configure(
+    args: &Args,
+    directory: &Directory,
+    probes: &Probes,
+) -> anyhow::Result<(Config, impl Send + use<>)> {
     let genesis = directory.cluster().genesis;
-    let (host, threads) = LocalHost::open(&args.data)?;
+    let (host, threads) = block_in_place(|| LocalHost::open(&args.data))?;
+    // That has refused a second mirror. So a lock on the archive is a reader's, which rebuilds the
+    // index of the write-ahead log while no mirror runs, and may be paused or starved meanwhile.
+    let history = loop {
+        match block_in_place(|| History::open(&args.data, &genesis)) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                let why =
+                    "a reader, such as an explorer, has locked the archive; let it run, or stop it";
+                crate::party::wait(probes, why.to_owned()).await;
+            }
+            opened => break opened?,
+        }
+    };
     let config = Config {
-        history: Some(History::open(&args.data, &genesis)?.into()),
+        history: Some(history.into()),
         genesis,
         judge: Arc::new(directory.clone()),
         upstream: args.upstream.clone().map(|url| Arc::new(url) as _),

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::fs::{FlockOperation, fcntl_lock};
 use serde_json::Value;
 use tollgate_cluster::Ports;
 
@@ -97,6 +98,30 @@ fn a_watcher_catches_a_cheater_through_two_mirrors_whatever_is_killed() {
     assert_eq!(level(&local, "watcher-0", "mirror_departures_total"), 0.0);
     for mirror in [MIRROR, "mirror-1"] {
         assert_eq!(catch_up(&local, mirror)["skipped"], 0);
+    }
+}
+
+/// The test holds the locks that a reader has if it is paused as it opens the archive.
+#[test]
+fn a_mirror_waits_at_its_start_for_whoever_has_locked_its_archive() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let readiness = format!("{}/readyz", local.node(MIRROR).http);
+    for file in ["archive.sqlite", "archive.sqlite-shm"] {
+        local.kill(MIRROR);
+        let locked = fs::File::options().write(true).open(local.node(MIRROR).data.join(file));
+        let locked = locked.unwrap();
+        eventually("the lock is free", || {
+            fcntl_lock(&locked, FlockOperation::NonBlockingLockExclusive).ok()
+        });
+        start_mirror(&mut local, &[]);
+        eventually("the mirror says why it waits", || {
+            let log = fs::read_to_string(local.restarted.log(MIRROR)).unwrap();
+            assert!(!log.contains("error: cannot use"), "{log}");
+            get(&readiness).filter(|(_, why)| why.contains("has locked the archive"))
+        });
+        drop(locked);
+        catch_up(&local, MIRROR);
     }
 }
 
