@@ -126,8 +126,13 @@ impl Prosecution {
 
     /// Takes in what the replay has led to. `whole` is where a game on the answer starts.
     pub(super) fn audit_decided(&mut self, answer: AnswerNo, whole: Interval, act: Act) {
-        let audit = self.audits.owed.get_mut(&answer);
-        let Some(audit @ Audit { stage: Stage::Replaying, .. }) = audit else { return };
+        let audit = match self.audits.owed.get_mut(&answer) {
+            Some(audit @ Audit { stage: Stage::Replaying, .. }) => audit,
+            None if matches!(act, Act::Challenge { .. }) => {
+                return self.lie_outlives_audit(answer, whole);
+            }
+            Some(_) | None => return,
+        };
         let party = audit.party;
         if let Act::Pass { .. } = act {
             audit.stage = Stage::Passing(act);
@@ -143,6 +148,21 @@ impl Prosecution {
                 self.challenges.push(party, self.planner.now, waiting);
             }
             self.enter(waiting, whole, &[party]);
+        }
+    }
+
+    /// The audit was taken away just as it found a lie. A lone party's checks have left the answer to that
+    /// audit, so it challenges as if they had found the lie. A crowd's checks leave nothing to audits.
+    fn lie_outlives_audit(&mut self, answer: AnswerNo, whole: Interval) {
+        let &[key] = &self.keys[..] else { return };
+        if self.has_stopped_challenging || self.settled.contains(answer) {
+            return;
+        }
+        let (party, planner) = (PartyNo(0), &mut self.planner);
+        let dispute = self.disputes.entry(answer).or_insert_with(|| planner.open(answer));
+        if planner.admit(dispute, (party, key), whole, 0, GameState::Challenging) {
+            dispute.unanswered_challenges += 1;
+            self.send_or_park(party, answer);
         }
     }
 

@@ -176,10 +176,16 @@ impl Prosecution {
             let index = dispute.game_of(party).expect("it has been admitted");
             dispute.games[index].resumes = true;
             dispute.unanswered_challenges += 1;
-            match &mut self.parked[party.index()] {
-                parked if parked.is_shut => parked.insert(answer, Credits::ZERO, planner.now),
-                _ => self.challenges.push(party, planner.now, Waiting::urgent(answer)),
-            }
+            self.send_or_park(party, answer);
+        }
+    }
+
+    /// Queues an urgent challenge, unless the party must take on nothing new for now.
+    fn send_or_park(&mut self, party: PartyNo, answer: AnswerNo) {
+        let now = self.planner.now;
+        match &mut self.parked[party.index()] {
+            parked if parked.is_shut => parked.insert(answer, Credits::ZERO, now),
+            _ => self.challenges.push(party, now, Waiting::urgent(answer)),
         }
     }
 
