@@ -219,6 +219,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W56](bug-W56-standby-stopped-too-soon.md) | The guide had a standby stopped before it was needed | No |
 | [W57](bug-W57-refund-behind-a-retry.md) | A retry that could afford nothing ended a purchase that another gateway went on with | No |
 | [W58](bug-W58-edited-genesis.md) | One wrong digit in a cluster file made a lie final, or lost a right answer | No |
+| [W59](bug-W59-audit-taken-at-its-end.md) | A lie was dropped if its audit was taken away just as it ended | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
@@ -285,6 +286,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X36](bug-X36-narrow-for-ever.md) | Once some looks were late, a busy buyer never caught up | No |
 | [X37](bug-X37-stopped-as-it-starts.md) | A watcher that was stopped as it started kept its seat | No |
 | [X38](bug-X38-staked-again.md) | A watcher's restart staked again what had been unstaked | No |
+| [X39](bug-X39-no-data-directory.md) | A watcher that could not make its data directory did not start | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

@@ -75,12 +75,47 @@ advocate `an_audit_of_a_new_claim_waits_for_no_fetch`, and tollgate `a_start_on_
 **Cost.** On a slow line a stuck feed is left up to two round trips later, and a party may sign one more batch in each rest, in each of two lanes. A replica that is slow to begin its pulses looks like a slow link.
 On any link, a watcher holds up to 4 MiB more, and takes its scheduler's lock once for each bulletin with claims.
 
+## The checks that began late
+
+After a restart, the checks waited in a row for the bookmark, the finds, the stake, the trial of speed and the seat. They then needed four round trips of their own, and lies stood whose windows closed meanwhile.
+
+**Fix.** The checks now begin right after the tests of fitness and of speed, which need no round trip. The bookmark is held to the log beside them, and the stake, the speed and the seat are seen to beside both.
+A lie that they find meanwhile is only noted. It is challenged once all of that is done, so no challenge comes before anything that it used to follow.
+
+| What could go wrong | Why it does not |
+|---|---|
+| The judge has lost what the bookmark had passed | The checks begin again from the first open answer. Their replays were of the judge's own claims. No find is challenged, and no progress is saved, before the bookmark is borne out |
+| The machine is unfit, or its replays slow the trial | Both tests end before the checks begin |
+| A game keeps the key from lowering its speed, or takes the stake that its seat needs | Challenges wait for the declaration and the seat |
+| The key waits for credits for hours | One that is not bonded stakes before its trial, as it did |
+
+| Round trips after the connection, on a paused clock | Before | After |
+|---|---|---|
+| Until the checks begin, for a key with games | 7 | 1 |
+| Until its first challenge is sent | 11 | 5 |
+| The same, for a key that must lower its speed and take a seat | 16 | 9 |
+
+| The first case, at 2.5 s, four runs each | Before | After |
+|---|---|---|
+| From the connection to the first challenge by a check | 44 to 47 s, with the replicas' restart in between | 13 to 15 s |
+| Lies that stood | 1 of 97 | 0 of 95 |
+| The watcher's allowance spent | 22 to 26 s | 19, 20, 31 and 31 s |
+
+So few lies stood that these runs show only the time. The machine was very busy, and each run ended with cases unsettled.
+
+**Tests.** tollgate `a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most` now times a whole start, where it timed the bookmark's reads. It fails without the fix.
+`a_lie_that_is_found_during_a_start_waits_for_the_stake_the_speed_and_the_seat` fails if challenges do not wait.
+`checks_that_began_on_a_bookmark_that_the_judge_has_lost_go_back_for_what_it_passed` fails if the checks do not begin again.
+
+**Cost.** The checks' first reads now share the link with the games' first reads, and more games are open sooner. Either may be why two runs spent more allowance, which was not traced.
+A find may be replayed before it is challenged. After a loss at the judge, a few answers are replayed twice.
+
 ## What is left
 
 - A restart is [time away](bug-W25-away-past-the-allowance.md). A connection takes three round trips, and up to 2.5 s more if its call outlasts 2 s. The first move arrives four and a half round trips later: the first reads, the feed, the duties, the transcripts and the move.
-- The checks begin much later: 29 s after the connection, in the run in which five lies stood. They wait for the bookmark, the finds, the stake, the speed and the seat, and then need four round trips of their own.
-  A key that has games could begin them before its stake and its seat. That was not tried, since the trial of its speed lies between.
-  `a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most` is expected to fail.
+- The first new challenge is sent five round trips after the connection: the first reads, the feed, the overview, the last closed answer and the claims. It takes six with earlier finds, and nine or ten for a key that must also change its speed and take a seat.
+  A lie whose window closes meanwhile stands. To make the checks' own four together was not tried.
+  `a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most` is expected to fail.
 - TCP can hold a line back for a round trip. BBR does so every 10 to 20 s, and the traces showed late news in those spells. So a response window under two round trips still costs some allowance, which grows back by only 1%.
   To follow the feed at two replicas would hide that, at twice the cost to the judge, and was not tried. `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move` is expected to fail.
 - A move takes two round trips if its transcript is not at hand: at a server that has dropped it, or for an audit that is drawn again, or whose claim comes through a mirror. So may one that is owed just as the feed changes its pace.

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Landmark};
 use tollgate_model::Model;
 use tollgate_protocol::*;
+use tollgate_vm::tokens_root;
 use tollgate_wire::*;
 
 pub const LAST_INDEX: u64 = 100;
@@ -26,12 +27,16 @@ pub fn landmark(answer: u64) -> Landmark {
 pub struct FarJudge {
     trip: Duration,
     manifest: Manifest,
-    /// Every key's account. Only its seats ever change.
+    /// Every key's account. Only its seats and its speed ever change.
     pub account: Arc<Mutex<AccountView>>,
     /// When it was first asked what a party owes.
     pub asked_for_duties_at: Arc<Mutex<Option<Instant>>>,
     /// When it last lost its connections. Those made before then answer nothing more.
     pub cut_at: Arc<Mutex<Option<Instant>>>,
+    /// The wrong answers that are open, in order. It has no other to be checked.
+    pub lies: Vec<AnswerNo>,
+    /// Every act that it has been sent, and when that was sent.
+    pub acts: Arc<Mutex<Vec<(Act, Instant)>>>,
     dialled_at: Instant,
 }
 
@@ -39,8 +44,9 @@ impl FarJudge {
     pub fn new(trip: Duration) -> Self {
         let manifest = tollgate_player::manifest(&Model::tiny(), "tiny");
         let account = Arc::new(Mutex::new(account()));
-        let (asked_for_duties_at, cut_at) = Default::default();
-        Self { trip, manifest, account, asked_for_duties_at, cut_at, dialled_at: Instant::now() }
+        let (asked_for_duties_at, cut_at, lies, acts) = Default::default();
+        let dialled_at = Instant::now();
+        Self { trip, manifest, account, asked_for_duties_at, cut_at, lies, acts, dialled_at }
     }
 
     pub fn connect(trip: Duration) -> Client {
@@ -71,6 +77,10 @@ impl FarJudge {
     fn accept(&self, Submission { id, batch, .. }: Submission) -> Ack {
         let acts = Batch::open(CLUSTER, &batch).unwrap().body.acts;
         for act in &acts {
+            self.acts.lock().unwrap().push((act.clone(), Instant::now()));
+            if let &Act::Declare { speed, .. } = act {
+                self.account.lock().unwrap().speed = speed;
+            }
             if let &Act::Seat { version, model, is_taken } = act {
                 let seat = SeatView { model, version, is_taken, bond: Credits::ZERO, audits: 0 };
                 self.account.lock().unwrap().seats = vec![seat];
@@ -78,6 +88,27 @@ impl FarJudge {
         }
         let response = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
         Ack { id, credit: None, response, entry: None }
+    }
+
+    fn claim(&self, answer: AnswerNo, window_closes_at: LogTime) -> Transcript {
+        let Landmark { id, root, .. } = landmark(answer.0);
+        let task = Task {
+            prompt_len: 1,
+            steering_len: 0,
+            prompt_root: tokens_root(&[0]),
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens: 1,
+        };
+        let (server, model) = (PartyKey([0; 32]), self.manifest.root());
+        let (prompt, output) = (vec![0], vec![0]);
+        Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
+    }
+
+    fn lies_from(&self, from: AnswerNo) -> Page<Transcript> {
+        let closes_at = LogTime(Settings::default().challenge_window_ms);
+        let lies = self.lies.iter().filter(|&&it| it >= from);
+        Page { items: lies.map(|&it| self.claim(it, closes_at)).collect(), next: None }
     }
 
     fn view(&self, answer: AnswerNo) -> AnswerView {
@@ -92,18 +123,8 @@ impl FarJudge {
             claimed_at: LogTime(0),
             window_closes_at,
         };
-        let task = Task {
-            prompt_len: 1,
-            steering_len: 0,
-            prompt_root: root,
-            sampling: Sampling::GREEDY,
-            stop: vec![],
-            max_tokens: 1,
-        };
-        let (server, model) = (PartyKey([0; 32]), self.manifest.root());
-        let (prompt, output) = (vec![0], vec![0]);
-        let claim =
-            Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at };
+        let claim = self.claim(answer, window_closes_at);
+        let Transcript { server, model, .. } = claim;
         AnswerView {
             receipt,
             status: Status::Pending,
@@ -146,14 +167,14 @@ fn account() -> AccountView {
     }
 }
 
-fn overview() -> Overview {
+fn overview(lies: &[AnswerNo]) -> Overview {
     Overview {
         now: LogTime(0),
         settings: Settings::default(),
         terms: Terms::default(),
         terms_version: 0,
-        counts: Counts::default(),
-        first_open: AnswerNo(0),
+        counts: Counts { claimed: lies.last().map_or(0, |it| it.0 + 1), ..Counts::default() },
+        first_open: lies.first().copied().unwrap_or_default(),
         pruned_before: AnswerNo(0),
         prunable_before: AnswerNo(0),
         issued: Credits::ZERO,
@@ -197,7 +218,9 @@ impl Judge for FarJudge {
                 Reply::Duties(Page { items: vec![], next: None })
             }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
-            Query::Overview => Reply::Overview(overview()),
+            Query::Overview => Reply::Overview(overview(&self.lies)),
+            Query::Overturned { .. } => Reply::Overturned(Page { items: vec![], next: None }),
+            Query::Transcripts(Scope::From(from)) => Reply::Transcripts(self.lies_from(from)),
             Query::Transcripts(_) => Reply::Transcripts(Page { items: vec![], next: None }),
             other => unimplemented!("{other:?}"),
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::task::block_in_place;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_advocate::check_fitness;
 use tollgate_catalog::{Catalog, ModelName};
@@ -34,7 +34,7 @@ pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model
 /// The model called `name`.
 pub async fn weights(name: ModelName) -> anyhow::Result<Arc<Model>> {
     // It can take minutes, and must not keep a request to stop waiting.
-    Ok(tokio::task::spawn_blocking(move || Catalog::from_env().model(&name)).await??.into())
+    Ok(spawn_blocking(move || Catalog::from_env().model(&name)).await??.into())
 }
 
 /// The judge's manifest of `model`.
@@ -53,7 +53,9 @@ pub async fn fitness(
     probes: &Probes,
 ) -> Result<f64, Unfit> {
     loop {
-        match block_in_place(|| check_fitness(model, manifest)) {
+        let (model, manifest) = (model.clone(), manifest.clone());
+        let check = spawn_blocking(move || check_fitness(&model, &manifest));
+        match check.await.expect("the check does not panic") {
             Err(slow @ Unfit::TooSlow { .. }) => wait(probes, slow.to_string()).await,
             result => return result,
         }

@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::Context;
 use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use tollgate_advocate::thread_time;
@@ -91,18 +90,22 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
-    pub fn open(data: Option<&Path>, watch: Watch) -> anyhow::Result<Self> {
-        if let Some(data) = data {
-            fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
+    /// No fault of the disk is an error, since a watcher that did not start would forfeit its games.
+    pub fn open(data: Option<&Path>, watch: Watch) -> Self {
+        if let Some(data) = data
+            && let Err(error) = fs::create_dir_all(data)
+        {
+            tracing::warn!(%error, "cannot make {}; it keeps no bookmark", data.display());
         }
         let file = data.map(|data| file_in(data, watch.cluster));
-        if let Some(file) = file.as_ref().filter(|it| it.with_extension(VOID).exists()) {
+        let void = file.as_ref().filter(|it| it.with_extension(VOID).exists());
+        if let Some(file) = void {
             let removal = file.exists().then(|| fs::remove_file(file)).transpose();
-            removal
-                .and_then(|_| fs::remove_file(file.with_extension(VOID)))
-                .with_context(|| format!("cannot remove {}", file.display()))?;
+            if let Err(error) = removal.and_then(|_| fs::remove_file(file.with_extension(VOID))) {
+                tracing::warn!(%error, "cannot remove {}; it keeps no bookmark", file.display());
+            }
         }
-        let bytes = file.as_ref().and_then(|file| fs::read(file).ok());
+        let bytes = file.as_ref().filter(|_| void.is_none()).and_then(|file| fs::read(file).ok());
         let found = bytes.as_ref().and_then(|bytes| watch.unseal(bytes));
         if bytes.is_some() && found.is_none() {
             tracing::warn!(
@@ -115,7 +118,7 @@ impl Bookmark {
         let finds = Mutex::new(found.finds.clone());
         let found = Mutex::new(Arc::new(found));
         let (accused, writing, client) = Default::default();
-        Ok(Self { file, watch, found, checked, finds, accused, writing, client })
+        Self { file, watch, found, checked, finds, accused, writing, client }
     }
 
     /// Whether any weights in `cache` have been made since its file was written. Those may have replaced rotten ones.
@@ -131,16 +134,19 @@ impl Bookmark {
     }
 
     /// Forgets what it has found if the judge has lost any of those answers, which a watcher that was
-    /// down cannot have noticed. From now on it saves the landmarks of `client`.
+    /// down cannot have noticed. From now on it saves the landmarks of `client`. Says whether it has kept
+    /// what it found.
     ///
-    /// Checks and finds must wait for this. Games need not: they only write to the bookmark, and to forget
-    /// what they have noted meanwhile costs a replay at most.
-    pub async fn hold_to(&self, client: &Client) {
+    /// Finds and saves must wait for this, and checks that have not must begin again if it has kept nothing.
+    /// Games need not wait: they only write to the bookmark, and to forget what they have noted meanwhile
+    /// costs a replay at most.
+    pub async fn hold_to(&self, client: &Client) -> bool {
         let found = self.found();
         let landmarks = join_all(found.landmarks.iter().map(|&it| client.still_has(it)));
         let place = OptionFuture::from(found.place.map(|it| client.still_has_place(it)));
         let (has_landmarks, has_place) = tokio::join!(landmarks, place);
-        if has_landmarks.contains(&false) || has_place == Some(false) {
+        let is_lost = has_landmarks.contains(&false) || has_place == Some(false);
+        if is_lost {
             tracing::warn!(
                 "the judge has lost answers that its bookmark had passed, or their verdicts; \
                  checking every open answer again"
@@ -150,6 +156,7 @@ impl Bookmark {
             self.finds().clear();
         }
         self.client.get_or_init(|| client.clone());
+        !is_lost
     }
 
     /// Has the next life find no bookmark, whatever this one still saves. A judge that has lost
@@ -426,7 +433,7 @@ mod tests {
     #[test]
     fn a_restart_takes_up_at_the_first_wrong_answer_that_still_stands() {
         let data = tempfile::tempdir().unwrap();
-        let open = |cluster| Bookmark::open(Some(data.path()), watch(cluster)).unwrap();
+        let open = |cluster| Bookmark::open(Some(data.path()), watch(cluster));
         let bookmark = open(1);
         bookmark.hold(AnswerNo(5));
         save(&bookmark, 9);
@@ -439,7 +446,7 @@ mod tests {
     #[test]
     fn restarts_check_again_only_the_wrong_answers_that_still_stand_however_short_each_life_is() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let first = open();
         [2, 5, 10].into_iter().for_each(|answer| first.hold(AnswerNo(answer)));
         save(&first, 9);
@@ -457,7 +464,7 @@ mod tests {
     #[tokio::test]
     async fn what_was_checked_beyond_the_frontier_is_kept_through_restarts_and_under_the_seal() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Arc::new(Bookmark::open(Some(data.path()), watch(1)).unwrap());
+        let open = || Arc::new(Bookmark::open(Some(data.path()), watch(1)));
         let (_reporter, progress) = watch::channel(Progress::default());
         let expected = Checked::default();
         for life in 0..2 {
@@ -489,7 +496,7 @@ mod tests {
     #[test]
     fn a_bookmark_from_before_entries_were_lost_skips_nothing_though_the_epoch_is_the_same() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let bookmark = open();
         Bookmark::void(Some(data.path()), watch(1).cluster);
         save(&bookmark, 9);
@@ -498,10 +505,28 @@ mod tests {
         assert_eq!(open().start(), AnswerNo(3));
     }
 
+    /// X39. Its games must be played, whatever is wrong with the disk.
+    #[test]
+    fn a_data_directory_that_cannot_be_made_is_as_good_as_an_empty_one() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let bookmark = Bookmark::open(Some(&file.path().join("data")), watch(1));
+        assert_eq!(*bookmark.found(), Mark::default());
+    }
+
+    /// X39.
+    #[test]
+    fn a_void_mark_that_cannot_be_removed_stops_no_start_and_lets_no_bookmark_count() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
+        fs::create_dir(file_in(data.path(), watch(1).cluster).with_extension(VOID)).unwrap();
+        save(&open(), 9);
+        assert_eq!(*open().found(), Mark::default());
+    }
+
     #[test]
     fn a_restart_checks_a_wrong_answer_that_still_stands_though_it_is_not_in_the_share() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let bookmark = open();
         bookmark.hold(AnswerNo(5));
         save(&bookmark, 9);
@@ -512,7 +537,7 @@ mod tests {
     #[test]
     fn finds_on_both_sides_of_the_frontier_are_handed_on_until_a_life_has_dealt_with_them() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let finds = || Vec::from_iter(open().earlier_finds().iter().map(|answer| answer.0));
         let first = open();
         [2, 5, 20, 30, 40].into_iter().for_each(|answer| accuse(&first, answer));
@@ -537,7 +562,7 @@ mod tests {
     #[test]
     fn a_lie_that_is_put_back_or_was_found_in_doubt_or_by_no_replay_is_checked_again() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let bookmark = open();
         [2, 5].into_iter().for_each(|answer| accuse(&bookmark, answer));
         bookmark.put_back(AnswerNo(2));
@@ -552,7 +577,7 @@ mod tests {
     #[test]
     fn a_bookmark_knows_when_the_weights_have_been_imported_again() {
         let [data, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let bookmark = Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let bookmark = Bookmark::open(Some(data.path()), watch(1));
         save(&bookmark, 9);
         fs::create_dir(cache.path().join("model")).unwrap();
         let weights = fs::File::create(cache.path().join("model/1.weights")).unwrap();
@@ -566,7 +591,7 @@ mod tests {
     #[test]
     fn forgotten_finds_leave_the_file_at_once_and_no_save_that_was_under_way_brings_them_back() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let bookmark = open();
         accuse(&bookmark, 5);
         save(&bookmark, 9);
@@ -581,7 +606,7 @@ mod tests {
     #[test]
     fn no_wrong_answer_is_passed_for_want_of_room() {
         let data = tempfile::tempdir().unwrap();
-        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1));
         let (bookmark, lies) = (open(), (0..2 * MOST_EXCEPTIONS as u64).map(|it| AnswerNo(2 * it)));
         lies.clone().for_each(|lie| bookmark.hold(lie));
         save(&bookmark, u64::MAX);
@@ -593,7 +618,7 @@ mod tests {
     #[test]
     fn a_bookmark_with_any_bit_flipped_or_from_another_epoch_model_or_share_skips_nothing() {
         let (data, watch) = (tempfile::tempdir().unwrap(), watch(1));
-        let open = |watch| Bookmark::open(Some(data.path()), watch).unwrap();
+        let open = |watch| Bookmark::open(Some(data.path()), watch);
         let bookmark = open(watch);
         accuse(&bookmark, 5);
         save(&bookmark, 12);

@@ -13,16 +13,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use futures::future::OptionFuture;
-use tokio::sync::watch;
-use tokio::task::block_in_place;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
-use tollgate_client::{Client, Party};
+use tollgate_client::{Client, Party, Relay};
+use tollgate_model::Engine;
 use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Status,
-    Transcript,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Identity, Manifest, Refusal, Root, Side, Speed,
+    Status, Transcript,
 };
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -158,9 +159,10 @@ async fn start(
     let (manifest, overview, view) =
         tokio::join!(registered(&client, &model), client.overview(), client.account(party.key()));
     let manifest = manifest?;
-    let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share)?;
+    let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share);
     let obligations =
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
     if view.is_some_and(|it| has_other_models(&it, manifest.root())) {
         // First, so that no audit can come after the check.
         seat::leave_others(&party, manifest.root()).await?;
@@ -189,54 +191,54 @@ async fn start(
         stopping.stop_challenging();
     });
 
-    bookmark.hold_to(&client).await;
-    let accuse = Arc::new(accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes));
-    let is_in_share = secret_share(party.identity(), args.share);
-    let earlier = bookmark.clone();
-    let select = Arc::new(move |it: &Transcript| earlier.selects(it.answer, || is_in_share(it.id)));
-    let from = bookmark.start();
+    let (accuse, challenge_lies) =
+        accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes);
     let mirror = link::relay(probes, args.mirror);
-    let identity = party.identity().clone();
-    let checked = bookmark.checked().clone();
-    let config = Config { identity, from, checked, mirror, select, accuse };
+    let config = checks(party.identity(), &bookmark, args.share, mirror, accuse);
 
     fitness(&model, &manifest, probes).await.inspect_err(|_| disown_finds_now(&bookmark))?;
-    // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
-    // held to its speed anyway, so its finds need not wait for the trial.
-    let is_early = !bookmark.earlier_finds().is_empty() && has_duties().await;
-    if is_early {
-        challenge_finds(&client, &advocate, &bookmark).await;
+    // Windows close during each round trip, so these two and the checks go on side by side.
+    let inheriting = async {
+        let is_kept = bookmark.hold_to(&client).await;
+        // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
+        // held to its speed anyway, so its finds need not wait for the trial.
+        let is_early = !bookmark.earlier_finds().is_empty() && has_duties().await;
+        if is_early {
+            challenge_finds(&client, &advocate, &bookmark).await;
+        }
+        (is_kept, is_early)
+    };
+    let preparing = async {
+        let staking = || stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes);
+        // It may wait for credits for hours, in which a trial would go stale and lies would pile up.
+        if !is_bonded {
+            staking().await;
+        }
+        // Before the checks, whose replays would slow it.
+        let speeds = spawn_blocking(trial(&engine, &advocate)).await.expect("it does not panic");
+        let config = hooks.adapt_checks(&advocate, config);
+        let watcher = Watcher::start(&client, advocate.clone(), config.clone());
+        if is_bonded {
+            staking().await;
+        }
+        adjust(&party, &advocate, &seat, speeds).await;
+        (speeds, config, watcher)
+    };
+    let ((is_kept, is_early), (speeds, config, mut watcher)) = tokio::join!(inheriting, preparing);
+    if !is_kept {
+        // What it has replayed came from the judge, and holds. What it has passed over does not.
+        let config = Config { from: bookmark.start(), ..config };
+        watcher = Watcher::start(&client, advocate.clone(), config);
     }
-    stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
-    let speeds =
-        block_in_place(|| Speeds::to_declare(&engine, advocate.setup(), Side::Challenger, false));
-    adjust(&party, &advocate, &seat, speeds).await;
     account.refresh();
-    // After a slow spell it declares by what it has measured since.
-    let latest = Arc::new(watch::Sender::new(speeds));
-    let (timed, setup, remeasured) = (engine.clone(), advocate.setup().clone(), latest.clone());
-    tokio::spawn(advocate.mind_speed(move || {
-        let speeds = Speeds::to_declare(&timed, &setup, Side::Challenger, false);
-        remeasured.send_replace(speeds);
-        speeds.by_clock
-    }));
+    mind_speed_and_seat(party.clone(), advocate.clone(), seat.clone(), engine, speeds);
 
     if !is_early {
         challenge_finds(&client, &advocate, &bookmark).await;
     }
-    let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
+    tokio::spawn(challenge_lies);
     publish(probes, account, &watcher, &advocate, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
-    let held = seat.clone();
-    tokio::spawn(async move {
-        loop {
-            sleep(RETRY).await;
-            // What it measured of a device says nothing of the processor that has taken over.
-            let speeds = *latest.borrow();
-            let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
-            adjust(&party, &advocate, &held, speeds).await;
-        }
-    });
     let held = seat.clone();
     let watching = async move {
         tokio::select! {
@@ -249,6 +251,59 @@ async fn start(
         }
     };
     Ok((obligations, seat, watching))
+}
+
+/// Checks that take up where `bookmark` left off.
+fn checks(
+    identity: &Identity,
+    bookmark: &Arc<Bookmark>,
+    share: f64,
+    mirror: Option<Arc<Relay>>,
+    accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
+) -> Config {
+    let is_in_share = secret_share(identity, share);
+    let earlier = bookmark.clone();
+    Config {
+        identity: identity.clone(),
+        from: bookmark.start(),
+        checked: bookmark.checked().clone(),
+        mirror,
+        select: Arc::new(move |it| earlier.selects(it.answer, || is_in_share(it.id))),
+        accuse: Arc::new(accuse),
+    }
+}
+
+/// A trial of speed, which blocks.
+fn trial(engine: &Engine, advocate: &Advocate<Prosecution>) -> impl Fn() -> Speeds + use<> {
+    let (engine, setup) = (engine.clone(), advocate.setup().clone());
+    move || Speeds::to_declare(&engine, &setup, Side::Challenger, false)
+}
+
+/// From now on, holds challenges back while it is too slow, and keeps [adjusting](adjust).
+fn mind_speed_and_seat(
+    party: Party,
+    advocate: Advocate<Prosecution>,
+    seat: Arc<Seat>,
+    engine: Engine,
+    speeds: Speeds,
+) {
+    // After a slow spell it declares by what it has measured since.
+    let (remeasured, latest) = watch::channel(speeds);
+    let trial = trial(&engine, &advocate);
+    tokio::spawn(advocate.mind_speed(move || {
+        let speeds = trial();
+        remeasured.send_replace(speeds);
+        speeds.by_clock
+    }));
+    tokio::spawn(async move {
+        loop {
+            sleep(RETRY).await;
+            // What it measured of a device says nothing of the processor that has taken over.
+            let speeds = *latest.borrow();
+            let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
+            adjust(&party, &advocate, &seat, speeds).await;
+        }
+    });
 }
 
 /// Whether a start with `model` may have a seat to leave, or games that it would abandon.
@@ -264,7 +319,7 @@ fn open_bookmark(
     has_file: bool,
     data: Option<&Path>,
     share: f64,
-) -> anyhow::Result<Arc<Bookmark>> {
+) -> Arc<Bookmark> {
     let client = party.client();
     let watch = Watch {
         cluster: client.cluster(),
@@ -273,12 +328,12 @@ fn open_bookmark(
         key: party.key(),
         share,
     };
-    let bookmark = Bookmark::open(data, watch)?;
+    let bookmark = Bookmark::open(data, watch);
     let catalog = tollgate_catalog::Catalog::from_env();
     if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
         disown_finds_now(&bookmark);
     }
-    Ok(Arc::new(bookmark))
+    Arc::new(bookmark)
 }
 
 /// Challenges what earlier lives found wrong, with no replay. They had begun to, so this risks nothing that
@@ -305,7 +360,7 @@ fn doubt(soundness: &Soundness, bookmark: &Arc<Bookmark>) {
     if bookmark.forget_finds() {
         // Games must not wait for the disk.
         let bookmark = bookmark.clone();
-        tokio::task::spawn_blocking(move || bookmark.erase_forgotten_finds());
+        spawn_blocking(move || bookmark.erase_forgotten_finds());
     }
 }
 
@@ -316,19 +371,28 @@ fn disown_finds_now(bookmark: &Bookmark) {
 }
 
 /// Challenges each wrong answer, unless this machine has been shown to be wrong.
+///
+/// The function takes the answers, and the future challenges them. So they wait until a start has seen to the
+/// stake, the speed and the seat, and runs that future.
 fn accuser(
     advocate: Advocate<Prosecution>,
     bookmark: Arc<Bookmark>,
     soundness: Arc<Soundness>,
     probes: &Probes,
-) -> impl Fn(Arc<Transcript>) + use<> {
+) -> (impl Fn(Arc<Transcript>) + use<>, impl Future<Output = ()> + use<>) {
     let unchallenged = Arc::new(AtomicU64::new(0));
     let count = unchallenged.clone();
     let help =
         "Answers found wrong, and not challenged since this machine has been shown to be wrong";
     probes.counter("watcher_unchallenged", help, move || count.load(Ordering::Relaxed));
-    move |transcript| {
-        bookmark.hold(transcript.answer);
+    let (sender, mut lies) = mpsc::unbounded_channel();
+    let held = bookmark.clone();
+    let accuse = move |transcript: Arc<Transcript>| {
+        // At once, since the frontier is about to pass it.
+        held.hold(transcript.answer);
+        _ = sender.send(transcript);
+    };
+    let challenge = move |transcript: Arc<Transcript>| {
         if soundness.fault().is_some() {
             unchallenged.fetch_add(1, Ordering::Relaxed);
             return;
@@ -339,7 +403,13 @@ fn accuser(
         }
         tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
         advocate.challenge(transcript, vec![PartyNo(0)]);
-    }
+    };
+    let challenge_lies = async move {
+        while let Some(transcript) = lies.recv().await {
+            challenge(transcript);
+        }
+    };
+    (accuse, challenge_lies)
 }
 
 /// Declares what its games and audits call for, and sees to its seat.

@@ -1,16 +1,21 @@
 //! What a start and the advocate's notices do to the bookmark.
 
 use std::future::pending;
+use std::num::NonZeroUsize;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tempfile::TempDir;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
-use tollgate_advocate::Setup;
+use tollgate_advocate::{Setup, Workers};
 use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
-use tollgate_protocol::{Claim, Identity, Order, Root, Sampling, Settings, Tariff, Task, Terms};
+use tollgate_protocol::{
+    Act, Claim, Identity, LogTime, Obligation, Order, Root, Sampling, Settings, Tariff, Task, Terms,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 
@@ -65,7 +70,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
 
     let (cluster, key) = (client.cluster(), watcher.key());
     let watch = Watch { cluster, epoch: 0, model: model.root(), key, share: 1.0 };
-    let bookmark = Arc::new(Bookmark::open(None, watch).unwrap());
+    let bookmark = Arc::new(Bookmark::open(None, watch));
     let seat = Arc::new(Seat::new(watcher, model.root(), false));
     let notify = listener(bookmark.clone(), LIE, seat, Arc::default(), &Probes::default());
     bookmark.hold(LIE);
@@ -104,7 +109,7 @@ const FRONTIER: AnswerNo = AnswerNo(9);
 fn leave_bookmark(data: &Path, party: &Party, landmarks: &[Landmark], place: u64) {
     let (cluster, model) = (party.client().cluster(), Model::tiny().root());
     let watch = Watch { cluster, epoch: 0, model, key: party.key(), share: 1.0 };
-    Bookmark::open(Some(data), watch).unwrap().save_at(FRONTIER, landmarks, Cursor::at(place));
+    Bookmark::open(Some(data), watch).save_at(FRONTIER, landmarks, Cursor::at(place));
 }
 
 fn trips(span: Duration) -> u32 {
@@ -120,7 +125,7 @@ async fn restart_on_a_slow_link(landmarks: &[Landmark], place: u64) -> (AnswerNo
 
     let began = Instant::now();
     let manifest = registered(&client, &Model::tiny()).await.unwrap();
-    let bookmark = open_bookmark(&party, &manifest, false, Some(data.path()), 1.0).unwrap();
+    let bookmark = open_bookmark(&party, &manifest, false, Some(data.path()), 1.0);
     // Its games may take note of a lie meanwhile.
     bookmark.hold(LIE);
     bookmark.hold_to(&client).await;
@@ -143,14 +148,6 @@ async fn a_start_forgets_its_bookmark_if_any_one_of_those_reads_shows_a_loss() {
         landmarks[lost].root = Root::from([1; 32]);
         assert_eq!(restart_on_a_slow_link(&landmarks, 1).await.0, AnswerNo(0));
     }
-}
-
-/// W55. A lie whose window closes meanwhile stands. The stake and the seat then take more round trips.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "its checks have waited")]
-async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most() {
-    let (_, trips) = restart_on_a_slow_link(&[landmark(0)], 1).await;
-    assert!(trips <= 1, "its checks have waited for {trips} round trips");
 }
 
 /// Gives a start a client that has been connected since some moment.
@@ -204,6 +201,117 @@ async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_mo
     }
     // The second is the games' own, for their feed to begin.
     assert_eq!(trips(asked_at().unwrap() - hooks.1), 2);
+}
+
+/// Gives a start a connected client, and workers that the paused clock waits for.
+struct Timed {
+    client: Client,
+    checks_began_at: OnceLock<Instant>,
+}
+
+struct Blocking(Handle);
+
+impl Workers for Blocking {
+    fn count(&self) -> NonZeroUsize {
+        NonZeroUsize::MIN
+    }
+
+    fn spawn(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(job);
+    }
+}
+
+impl Hooks for Timed {
+    fn connect(&self, _: &Directory) -> Client {
+        self.client.clone()
+    }
+
+    fn adapt_games(&self, _: &Client, _: &Engine, setup: Setup) -> Setup {
+        Setup { workers: Arc::new(Blocking(Handle::current())), ..setup }
+    }
+
+    fn adapt_checks(&self, _: &Advocate<Prosecution>, config: Config) -> Config {
+        self.checks_began_at.get_or_init(Instant::now);
+        config
+    }
+}
+
+/// A lie that the bookmark has passed. The other is at its frontier.
+const PASSED: AnswerNo = AnswerNo(5);
+
+/// What a restarted watcher has done by its challenge of one lie. Times are in round trips.
+struct Restart {
+    checks_waited: u32,
+    challenge_waited: u32,
+    acts: Vec<Act>,
+}
+
+/// The key is held to more speed than any machine has. Unless it `has_games`, it must lower that and take a seat.
+async fn restart_until_it_challenges(lie: AnswerNo, place: u64, has_games: bool) -> Restart {
+    let (data, mut judge) = (tempfile::tempdir().unwrap(), FarJudge::new(TRIP));
+    judge.lies = vec![PASSED, FRONTIER];
+    judge.account.lock().unwrap().speed = Speed::new(1 << 30);
+    let model = Model::tiny().root();
+    let game = Obligation { model, answers: 0, games: 1, last_window_closes_at: LogTime(0) };
+    judge.account.lock().unwrap().obligations.extend(has_games.then_some(game));
+    let party = judge.client().party(new_identity());
+    party.client().ready().await;
+    leave_bookmark(data.path(), &party, &[landmark(0)], place);
+
+    let hooks = Timed { client: party.client().clone(), checks_began_at: OnceLock::new() };
+    let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
+    let began = Instant::now();
+    let connected = std::cell::OnceCell::new();
+    let _running =
+        start(args, &probes, &hooks, pending().boxed().shared(), &connected).await.unwrap();
+    let is_it = |act: &Act| match act {
+        Act::ChallengeMany { answers, .. } => answers.iter().any(|it| it == lie),
+        _ => false,
+    };
+    let sent_at = || judge.acts.lock().unwrap().iter().find(|it| is_it(&it.0)).map(|it| it.1);
+    until(async || sent_at().is_some()).await;
+    let acts = judge.acts.lock().unwrap().iter().map(|it| it.0.clone()).collect();
+    Restart {
+        checks_waited: trips(*hooks.checks_began_at.get().unwrap() - began),
+        challenge_waited: trips(sent_at().unwrap() - began),
+        acts,
+    }
+}
+
+/// W55. A lie whose window closes meanwhile stands.
+#[tokio::test(start_paused = true)]
+async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most() {
+    let Restart { checks_waited, challenge_waited, .. } =
+        restart_until_it_challenges(FRONTIER, 1, true).await;
+    assert!(checks_waited <= 1, "its checks have waited for {checks_waited} round trips");
+    // The checks' own are for the feed, the overview, the last closed answer and the claims.
+    assert_eq!(challenge_waited, 5);
+}
+
+/// W55. A lie whose window closes meanwhile stands.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its challenge has waited")]
+async fn a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most() {
+    let trips = restart_until_it_challenges(FRONTIER, 1, true).await.challenge_waited;
+    assert!(trips <= 2, "its challenge has waited for {trips} round trips");
+}
+
+/// A game would keep it from lowering its speed, and could take the stake that its seat needs.
+#[tokio::test(start_paused = true)]
+async fn a_lie_that_is_found_during_a_start_waits_for_the_stake_the_speed_and_the_seat() {
+    use Act::{ChallengeMany, Declare, Seat, Stake};
+    let Restart { challenge_waited, acts, .. } =
+        restart_until_it_challenges(FRONTIER, 1, false).await;
+    assert!(
+        matches!(acts[..], [Stake { .. }, Declare { .. }, Seat { .. }, ChallengeMany { .. }]),
+        "{acts:?}"
+    );
+    assert_eq!(challenge_waited, 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn checks_that_began_on_a_bookmark_that_the_judge_has_lost_go_back_for_what_it_passed() {
+    restart_until_it_challenges(PASSED, LAST_INDEX + 1, true).await;
 }
 
 /// W50. A seat that is left behind is drawn for audits that nobody does, and loses its bond.
