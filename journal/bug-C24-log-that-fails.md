@@ -16,3 +16,8 @@ Reports of panics, last errors, and the progress of `verify --challenge` and `up
 **Tests.** tollgate `a_watcher_whose_log_is_on_a_full_disk_catches_a_lie`, `so_does_one_whose_log_is_no_longer_read` and `so_does_a_challenger_by_hand` all fail without it.
 
 **Cost.** One thread. A process that is killed can lose its very last lines. One whose log has stalled takes 3 s longer to end, even after a panic. `sim` and `load` still write directly.
+
+## The attack on the fix
+
+A party whose log had stalled waited 3 s for it before it started again at a restore, and a SIGTERM in that time was lost. It now gives way to a stop while it waits.
+`a_stop_is_not_lost_while_a_restart_at_a_restore_waits_for_a_stalled_log` fails without that.

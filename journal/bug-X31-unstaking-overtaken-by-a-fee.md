@@ -28,3 +28,8 @@ tollgate `a_challenge_whose_stake_another_command_has_taken_back_is_staked_for_a
 On real processes the race did not come again, in about 65 such commands with the fix and as many without.
 
 **A tester's attack.** About 3,650 commands ran on a selling server's key, most while replicas were killed and paused, and every total was exact. None ended with "may have taken effect", so only a unit test covers that.
+
+## A third command
+
+A tester ran eight commands at a time on one key, and 5 and 9 of 24 still gave up. Another had locked the stake, and a third had made it up again before the first looked.
+Any change to what the key has staked or locked now counts as another's doing. `so_is_one_whose_stake_a_third_command_has_made_up_since` fails without that.

@@ -57,14 +57,19 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
     tokio::spawn(async move {
         tokio::select! {
             biased;
-            () = stop => return,
+            () = stop.clone() => return,
             () = restored => tracing::warn!("the judge has begun a new epoch, or lost entries; starting again"),
         }
         forget();
+        // With a log that has stalled this takes seconds, and the next program would not know of a stop in those.
+        tokio::select! {
+            biased;
+            () = stop => return,
+            _ = tokio::task::spawn_blocking(tollgate_node::flush_stderr) => {}
+        }
         // The second is this very program, even if its file has since been removed.
         for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])
         {
-            tollgate_node::flush_stderr();
             let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
             tracing::error!(%error, "cannot run {}", program.display());
         }

@@ -79,6 +79,7 @@ impl Buyer {
         mut purchase: Purchase<impl Route>,
         is_retry: bool,
         patience: Duration,
+        is_awaited: impl Fn() -> bool,
         ended_on: &mut AnswerId,
     ) -> Result<Bought, Failure> {
         let following = self.audits.follow(&self.client);
@@ -92,7 +93,8 @@ impl Buyer {
             // made, or is about to. This is asked before the judge is, so that no claim can fall between the two.
             let may_end = !has_servers
                 && !this_try.is_shared()
-                && !self.unclaimed.may_stand(self.id(&purchase)).await;
+                && !self.unclaimed.may_stand(self.id(&purchase)).await
+                && !self.may_stand_at_a_twin(self.id(&purchase)).await;
             let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
@@ -123,13 +125,25 @@ impl Buyer {
                 }
                 Err(failure) => return Err(failure),
             };
-            // Tokens that have been streamed cannot be taken back.
-            if purchase.stream.is_some() {
+            // Tokens that have been streamed cannot be taken back. And a client that has left may have
+            // retried at a twin, which would not know that this try goes on.
+            if purchase.stream.is_some() || !is_awaited() {
                 return Err(lie);
             }
             last_lie = Some(lie);
         }
         Err(last_lie.unwrap_or(Failure::Unserved))
+    }
+
+    /// A twin that has died removes no file, so only an order that has not expired counts.
+    async fn may_stand_at_a_twin(&self, id: AnswerId) -> bool {
+        for file in self.unclaimed.beside(id).await {
+            let order = file.read(self.client.cluster()).await;
+            if order.is_some_and(|(expiry, _)| self.client.now() <= expiry) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Why an answer whose tokens are gone was given up, and its server. The chain goes on past it as it did

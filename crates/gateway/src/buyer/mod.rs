@@ -211,24 +211,28 @@ impl Buyer {
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        self.make(purchase, false).await.1
+        self.make(purchase, false, || true).await.1
     }
 
     /// Like [`buy`](Self::buy) for a purchase that may have been made before. If it was, the judge
     /// has the answer, and no server need run it again unpaid.
     pub async fn buy_again(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        self.make(purchase, true).await.1
+        self.make(purchase, true, || true).await.1
     }
 
     /// Also gives the id of the answer that it ended on, which in an audited purchase need not be the first.
+    /// It goes on to another only while it `is_awaited`.
     pub(crate) async fn make(
         &self,
         purchase: Purchase<impl Route>,
         is_retry: bool,
+        is_awaited: impl Fn() -> bool,
     ) -> (AnswerId, Result<Bought, Failure>) {
         let mut id = self.id(&purchase);
         let result = match purchase.audit {
-            Some(patience) => self.buy_audited(purchase, is_retry, patience, &mut id).await,
+            Some(patience) => {
+                self.buy_audited(purchase, is_retry, patience, is_awaited, &mut id).await
+            }
             None => async { Buying::new(self, &purchase)?.run(is_retry).await }.await,
         };
         (id, result)

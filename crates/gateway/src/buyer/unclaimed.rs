@@ -90,6 +90,19 @@ impl Unclaimed {
         Some(OrderFile { path, has_been_opened: false, expiry: LogTime(0), excerpts: 0, bytes: 0 })
     }
 
+    /// The files for this answer in the folders of other gateways that share the cache.
+    pub async fn beside(&self, id: AnswerId) -> Vec<Inherited> {
+        let Some(&Folder { ref path, writer }) = self.folder.get() else { return vec![] };
+        let own = path.clone();
+        let look = move || {
+            let entries = own.parent().and_then(|cache| cache.read_dir().ok());
+            let folders = entries.into_iter().flatten().flatten().map(|entry| entry.path());
+            let files = folders.filter(|it| *it != own).flat_map(|it| list(&it, writer));
+            files.filter(|file| file.id == id).collect()
+        };
+        spawn_blocking(look).await.unwrap_or_default()
+    }
+
     pub async fn inherited(&self) -> Vec<Inherited> {
         let Some(&Folder { ref path, writer }) = self.folder.get() else { return vec![] };
         let path = path.clone();

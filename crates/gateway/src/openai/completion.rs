@@ -1,8 +1,8 @@
 //! One completion: from a request to a purchase, and from its tokens to a response.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use axum::http::header::CONTENT_TYPE;
@@ -54,6 +54,8 @@ pub struct Completion {
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
     purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
+    /// Tells that task that its client is still there.
+    _waiting: Arc<()>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -143,6 +145,7 @@ impl Completion {
             created_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
             prompt_tokens: purchase.prompt.len(),
         };
+        let waiting = Arc::new(());
         Ok(Self {
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
@@ -151,9 +154,11 @@ impl Completion {
                 gateway.clone(),
                 purchase,
                 ticket.is_retry,
+                Arc::downgrade(&waiting),
                 ticket.begin(),
                 permit,
             )),
+            _waiting: waiting,
             include_usage: request.include_usage,
             decoder: Decoder::default(),
             stops: Stops::new(request.stop, |stop| names_control_token(&gateway.tokenizer, stop)),
@@ -307,11 +312,12 @@ async fn buy(
     gateway: Arc<Gateway>,
     purchase: Purchase<Lottery>,
     is_retry: bool,
+    waiting: Weak<()>,
     buying: UnderWay,
     _permit: Place,
 ) -> (AnswerId, Result<Bought, Failure>) {
     let (buyer, user) = (&gateway.buyer, purchase.user.key());
-    let (id, result) = buyer.make(purchase, is_retry).await;
+    let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.doubt(user);
     }

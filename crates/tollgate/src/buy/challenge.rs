@@ -90,8 +90,12 @@ async fn enter(
             Err(refusal) => refusal,
         };
         // Only another's doing leads to another try, so a refusal that no stake would mend ends the command.
-        let is_overtaken =
-            |now: Funds| short(now) > Credits::ZERO || now.total_unstaked > found.total_unstaked;
+        let is_overtaken = |now: Funds| {
+            short(now) > Credits::ZERO
+                || now.total_unstaked > found.total_unstaked
+                || now.total_staked > total_staked
+                || now.locked != found.locked
+        };
         let lacked_stake = matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. });
         if !lacked_stake || !is_overtaken(funds(party).await.context(STILL_STAKED)?) {
             take_back(party, outset, min_stake).await?;
@@ -300,6 +304,21 @@ mod tests {
             played.unwrap();
             assert_eq!((left, tries), (Credits::ZERO, 2));
         }
+    }
+
+    /// X31. One command has locked the stake, and a third has made it up again by the time that this one looks.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn so_is_one_whose_stake_a_third_command_has_made_up_since() {
+        let min_stake = Terms::default().min_stake;
+        let check = async |party: &Party, number| {
+            if number > 0 {
+                return Ok(Done::Accepted);
+            }
+            party.stake(min_stake + AT_RISK + AT_RISK).await.unwrap();
+            Err(Refusal::NotBonded { min_stake })
+        };
+        let (played, _, tries) = play(Credits(7), check).await;
+        assert_eq!((played.ok(), tries), (Some(()), 2));
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::Signal;
 
 use crate::local::{Local, eventually, get, signal, tollgate};
+use crate::restores::{back_up, restore};
 
 /// Killed if the test fails.
 struct Process(Child);
@@ -38,9 +39,7 @@ fn stalled_reader() -> (Stdio, UnixStream) {
     (OwnedFd::from(log).into(), reader)
 }
 
-fn a_watcher_catches_a_lie_and_ends_well(log: Stdio) {
-    let dir = tempfile::tempdir().unwrap();
-    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 10m");
+fn restart_watcher(local: &mut Local, log: Stdio) -> Process {
     local.kill("watcher-0");
     let node = local.node("watcher-0");
     let mut command = Command::new(&node.argv[0]);
@@ -49,6 +48,13 @@ fn a_watcher_catches_a_lie_and_ends_well(log: Stdio) {
         assert_eq!(watcher.0.try_wait().unwrap(), None);
         get(&format!("{}/readyz", node.http)).filter(|(status, _)| *status == 200)
     });
+    watcher
+}
+
+fn a_watcher_catches_a_lie_and_ends_well(log: Stdio) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 10m");
+    let watcher = restart_watcher(&mut local, log);
     assert_eq!(local.settled(&local.buy("cheater-0"))["status"], "overturned");
     signal(watcher.0.id(), Signal::TERM);
     assert!(watcher.succeeds());
@@ -76,4 +82,24 @@ fn so_does_a_challenger_by_hand() {
         assert!(Process(verify.stdout(Stdio::null()).stderr(log).spawn().unwrap()).succeeds());
         assert_eq!(local.settled(&id)["status"], "overturned");
     }
+}
+
+/// A watcher voids its bookmark just before it waits for its log, and starts again.
+#[test]
+fn a_stop_is_not_lost_while_a_restart_at_a_restore_waits_for_a_stalled_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "");
+    let (backup, (log, _reader)) = (back_up(&local), stalled_reader());
+    let watcher = restart_watcher(&mut local, log);
+    let (data, id) = (local.node("watcher-0").data.clone(), watcher.0.id());
+    let stopping = std::thread::spawn(move || {
+        eventually("its bookmark is void", || {
+            let mut files = data.read_dir().ok()?.flatten();
+            files.find(|file| file.path().extension().is_some_and(|it| it == "void"))
+        });
+        signal(id, Signal::TERM);
+    });
+    restore(&mut local, &backup);
+    stopping.join().unwrap();
+    assert!(watcher.succeeds());
 }

@@ -13,7 +13,7 @@ use crate::local::{Local, eventually, get, signal, tollgate};
 use crate::mirrors::copy;
 use crate::monitoring::level;
 
-fn back_up(local: &Local) -> PathBuf {
+pub fn back_up(local: &Local) -> PathBuf {
     let backup = local.dir.join("judge.backup");
     // An election on a busy machine can get in its way.
     let back_up = format!("operator backup {}", backup.display());
@@ -21,7 +21,7 @@ fn back_up(local: &Local) -> PathBuf {
     backup
 }
 
-fn restore(local: &mut Local, backup: &Path) {
+pub fn restore(local: &mut Local, backup: &Path) {
     let judges = [0, 1, 2, 3, 4].map(|number| format!("judge-{number}"));
     judges.iter().for_each(|judge| local.wipe(judge));
     let data = local.node("judge-0").data.clone();
