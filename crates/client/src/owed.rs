@@ -24,8 +24,10 @@ use crate::Client;
 const BESIDE_LATE_WORK: usize = 16;
 /// A full lane widens by half after this many rounds of quick replies, which is as many reads as a proof has.
 const ROUNDS_TO_WIDEN: usize = 4;
-/// A reply is quick if it takes at most one such part of the challenge window.
+/// A reply is quick if it takes at most one such part of the challenge window, beyond a round trip.
 const QUICK_PARTS: u64 = 32;
+/// Work is not late for so many round trips, which a look and its proof take with no line at all.
+const FREE_TRIPS: u32 = 6;
 /// With so many pieces of owed work late, they may be what keeps each other waiting.
 const BACKLOG: usize = 64;
 /// A read that is given up may be in a replica's line still. So beside late work, the next waits this long.
@@ -203,9 +205,9 @@ pub(crate) struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    pub(crate) fn handle_reply(mut self) {
+    pub(crate) fn handle_reply(mut self, trip: Duration) {
         if let Some((narrows, permit, taken_at)) = self.beside.take() {
-            narrows.give_back(permit, taken_at.elapsed() <= narrows.quick);
+            narrows.give_back(permit, taken_at.elapsed() <= narrows.quick + trip);
         }
     }
 }
@@ -235,13 +237,19 @@ impl Drop for Late<'_> {
 impl Client {
     /// Does `work`, whose reads through this client go ahead of all others. It is late after `patience`.
     pub async fn owed<T>(&self, patience: Duration, work: impl Future<Output = T>) -> T {
-        self.0.turns.run(Urgency::Owed, patience, work).await
+        self.0.turns.run(Urgency::Owed, patience + self.time_on_link(), work).await
     }
 
     /// Does `work`, which may find that there is [owed](Self::owed) work and go on to do it. Its reads
     /// wait behind no others but those of other looks. It is late after `patience`.
     pub async fn look<T>(&self, patience: Duration, work: impl Future<Output = T>) -> T {
-        self.0.turns.run(Urgency::Look, patience, work).await
+        self.0.turns.run(Urgency::Look, patience + self.time_on_link(), work).await
+    }
+
+    /// A short line would not make that any shorter. It is bounded, since a replica can seem far at will.
+    fn time_on_link(&self) -> Duration {
+        let most = Duration::from_millis(self.genesis().settings.challenge_window_ms / 4);
+        most.min(FREE_TRIPS * self.0.router.trip())
     }
 
     /// Waits while much [owed](Self::owed) work is late. Whoever would take on more waits for this first.

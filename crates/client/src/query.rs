@@ -180,7 +180,7 @@ impl Client {
             let (way, term) = (route.line.replica, route.term);
             if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
                 read.handle_reply();
-                turn.handle_reply();
+                turn.handle_reply(router.trip());
                 return reply;
             }
         }

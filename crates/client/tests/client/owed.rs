@@ -177,3 +177,46 @@ async fn a_lane_that_has_widened_narrows_when_replies_are_slow_and_when_work_is_
     };
     tokio::select! { () = late() => unreachable!(), () = narrow => {} }
 }
+
+const TRIP: Duration = Duration::from_millis(300);
+
+/// A judge with no line, whose every reply takes more than a thirty-second of the window.
+async fn far_judge() -> (Stage, Client) {
+    let stage = Stage::default();
+    stage.edit(|it| {
+        (it.slow_trip, it.query_delay, it.challenge_window_ms) = (TRIP, TRIP, Some(8000))
+    });
+    let (stage, party) = stage.begin().await;
+    (stage, party.client().clone())
+}
+
+/// W33. Looks that waited for each other came too late to overturn a claim.
+#[tokio::test(start_paused = true)]
+async fn a_look_is_not_late_for_the_length_of_its_link() {
+    let (_stage, client) = far_judge().await;
+    let look = |client: Client| async move {
+        let began = Instant::now();
+        let reads = async { drop((client.models().await, client.models().await)) };
+        client.look(Duration::from_millis(250), reads).await;
+        began.elapsed()
+    };
+    let looks: JoinSet<_> = std::iter::repeat_n(client, 256).map(look).collect();
+    let longest = looks.join_all().await.into_iter().max().unwrap();
+    assert!(longest < 3 * TRIP, "it took {longest:?}");
+}
+
+/// W33.
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_length_of_its_link_keep_a_lane_narrow() {
+    let (_stage, client) = far_judge().await;
+    let watch = async {
+        sleep(10 * TRIP).await;
+        let began = Instant::now();
+        crowd(&client, MAX_QUERIES).join_all().await;
+        began.elapsed()
+    };
+    tokio::select! {
+        () = client.owed(DELAY, std::future::pending()) => unreachable!(),
+        took = watch => assert!(took < 32 * TRIP, "it took {took:?}"),
+    }
+}

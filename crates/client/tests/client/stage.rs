@@ -54,6 +54,7 @@ pub struct Script {
     pub slow_trip: Duration,
     /// In place of the usual 2 s, which make resting pulses frequent.
     pub response_window_ms: Option<u64>,
+    pub challenge_window_ms: Option<u64>,
     pub query_delay: Duration,
     /// A new feed's first bulletin takes this long.
     pub feed_delay: Duration,
@@ -109,7 +110,9 @@ impl Stage {
         });
         let identity = Identity::from_secret([2; 32]);
         let response_window_ms = stage.script.borrow().response_window_ms.unwrap_or(2000);
-        let settings = Settings { response_window_ms, ..Settings::default() };
+        let mut settings = Settings { response_window_ms, ..Settings::default() };
+        settings.challenge_window_ms =
+            stage.script.borrow().challenge_window_ms.unwrap_or(settings.challenge_window_ms);
         stage.edit(|script| script.settings = settings);
         let (key, terms) = (identity.key(), Terms::default());
         let genesis =
