@@ -52,3 +52,5 @@ A disk that is still slow shortens nothing. That seed now has a leader at 12.8 s
 sim `log_time_keeps_its_pace_while_two_followers_need_one_snapshot` and `log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election` lost only their `should_panic`.
 Their logs show the same elections and snapshots as before, up to the wait that was shortened.
 With both fixes, 400 fresh runs of `faults` from seed 882,000,000 and 300 of any kind from 882,100,000 broke no promise. That is too few to show the old rate gone.
+
+A tester's 25 episodes of pauses, slow disks and a witness that came and went broke nothing. They showed one more cost: on evenly slow disks an election takes about one flush longer. It was 5.8 s against 4.3 with flushes of 1 s.

@@ -76,7 +76,8 @@ fn follow(input: &[u8]) -> u64 {
         let mirror = Mirror::open(config).await.unwrap();
         let mut status = mirror.status();
         let watching = async {
-            sleep(Duration::from_secs(4)).await;
+            // It waits for the replicas more than once before it takes its upstream's word.
+            sleep(Duration::from_secs(24)).await;
             let reached = status.borrow().verified;
             JUDGE.edit(|script| script.down = 0..0);
             let level = status.wait_for(|it| it.verified == JUDGE.last_index());

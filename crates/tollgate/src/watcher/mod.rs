@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -109,14 +108,14 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         hooks.clone().start(probes);
         let probes = probes.clone();
         Ok(async move {
-            let connected = OnceCell::new();
+            let starting = Starting::default();
             let started = tokio::select! {
                 biased;
-                started = start(args, &probes, &*hooks, stop.clone(), &connected) => Some(started?),
+                started = start(args, &probes, &*hooks, stop.clone(), &starting) => Some(started?),
                 () = stop.clone() => None,
             };
             let Some((obligations, seat, watching)) = started else {
-                OptionFuture::from(connected.get().map(part_from_last_life)).await;
+                starting.part().await;
                 return Ok(());
             };
             let parting = async move {
@@ -131,11 +130,27 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     })
 }
 
-/// For a process that is stopped as it starts. Its key may still have a seat, and games.
-async fn part_from_last_life(party: &Party) {
-    let (client, key) = (party.client().clone(), party.key());
-    let obligations = Obligations { client, key, side: Side::Challenger };
-    tokio::join!(seat::leave_all(party), obligations.warn());
+/// What a start has made so far.
+#[derive(Default)]
+struct Starting {
+    party: OnceCell<Party>,
+    seat: OnceCell<Arc<Seat>>,
+}
+
+impl Starting {
+    /// For a process that is stopped as it starts. Its key may still have a seat, and games.
+    async fn part(&self) {
+        let Some(party) = self.party.get() else { return };
+        let (client, key) = (party.client().clone(), party.key());
+        let obligations = Obligations { client, key, side: Side::Challenger };
+        let leaving = async {
+            match self.seat.get() {
+                Some(seat) => seat.leave().await,
+                None => seat::leave_all(party).await,
+            }
+        };
+        tokio::join!(leaving, obligations.warn());
+    }
 }
 
 async fn start(
@@ -143,7 +158,7 @@ async fn start(
     probes: &Probes,
     hooks: &dyn Hooks,
     stop: Stop,
-    connected: &OnceCell<Party>,
+    starting: &Starting,
 ) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
@@ -151,7 +166,7 @@ async fn start(
     let (data, cluster) = (args.data.clone(), client.cluster());
     link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
     link::publish(probes, &client, &directory);
-    let party = connected.get_or_init(|| client.party(identity)).clone();
+    let party = starting.party.get_or_init(|| client.party(identity)).clone();
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
     let model = weights(args.model).await?;
@@ -179,6 +194,7 @@ async fn start(
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
+    starting.seat.get_or_init(|| seat.clone());
     let soundness = Arc::<Soundness>::default();
     let first_new = AnswerNo(overview.counts.claimed);
     setup.notify =

@@ -49,15 +49,17 @@ pub struct Seat {
     is_wanted: bool,
     has_lost_a_step: AtomicBool,
     is_stopping: AtomicBool,
+    /// Whether an act that takes it may be on its way.
+    is_being_taken: AtomicBool,
     /// Why it has none, if it has none. It starts with no reason.
     absence: Mutex<Option<String>>,
 }
 
 impl Seat {
     pub fn new(party: Party, model: Root, is_wanted: bool) -> Self {
-        let (has_lost_a_step, is_stopping) = Default::default();
+        let (has_lost_a_step, is_stopping, is_being_taken) = Default::default();
         let absence = Mutex::new(Some(String::new()));
-        Self { party, model, is_wanted, has_lost_a_step, is_stopping, absence }
+        Self { party, model, is_wanted, has_lost_a_step, is_stopping, is_being_taken, absence }
     }
 
     pub fn client(&self) -> &Client {
@@ -80,6 +82,7 @@ impl Seat {
         }
         let mut absence = self.objection(account, measured, is_too_slow).map(str::to_owned);
         let is_taken = account.seats.iter().any(|seat| seat.model == self.model && seat.is_taken);
+        self.is_being_taken.store(!is_taken && absence.is_none(), Ordering::Relaxed);
         if is_taken != absence.is_none()
             && let Err(refusal) = self.party.seat(self.model, !is_taken).await
         {
@@ -98,6 +101,7 @@ impl Seat {
             Some(_) => {}
         }
         *last = absence;
+        self.is_being_taken.store(false, Ordering::Relaxed);
     }
 
     fn objection(
@@ -122,9 +126,24 @@ impl Seat {
     /// The audits that it has been given are still owed.
     pub async fn leave(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        let leaving = self.party.seat(self.model, false);
-        let leaving = self.client().within(LEAVING_TIMEOUT, LEAVING_TRIPS, leaving);
-        if self.is_taken() && leaving.await != Some(Ok(())) {
+        let is_being_taken = self.is_being_taken.load(Ordering::Relaxed);
+        // Before its first review it may have the seat of its last life.
+        let is_surely_absent = self
+            .absence
+            .lock()
+            .expect("no holder panics")
+            .as_ref()
+            .is_some_and(|it| !it.is_empty());
+        let leaving = async {
+            // Or that act could land after the read that finds no seat to leave.
+            if is_being_taken {
+                _ = self.party.seat(self.model, true).await;
+            }
+            self.party.seat(self.model, false).await
+        };
+        let trips = LEAVING_TRIPS * (1 + u32::from(is_being_taken));
+        let leaving = self.client().within(LEAVING_TIMEOUT, trips, leaving);
+        if (is_being_taken || !is_surely_absent) && leaving.await != Some(Ok(())) {
             tracing::warn!("it could not leave its seat; start it again, or the bond may be lost");
         }
     }

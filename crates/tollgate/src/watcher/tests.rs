@@ -194,7 +194,7 @@ async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_mo
     let hooks = Connected(party.client().clone(), Instant::now());
     let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
     let asked_at = || *judge.asked_for_duties_at.lock().unwrap();
-    let connected = std::cell::OnceCell::new();
+    let connected = Starting::default();
     tokio::select! {
         ended = start(args, &probes, &hooks, pending().boxed().shared(), &connected) => panic!("{:?}", ended.err()),
         () = until(async || asked_at().is_some()) => {}
@@ -261,7 +261,7 @@ async fn restart_until_it_challenges(lie: AnswerNo, place: u64, has_games: bool)
     let hooks = Timed { client: party.client().clone(), checks_began_at: OnceLock::new() };
     let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
     let began = Instant::now();
-    let connected = std::cell::OnceCell::new();
+    let connected = Starting::default();
     let _running =
         start(args, &probes, &hooks, pending().boxed().shared(), &connected).await.unwrap();
     let is_it = |act: &Act| match act {
@@ -324,5 +324,20 @@ async fn a_watcher_that_stops_on_a_slow_link_leaves_its_seat() {
     seat.review(&account(), Speed::FLOOR, false).await;
     assert!(account().seats[0].is_taken);
     seat.leave().await;
+    assert!(!account().seats[0].is_taken);
+}
+
+/// X37. Its start is dropped while that act is on its way.
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_stops_as_it_takes_its_seat_leaves_it() {
+    let judge = FarJudge::new(TRIP);
+    let party = judge.client().party(new_identity());
+    party.client().ready().await;
+    let account = || judge.account.lock().unwrap().clone();
+    let (seat, before) = (Seat::new(party, Model::tiny().root(), true), account());
+    let taking = seat.review(&before, Speed::FLOOR, false);
+    assert!(tokio::time::timeout(TRIP + TRIP / 10, taking).await.is_err());
+    seat.leave().await;
+    sleep(4 * TRIP).await;
     assert!(!account().seats[0].is_taken);
 }
