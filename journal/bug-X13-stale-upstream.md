@@ -116,10 +116,38 @@ The pulses are not signed. But a mirror that takes a snapshot within an epoch al
 
 **Test.** `a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_kept_its_log` failed without it. A real mirror that was paused through a vouch and a purge stopped before the fix, and followed after it.
 
+## Replicas that are rejoining
+
+**How it showed.** After a salvage all five replicas were killed, and two were started again. Three mirrors came back and reached both. Each took the undone entries, showed a balance of 300 where the judge had 21, and stopped. A tester found it.
+
+**Cause.** A rejoining replica has pulses, but serves no heads. A mirror counted its word only after a head, and forgot its pulse when the heads ended, which was at once.
+
+**Fix.** A mirror keeps the epoch of each replica's last pulse after the connection ends, and goes on reading pulses until it dials again. That epoch counts towards the highest that any names.
+It does not count towards three that agree, since an empty disk names the first epoch.
+
+**Test.** `nor_does_one_that_reaches_only_replicas_that_are_rejoining` failed without it.
+
+**Cost.** A replica that has named a false epoch and gone down counts as if it were still up, until it names another or the mirror is restarted. Three that agree still overrule it.
+
+## A snapshot that was undone on its way
+
+**How it showed.** New mirrors were paused while they downloaded their upstream's snapshot, and a salvage undid it. They woke, installed it, showed a balance of 300 where the judge had 21, and stopped. A tester found it.
+
+**Cause.** A stretch was held to the replicas' epoch just before it was kept, but a snapshot only when its download began.
+
+**Fix.** A mirror asks for the epoch once its upstream's snapshot is complete and signed, and discards one of another epoch. Stretches and snapshots are all that it keeps of an upstream's.
+
+**Test.** `nor_does_it_take_a_snapshot_that_was_undone_on_its_way` failed without it.
+
+**Cost.** A mirror that cannot reach three replicas installs such a snapshot 5 s later. A download during which a new epoch begins is wasted, even if that epoch undid nothing.
+
 ## What is left
 
 - **A mirror that hears no replica of the new epoch** follows a stale upstream as it is. It stops and warns once it hears that epoch, and the operator must start another.
   No fix exists. It receives the same bytes at the same times as a mirror behind a relay whose judge was never restored, and that one must follow. `nor_does_one_that_reaches_no_replica` is expected to fail.
-  The same holds for the moment that a pulse takes to arrive.
+  The same holds for the moment that a pulse takes to arrive, and for a salvage between the replicas' answer and the write that follows it.
+- **A sound mirror that reaches one or two replicas stands still** if its next entry is gone and a new epoch has begun, though that epoch undid nothing. A tester found this cost of heeding so few replicas.
+  It refuses its upstream's base, which is of the old epoch, and a snapshot of the new one needs the word of three. It goes on once it reaches three, unless the next point applies by then. It shows no wrong state.
+  A cure would hold the base aside until the entries after it had led to a head of the new epoch. That was not built. `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` is expected to fail.
 - **A sound mirror still stops as `restored`** if the entries are gone and no three replicas can say where the epoch began. A replica forgets that at a restart, once its checkpoint is in the new epoch.
   It also stops if the old epoch went on into a later term than the mirror's, or if it has missed two epochs. The [guide](../docs/guides/mirror.md#when-it-finds-a-deviation) says so. That stop shows no wrong state.

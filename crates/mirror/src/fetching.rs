@@ -119,8 +119,7 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
             );
         }
         if is_compacted && dead_end.since.is_none() && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
-            let least_epoch = parts.tally.borrow().least_epoch();
-            snapshots::join(parts, sources, least_epoch).await?;
+            snapshots::join(parts, sources).await?;
             (misses, is_compacted) = (0, false);
         } else if misses.is_multiple_of(count) {
             sleep(ROUND_PAUSE).await;
@@ -137,7 +136,8 @@ async fn require_present_epoch(parts: &Parts, sources: &Sources) {
     ask_for_epoch(parts, sources).await;
 }
 
-async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
+/// Sets the tally's least epoch, to which all that comes from an upstream is held before it is kept.
+pub async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
     let word = sources.present_epoch(parts).await;
     let tip = parts.tip();
     let known_epoch = tip.epoch().max(parts.tally.borrow().least_epoch());

@@ -15,6 +15,7 @@ use tollgate_wire::{LogPart, LogRequest};
 use crate::QUORUM;
 use crate::base::Base;
 use crate::evidence::is_fork;
+use crate::fetching::ask_for_epoch;
 use crate::folder::Draft;
 use crate::frames::{self, FRAME_BYTES};
 use crate::parts::Parts;
@@ -98,9 +99,8 @@ fn copy_frame(export: &mut Export, file: &mut dyn Draft) -> io::Result<bool> {
     if rows.is_empty() { Ok(false) } else { frames::write_rows(file, &rows).map(|()| true) }
 }
 
-/// Takes a snapshot from the first source that has a good one, if any does. An upstream's must be of
-/// `least_epoch`, if the replicas have named a later one than the first.
-pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Result<()> {
+/// Takes a snapshot from the first source that has a good one, if any does.
+pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
     // The entries that it has are checked first.
     let tip = parts.tip();
     let mut status = parts.status.subscribe();
@@ -117,9 +117,14 @@ pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Res
             most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
-        let epoch = (is_upstream && least_epoch > 0).then_some(least_epoch);
-        let downloaded = download(parts, sources, source, &base, epoch, most_bytes).await?;
-        if let Some((rows, signatures)) = downloaded {
+        let downloaded = download(parts, sources, source, &base, most_bytes).await?;
+        // A restore may have undone it on its way.
+        if is_upstream && downloaded.is_some() {
+            ask_for_epoch(parts, sources).await;
+        }
+        if let Some((rows, signatures)) = downloaded
+            && is_of_present_epoch(parts, sources, source, &signatures[0].body.head)
+        {
             let head = signatures[0].body.head;
             replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
             return Ok(());
@@ -130,6 +135,12 @@ pub async fn join(parts: &Parts, sources: &Sources, least_epoch: u64) -> io::Res
     Ok(())
 }
 
+/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first.
+fn is_of_present_epoch(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
+    let epoch = parts.tally.borrow().least_epoch();
+    !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch
+}
+
 type Download = (Box<dyn Draft>, Vec<Signed<Snapshot>>);
 
 /// None unless three replicas have signed just what `source` sends, and that is within `most_bytes`.
@@ -138,7 +149,6 @@ async fn download(
     sources: &Sources,
     source: &Source,
     base: &Base,
-    epoch: Option<u64>,
     most_bytes: u64,
 ) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
@@ -153,7 +163,7 @@ async fn download(
         |head: &Head| head.number > tip.number && !is_fork(&tip, head) && may_follow(head);
     let head = match patience.next(&mut stream).await {
         Some(LogPart::Start(head))
-            if is_later(&head) && epoch.is_none_or(|it| it == head.epoch()) =>
+            if is_later(&head) && is_of_present_epoch(parts, sources, source, &head) =>
         {
             head
         }

@@ -42,6 +42,9 @@ pub struct Source {
     line: watch::Sender<Option<Arc<dyn Judge>>>,
     /// The latest on that line.
     pulse: watch::Sender<Option<Pulse>>,
+    /// The epoch of the latest on any line. A replica that is rejoining has pulses but serves no heads,
+    /// so no line to it lasts.
+    named_epoch: watch::Sender<Option<u64>>,
 }
 
 /// What the replicas say of their epoch.
@@ -79,6 +82,7 @@ impl Sources {
             replica,
             line: <_>::default(),
             pulse: <_>::default(),
+            named_epoch: <_>::default(),
         };
         Self { all: all.map(source).collect(), has_upstream }
     }
@@ -121,9 +125,18 @@ impl Sources {
         if let Ok(Some(epoch)) = timeout(SILENCE, agreeing).await {
             return Word::Agreed(epoch);
         }
+        // A pulse alone makes no agreement, since an empty disk names the first epoch.
+        let named = self.highest_named_epoch(parts);
         let tally = parts.tally.borrow();
         let highest = heard.into_iter().rfind(|&(_, replica)| !tally.is_shunned(replica));
-        highest.map_or(Word::Silence, |(epoch, _)| Word::Highest(epoch))
+        highest.map(|(epoch, _)| epoch).max(named).map_or(Word::Silence, Word::Highest)
+    }
+
+    /// Among the last pulses of the replicas that still count, whether or not they are connected.
+    fn highest_named_epoch(&self, parts: &Parts) -> Option<u64> {
+        let tally = parts.tally.borrow();
+        let counted = self.replicas().iter().filter(|it| !tally.is_shunned(it.replica as usize));
+        counted.filter_map(|it| *it.named_epoch.borrow()).max()
     }
 
     /// The latest pulse of each replica that is connected, and still counts.
@@ -135,7 +148,7 @@ impl Sources {
 
     /// Whether any replica's pulses name a later epoch than `head`'s.
     pub fn hears_of_epoch_after(&self, parts: &Parts, head: &Head) -> bool {
-        self.pulses(parts).iter().any(|it| it.term / TERMS_PER_EPOCH > head.epoch())
+        self.highest_named_epoch(parts).is_some_and(|it| it > head.epoch())
     }
 
     /// The present epoch, if three replicas say that it began after `tip`, and so has undone none of it.
@@ -237,21 +250,28 @@ impl Source {
         let mut undone = None;
         loop {
             let began = Instant::now();
-            if let Ok(Ok(judge)) = timeout(SILENCE, self.network.dial(self.replica)).await {
+            let dialled = timeout(SILENCE, self.network.dial(self.replica)).await;
+            let judge = dialled.ok().and_then(Result::ok);
+            // Pulses also bring the new addresses of replicas that move.
+            let pulses = judge.as_ref().map(|it| it.pulses(Pace::Resting));
+            let mut pulses = futures::stream::iter(pulses).flatten().fuse().inspect(|pulse| {
+                self.named_epoch.send_replace(Some(pulse.term / TERMS_PER_EPOCH));
+            });
+            if let Some(judge) = &judge {
                 self.line.send_replace(Some(judge.clone()));
-                // Pulses also bring the new addresses of replicas that move.
                 let note = |pulse| self.pulse.send_replace(Some(pulse));
                 tokio::select! {
                     biased;
-                    _ = judge.pulses(Pace::Resting).map(note).count() => {}
-                    _ = self.hear(&*judge, parts, sources, &mut undone) => {}
+                    _ = pulses.by_ref().map(note).count() => {}
+                    _ = self.hear(&**judge, parts, sources, &mut undone) => {}
                 }
                 self.pulse.send_replace(None);
                 self.line.send_replace(None);
             }
             let has_lasted = began.elapsed() >= SILENCE;
             pause = if has_lasted { FIRST_REDIAL } else { SLOWEST_REDIAL.min(2 * pause) };
-            sleep(pause).await;
+            // The heads may have ended before the first pulse came.
+            let _ = tokio::join!(sleep(pause), timeout(pause, pulses.count()));
         }
     }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -267,18 +268,22 @@ async fn nor_does_one_that_was_paused() {
 }
 
 /// A mirror is back after the salvage, and cannot reach these replicas until it has tried its upstream.
-async fn assert_follows_though_it_missed(down: std::ops::Range<usize>) {
+async fn assert_follows_though_it_missed(down: Range<usize>) {
+    assert_follows_though_it_met(down, 0..0).await;
+}
+
+async fn assert_follows_though_it_met(down: Range<usize>, rejoining: Range<usize>) {
     let (lost, judge) = salvaged().await;
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     let data = early(None).await.1.kill().await;
-    judge.edit(|script| script.down = down);
+    judge.edit(|script| (script.down, script.rejoining) = (down, rejoining));
     let mirror = Running::start_in(data, &judge, upstream).await;
     let mut tally = mirror.mirror.parts.tally.subscribe();
     tokio::select! {
         _ = mirror.until(|it| it.verified > 6) => {}
         _ = tally.wait_for(|it| it.least_epoch() == 1) => {}
     }
-    judge.edit(|script| script.down = 0..0);
+    judge.edit(|script| (script.down, script.rejoining) = (0..0, 0..0));
     assert_follows(&mirror, &judge).await;
 }
 
@@ -286,6 +291,61 @@ async fn assert_follows_though_it_missed(down: std::ops::Range<usize>) {
 #[tokio::test]
 async fn nor_does_one_that_reaches_only_two_replicas() {
     tokio::join!(assert_follows_though_it_missed(0..3), assert_follows_though_it_missed(0..4));
+}
+
+/// X13.
+#[tokio::test]
+async fn nor_does_one_that_reaches_only_replicas_that_are_rejoining() {
+    tokio::join!(
+        assert_follows_though_it_met(0..3, 3..5),
+        assert_follows_though_it_met(0..0, 0..5)
+    );
+}
+
+/// X13. The download lasts until the upstream sends two more signatures.
+#[tokio::test]
+async fn nor_does_it_take_a_snapshot_that_was_undone_on_its_way() {
+    let (mut lost, judge) = salvaged().await;
+    let script = stale(&lost);
+    let undone = lost.snapshot().await;
+    let snapshot = lost.script.borrow().snapshot.clone();
+    let (upstream, line) = upstream_with(Script { compacted: u64::MAX, snapshot, ..script }).await;
+    let seen = Scripted::after(3).await;
+    seen.edit(|script| (script.compacted, script.pulsed_term) = (u64::MAX, Some(1)));
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &seen, line).await;
+    let mut tally = mirror.mirror.parts.tally.subscribe();
+    tally.wait_for(|it| !it.snapshots(|it| *it == undone).is_empty()).await.map(drop).unwrap();
+    seen.script.send_replace(Script { boots: 1, ..judge.script.borrow().clone() });
+    let signatures = (1..QUORUM).map(|replica| LogPart::Snapshot(sign(replica, undone).into()));
+    upstream.edit(|script| script.signed[0].extend(signatures));
+    assert_follows(&mirror, &judge).await;
+}
+
+/// X13, which is open. The upstream has a base after the mirror's last entry, and all the log since.
+#[tokio::test]
+#[should_panic(expected = "it has refused a sound base")]
+async fn a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept() {
+    let takes_base_in = async |term| {
+        let (data, mut judge) = (early(None).await.1.kill().await, Scripted::after(3).await);
+        let at = judge.snapshot().await.head.index;
+        judge.edit(|script| script.compacted = at);
+        let upstream = Running::start(&judge).await;
+        upstream.until_level_with(&judge).await;
+        judge.term = term;
+        judge.second(issue(200)).await;
+        upstream.until_level_with(&judge).await;
+        let mut requests = judge.script.borrow().snapshot_requests.subscribe();
+        judge.edit(|script| (script.pulsed_term, script.down) = (Some(term), 2..5));
+        let mirror = Running::start_in(data, &judge, Some(upstream.mirror.relay())).await;
+        // It asks the replicas for a snapshot only after its upstream.
+        tokio::select! {
+            _ = mirror.until_level_with(&judge) => true,
+            _ = requests.changed() => false,
+        }
+    };
+    let (control, outcome) = tokio::join!(takes_base_in(1), takes_base_in(TERMS_PER_EPOCH));
+    assert!(control, "it takes none within an epoch either");
+    assert!(outcome, "it has refused a sound base");
 }
 
 /// X13, which is open. It hears just what it would if there had been no salvage.

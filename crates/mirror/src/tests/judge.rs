@@ -83,6 +83,8 @@ pub struct Script {
     pub garbling: Range<usize>,
     /// These do not answer.
     pub down: Range<usize>,
+    /// These serve no part of the log, and say so before their first pulse.
+    pub rejoining: Range<usize>,
     /// Streams end when this changes.
     pub boots: u64,
     /// The term that a replica's pulses name, if it sends any. It sends one for each change of this.
@@ -257,6 +259,7 @@ impl Judge for Replica {
         let (no, script) = (self.no, self.script.borrow().clone());
         let is_garbling = script.garbling.contains(&no);
         match request {
+            _ if script.rejoining.contains(&no) => stream::empty().boxed(),
             LogRequest::Heads { from: u64::MAX } => {
                 let latest =
                     script.signed[no].iter().rposition(|it| matches!(it, LogPart::Heads(_)));
@@ -288,6 +291,9 @@ impl Judge for Replica {
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
         let no = self.no;
         let next = move |(mut script, last): (watch::Receiver<Script>, Option<u64>)| async move {
+            if script.borrow().rejoining.contains(&no) {
+                tokio::task::yield_now().await;
+            }
             let is_new = |it: &Script| it.pulsed_term.is_some() && it.pulsed_term != last;
             let found = script.wait_for(is_new).await.ok()?;
             let Script { pulsed_term, leader, history, .. } = *found;
