@@ -50,6 +50,9 @@ An upstream's snapshot must now be of the very epoch that the replicas have name
 
 **Cost.** A mirror that reaches only its upstream hears of a new epoch 5 s later. One whose three replicas have been given up, and still serve in an epoch other than the first, is warned by its upstream only while that moves.
 
+**A tester found that `signed` could freeze.** A mirror heard such an upstream's heads while it reached two replicas, and then followed the judge. The upstream's last head stayed the latest, so with a hung disk the mirror said that it had no lag and was ready.
+A head of a higher epoch now ceases to be the latest whenever three replicas agree on theirs. `what_was_signed_in_a_higher_epoch_does_not_hide_lag` failed without that. `signed` is still wrong until the mirror next asks them.
+
 ## Two restores with one number
 
 The clocks may read the same second both times, or be within a minute behind the backup's epoch. The two logs then used the same terms for other entries.

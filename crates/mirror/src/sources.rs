@@ -123,6 +123,7 @@ impl Sources {
             }
         };
         if let Ok(Some(epoch)) = timeout(SILENCE, agreeing).await {
+            parts.tally.send_modify(|tally| tally.cap_latest(epoch));
             return Word::Agreed(epoch);
         }
         // A pulse alone makes no agreement, since an empty disk names the first epoch.

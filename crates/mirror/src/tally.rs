@@ -99,6 +99,14 @@ impl Tally {
         });
     }
 
+    /// Three replicas name `epoch`. A restore by wrong clocks may have undone a higher one, whose last
+    /// head would otherwise stay the latest.
+    pub fn cap_latest(&mut self, epoch: u64) {
+        if self.latest.0 > epoch {
+            self.latest = (epoch, 0);
+        }
+    }
+
     pub fn shun(&mut self, replicas: impl IntoIterator<Item = usize>) {
         self.shunned.extend(replicas);
     }

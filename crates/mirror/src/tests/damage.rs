@@ -283,6 +283,8 @@ async fn assert_follows_though_it_met(down: Range<usize>, rejoining: Range<usize
         _ = mirror.until(|it| it.verified > 6) => {}
         _ = tally.wait_for(|it| it.least_epoch() == 1) => {}
     }
+    // It must go on refusing while it waits for them.
+    let _ = timeout(3 * SILENCE, mirror.until(|it| it.verified > 6)).await;
     judge.edit(|script| (script.down, script.rejoining) = (0..0, 0..0));
     assert_follows(&mirror, &judge).await;
 }
@@ -523,6 +525,27 @@ async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_ep
     let mirror = Running::start_in(data, &judge, Some(relay)).await;
     let status = mirror.until(|it| it.verified > 0).await;
     assert_eq!(status.verified, judge.last_index(), "it has taken the undone log");
+}
+
+/// L17. The mirror hears its upstream's heads while it reaches two replicas, and gets no entry from it.
+#[tokio::test]
+async fn what_was_signed_in_a_higher_epoch_does_not_hide_lag() {
+    let (mut judge, lost) = restored_into_a_lower_epoch().await;
+    let (upstream, line) = upstream_with(Script { records: vec![], ..stale(&lost) }).await;
+    judge.edit(|script| script.down = 2..5);
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, line).await;
+    mirror.until(|it| it.signed == lost.last_index()).await;
+    upstream.edit(|script| script.boots += 1);
+    judge.edit(|script| script.down = 0..0);
+    mirror.until_level_with(&judge).await;
+    for total in 300..360 {
+        judge.second(issue(total)).await;
+        let counted = mirror.until(|it| it.signed > lost.last_index());
+        if timeout(Duration::from_secs(1), counted).await.is_ok() {
+            return;
+        }
+    }
+    panic!("an undone head is still the latest");
 }
 
 /// L17, which is open. It hears just what it would if the upstream's epoch were the present one.
