@@ -68,6 +68,9 @@ A replica goes by its own restore, or by the leader's if it has none. So a peer 
 `one_peer_that_names_another_restore_does_not_part_a_replica_from_the_rest` pins the last point.
 With real processes, a backup that was 55 s ahead of the clocks was restored twice into one epoch. An earlier build then gave reads that went back, and with the fix the old disk waited while the other four served.
 
+A tester left a disk of the first restore among the five of the second. All five then kept its first term, and another old disk was let in. Such a restore now takes the next epoch:
+`a_restore_that_meets_a_disk_of_its_own_epoch_takes_the_next` fails without that.
+
 **Cost.** A restored judge's first term is no longer the first of its epoch. No format changes. An old disk waits, where one of a lower epoch stops.
 
 ## An old disk of a higher epoch: two fixes that lost data

@@ -59,3 +59,19 @@ A judge that does not answer this gateway for longer is [an absence](bug-W1-deaf
 
 **A tester's attack.** Real servers' tokens were falsified and dripped, with hang-ups, silences and pauses of the judge. All 206 lies that were shown fell, in two runs. The build before the fix passed that too, so it shows only that nothing broke.
 The same tester found the test's new line as strict, by reading. Both tests of a full gateway fail with it on the code before the fix.
+
+## A long link
+
+**Found by** a tester of [X36](bug-X36-narrow-for-ever.md)'s fix. It is older than that.
+
+**How it showed.** A gateway made 250 purchases a second, 0.3 s from a judge that answered at once, under a window of 8 s. Of 139 false streams, 46 became final. So did 87 of 151 at 0.9 s and 12 s.
+
+**Cause.** A look was late, and a reply slow, for the length of the link alone. So looks went 16 at a time, and waited for each other until the window had closed.
+
+**Fix.** Work is late six round trips later, and a quick reply may take one more. The six count for half of the window at most, since a replica can seem far at will. With a quarter, 42 of 163 still stood at 0.9 s.
+
+**Tests.** client `a_look_is_not_late_for_the_length_of_its_link` and `nor_does_the_length_of_its_link_keep_a_lane_narrow` fail without it.
+
+**Cost.** A long line is cut short that much later. A replica with a [stolen key](bug-C2-stolen-key.md) can add 30 s, or half of a shorter window.
+
+**The limit.** A proof begins a quarter of a window after the order, and takes seven round trips. So the window must be longer than about ten.

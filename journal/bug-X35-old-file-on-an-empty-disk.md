@@ -18,5 +18,5 @@ A process that takes another's place must still rejoin, and that shuts the other
 `a_host_that_never_rejoined_and_takes_its_successors_place_loses_nothing` pins the cost. `the_old_host_cannot_restart_into_its_successors_place_with_either_file` is unchanged.
 The tester's script now passes.
 
-**Cost.** An old host whose disk never had a floor can take its successor's place, if it is given the new file and peers still find it under the replica's name. Nothing is lost by that.
+**Cost.** An old host whose disk never had a floor can take its successor's place, if it is given the new file and peers still find it under the replica's name. If that disk was the source of a restore, this lost data until [L29](bug-L29-outdated-source.md) was fixed.
 A directory that an earlier release has already shut out in this way must still be emptied.

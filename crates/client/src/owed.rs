@@ -248,7 +248,7 @@ impl Client {
 
     /// A short line would not make that any shorter. It is bounded, since a replica can seem far at will.
     fn time_on_link(&self) -> Duration {
-        let most = Duration::from_millis(self.genesis().settings.challenge_window_ms / 4);
+        let most = Duration::from_millis(self.genesis().settings.challenge_window_ms / 2);
         most.min(FREE_TRIPS * self.0.router.trip())
     }
 

@@ -184,7 +184,7 @@ const TRIP: Duration = Duration::from_millis(300);
 async fn far_judge() -> (Stage, Client) {
     let stage = Stage::default();
     stage.edit(|it| {
-        (it.slow_trip, it.query_delay, it.challenge_window_ms) = (TRIP, TRIP, Some(8000))
+        (it.slow_trip, it.query_delay, it.challenge_window_ms) = (TRIP, TRIP, Some(4000))
     });
     let (stage, party) = stage.begin().await;
     (stage, party.client().clone())
@@ -196,13 +196,17 @@ async fn a_look_is_not_late_for_the_length_of_its_link() {
     let (_stage, client) = far_judge().await;
     let look = |client: Client| async move {
         let began = Instant::now();
-        let reads = async { drop((client.models().await, client.models().await)) };
+        let reads = async {
+            for _ in 0..6 {
+                client.models().await;
+            }
+        };
         client.look(Duration::from_millis(250), reads).await;
         began.elapsed()
     };
     let looks: JoinSet<_> = std::iter::repeat_n(client, 256).map(look).collect();
     let longest = looks.join_all().await.into_iter().max().unwrap();
-    assert!(longest < 3 * TRIP, "it took {longest:?}");
+    assert!(longest < 7 * TRIP, "it took {longest:?}");
 }
 
 /// W33.

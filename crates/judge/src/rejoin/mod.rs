@@ -25,7 +25,9 @@ use self::gate::{
     Gate, barrier_leader, everyone, has_witnesses, is_newly_restored, last_restore, latest_leader,
     mark_with_floor, next_mark,
 };
-use self::restores::{first_term, first_term_to_keep, is_of_other_restore, restore_to_join};
+use self::restores::{
+    first_term, first_term_to_keep, is_of_other_restore, restore_to_join, unused_epoch,
+};
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Vote};
 use crate::peer::{Disk, Peers, Report, Salvage, Vouch, others};
@@ -381,7 +383,7 @@ impl Rejoin {
                 self.peers.middle_clock_s(others(self.id), Some(self.unix_time_s())).await
         {
             let epoch = epoch_from(own.restored / TERMS_PER_EPOCH, clock_s);
-            own.restored = first_term(epoch, disks);
+            own.restored = first_term(unused_epoch(epoch, &peers), disks);
             self.raise_term(own.restored).await?;
             self.roster.mark(Disk::Source, own.restored)?;
             self.roster.make_source(disks)?;

@@ -21,6 +21,13 @@ pub fn first_term(epoch: u64, mut disks: [Boot; REPLICAS]) -> u64 {
     epoch.saturating_mul(TERMS_PER_EPOCH).saturating_add(offset.into())
 }
 
+/// `epoch`, or the next if one of `peers` has gone on from an earlier restore into it. All five would keep that
+/// disk's first term.
+pub fn unused_epoch(epoch: u64, peers: &[Option<Report>]) -> u64 {
+    let has_used_it = |it: &Report| has_gone_on(it) && it.restored / TERMS_PER_EPOCH == epoch;
+    epoch.saturating_add(peers.iter().flatten().any(has_used_it).into())
+}
+
 /// The first term of the restore whose disks a roll call counts. It is this disk's, or else the
 /// leader's, so one peer that lies about its restore silences only itself.
 pub fn first_term_to_keep(own: &Report, peers: &[Option<Report>]) -> Option<u64> {

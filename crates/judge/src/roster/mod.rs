@@ -261,6 +261,10 @@ impl Roster {
         let is_outdated = seated.is_some_and(|it| it.incarnation().born != own.born);
         match record.disk {
             Disk::Whole if is_outdated => (Disk::Blank, record.restored),
+            // A source seats itself as it becomes one. A newly restored disk has yet to.
+            Disk::Source if is_outdated && record.excused.is_some() => {
+                (Disk::Blank, record.restored)
+            }
             disk => (disk, record.restored),
         }
     }

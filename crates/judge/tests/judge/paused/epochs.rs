@@ -205,6 +205,28 @@ async fn disks_of_two_restores_that_got_one_epoch_do_not_go_on_together() {
     }
 }
 
+/// L17. Or all five would keep that disk's first term, and the first restore's other disks would pass for theirs.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_meets_a_disk_of_its_own_epoch_takes_the_next() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+    all = hosts.restore(all, &backup, [NOON_S; 5]).await;
+    sleep(A_WHILE).await;
+    let (first, [.., old_disk]) = (hosts.epoch(all[0]), all.map(|it| hosts.kill(it)));
+
+    let at_noon = |disk| Start { started_us: NOON_S * 1_000_000, ..disk };
+    let restored = Start::default();
+    restore_onto(&genesis(), &backup[..], &*restored.state, &restored.log).await.unwrap();
+    let disks = [restored, Start::default(), Start::default(), Start::default(), old_disk];
+    for (id, disk) in disks.into_iter().enumerate() {
+        all[id] = hosts.start(id, at_noon(disk)).await;
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert_eq!(hosts.epoch(all[0]), first + 1);
+}
+
 /// L17. An empty disk beside it joins the judge, and is not taken for one of the other restore.
 #[tokio::test(start_paused = true)]
 async fn a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_judge() {

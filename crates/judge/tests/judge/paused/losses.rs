@@ -594,6 +594,39 @@ async fn a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in
     hosts.assert_balance(&[all[0], all[1], all[2]], 100).await;
 }
 
+/// L29. It has taken its epoch, and dies while the other restored disk keeps everyone from a floor.
+/// With a `serial`, its successor comes by a `replace`, and it comes back with that file.
+#[tokio::test(start_paused = true)]
+async fn nor_is_the_source_of_a_restore() {
+    for serial in [0, 1] {
+        let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+        let (backup, id) = (hosts.backup(a).await, a);
+        let (a, b) = (hosts.restore_one(a, &backup).await, hosts.restore_one(b, &backup).await);
+        let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.hide(b, e);
+        sleep(5 * SECOND).await;
+        let aside = Start { serial, ..hosts.kill(a) };
+        let interim = hosts.start(id, Start { serial, ..Start::default() }).await;
+        hosts.connect(&[interim, b, c, d, e]);
+        hosts.assert_balance(&[interim, b, c, d, e], 100).await;
+        sleep(SECOND).await;
+        hosts.connect(&[interim, b, c]);
+        hosts.connect(&[d, e]);
+        assert!(hosts.issue(&[interim, b, c], 5000).await);
+
+        hosts.kill(interim);
+        let all = [hosts.start(id, aside).await, hosts.wipe(b).await, hosts.wipe(c).await, d, e];
+        hosts.connect(&all);
+        hosts.hide(all[0], d);
+        hosts.hide(d, all[0]);
+        sleep(A_WHILE).await;
+        hosts.connect(&all);
+        assert_eq!(hosts.balance(e).await, None, "undone in the same epoch");
+        assert!(hosts.obstacle(all[0]).contains("operator salvage"));
+    }
+}
+
 /// The images are made while all five are down, so the next election has the same term both times.
 #[tokio::test(start_paused = true)]
 async fn a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_again() {
