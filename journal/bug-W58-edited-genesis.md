@@ -30,3 +30,8 @@ Each fails without the fix. `two_replicas_do_not_speak_for_the_judges_settings` 
 A release that changes the encoding of `Genesis` must go on computing the old digest, or it refuses every file. Calls between replicas have one more header. In an older cluster, each start of a party or a mirror makes five more connections and reads.
 
 **What would not do** (reasoned). A checksum in a field of its own is refused by earlier releases, and whoever edits the file can delete it. To compare with the one overview that a party reads at its start would let one replica stop it.
+
+**A tester's attack.** In an older cluster, `verify --challenge` had no such check. With one wrong digit it lost its bond, and the lie became final. It now asks the five before it stakes, if the overview's settings are not its file's.
+`nor_does_a_challenger_by_hand_stake_on_such_a_file` fails without that.
+
+`a_replica_that_cannot_run_its_state_says_to_keep_it` edits a genesis, and so was now refused before it reached the disk. Its file now has an authority of the older kind. Its assertion is as it was.

@@ -82,24 +82,29 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
 ///
 /// Only a file that cannot show its own genesis to be right needs it.
 pub fn exit_at_other_settings(directory: &Directory) {
-    let (cluster, directory) = (directory.cluster(), directory.clone());
-    if cluster.is_genesis_certified() {
+    if directory.cluster().is_genesis_certified() {
         return;
     }
+    let directory = directory.clone();
     tokio::spawn(async move {
-        let asked = (0..REPLICAS as ReplicaId).map(|replica| settings_of(&directory, replica));
-        let ours = cluster.genesis.settings;
-        if let Some(theirs) = majority(FuturesUnordered::from_iter(asked)).await
-            && theirs != ours
-        {
-            tracing::error!(
-                "the settings in the cluster file are not the judge's, which has {theirs:?}; get a \
-                 new copy of the file from the operator"
-            );
+        if let Err(error) = check_settings(&directory).await {
+            tracing::error!("{error}");
             tollgate_node::flush_stderr();
             std::process::exit(1);
         }
     });
+}
+
+/// Fails if most replicas have other settings than the cluster file. It waits until most have answered.
+pub async fn check_settings(directory: &Directory) -> anyhow::Result<()> {
+    let asked = (0..REPLICAS as ReplicaId).map(|replica| settings_of(directory, replica));
+    match majority(FuturesUnordered::from_iter(asked)).await {
+        Some(theirs) if theirs != directory.cluster().genesis.settings => anyhow::bail!(
+            "the settings in the cluster file are not the judge's, which has {theirs:?}; get a new \
+             copy of the file from the operator"
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// What most replicas say, as soon as they have. One or two may lie.

@@ -12,9 +12,11 @@ use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
 use tollgate_model::{Engine, Replay};
 use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
+use tollgate_wire::Founding;
 
 use super::challenge::challenge;
 use super::{Place, deviation, evidence, look_up};
+use crate::link;
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -124,6 +126,11 @@ async fn verify(
     if !right && (is_wanted || report.can_be_challenged && output == Output::Text && agrees()?) {
         has_agreed.set(true);
         let challenger = client.party(args.place.identity(args.key.clone())?);
+        // By other settings the judge would refuse its moves. One replica's word only raises the doubt.
+        if patiently(client, client.overview()).await?.settings != client.genesis().settings {
+            let directory = link::directory(&Founding::cluster_path(&args.place.dir), None)?;
+            patiently(client, link::check_settings(&directory)).await.unwrap_or(Ok(()))?;
+        }
         let status = challenge(&challenger, engine, manifest, &transcript).await?;
         (report.challenged, report.can_be_challenged, report.status) =
             (true, false, status.to_string());

@@ -188,6 +188,8 @@ async fn a_replica_that_cannot_run_its_state_says_to_keep_it() {
     judges.kill(&ALL);
     let mut edited = judges.cluster();
     edited.genesis.settings.allowance_ms += 1;
+    // Only an older cluster's authority says nothing of the genesis, and so lets this file be read.
+    edited.authority = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
     edited.write(&Founding::cluster_path(judges.layout.dir())).unwrap();
     judges.boot(0, Disk::Intact);
     let advice = judges.last_words(0).await;

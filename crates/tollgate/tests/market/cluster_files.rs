@@ -84,6 +84,21 @@ fn a_party_or_a_mirror_stops_if_three_replicas_have_other_settings() {
     }
 }
 
+#[test]
+fn nor_does_a_challenger_by_hand_stake_on_such_a_file() {
+    let dir = tempfile::tempdir().unwrap();
+    found_as_before(dir.path(), 4096);
+    let flags = "--cheaters 1 --watchers 0";
+    let local = Local::up(dir.path(), flags);
+    let id = local.buy("cheater-0");
+    let path = Founding::cluster_path(local.dir);
+    let mut cluster = Cluster::read(&path).unwrap();
+    cluster.genesis.settings.arity += 1;
+    cluster.write(&path).unwrap();
+    let said = String::from_utf8(local.run(&format!("verify {id} --challenge")).stderr).unwrap();
+    assert!(said.contains("are not the judge's") && !said.contains("Playing"), "{said}");
+}
+
 /// A test cannot set the clock before the certificates' time, so it puts their time before the clock.
 #[test]
 fn no_certificate_is_held_against_the_wall_clock() {
