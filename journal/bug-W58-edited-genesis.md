@@ -35,3 +35,6 @@ A release that changes the encoding of `Genesis` must go on computing the old di
 `nor_does_a_challenger_by_hand_stake_on_such_a_file` fails without that.
 
 `a_replica_that_cannot_run_its_state_says_to_keep_it` edits a genesis, and so was now refused before it reached the disk. Its file now has an authority of the older kind. Its assertion is as it was.
+
+A rolling upgrade of an older cluster held under load, and so did backups, restores and replacements. But peers of the earlier release compare nothing, so until they are upgraded a replica with a wrong file can still answer wrongly for a moment.
+In an older cluster `operator replace` also takes a wrong file, and a mirror that starts with one while the judge is silent marks its new archive with it.

@@ -12,4 +12,4 @@ Fixed. No credits were lost.
 
 **Test.** tollgate `a_restarted_watcher_leaves_out_what_was_taken_out_though_its_limit_is_not_reached` fails without the fix.
 
-**Cost.** The judge keeps only totals. So that many credits stay out even if those that were unstaked have since been spent, or staked by hand. After `unstake --all`, a higher `--stake` alone no longer bonds the key again. `tollgate stake` does, and `/readyz` says so.
+**Cost.** The judge keeps only totals. So that many credits stay out even if those that were unstaked have since been spent, or staked by hand. After `unstake --all`, a higher `--stake` alone no longer bonds the key again, unless it has other credits. `tollgate stake` does, and `/readyz` says so.

@@ -13,7 +13,7 @@ use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
 use tollgate_player::{Arrival, Docket, PartyNo, Request};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Duty, Event, LogTime, Outcome, PartyKey, Scope, Status, Turn,
+    Act, AnswerNo, AnswerRef, Duty, Event, LogTime, Outcome, PartyKey, Refusal, Scope, Status, Turn,
 };
 
 use crate::inboxes::{Inbox, Inboxes, Message};
@@ -28,13 +28,30 @@ const MESSAGES_AT_ONCE: usize = 128;
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 pub(crate) const TRANSCRIPTS_AT_ONCE: usize = 128;
 
+/// How many overturned answers a shard remembers. It forgets the oldest claims first.
+const MOST_FALLEN: usize = 1 << 14;
+
+/// The answers that the feed has shown to be overturned, and how.
+type Fallen = Arc<Mutex<BTreeMap<AnswerNo, Status>>>;
+
 /// Passes the outcomes of one party's acts to a shard.
 struct Forwarder<D> {
     party: PartyNo,
     inbox: Inbox<D>,
+    fallen: Fallen,
 }
 
 impl<D: 'static> Listener for Forwarder<D> {
+    /// A move on an answer that has fallen while it waited gets the judge's refusal here. The judge would
+    /// charge the connection for it, and hold the moves behind it to the guaranteed rate.
+    fn wants(&self, act: &Act) -> bool {
+        let (&Act::Pick { answer, .. } | &Act::Prove { answer, .. }) = act else { return true };
+        let status = self.fallen.lock().expect("no holder panics").get(&answer).copied();
+        let Some(status) = status else { return true };
+        self.hear(vec![(act.clone(), Err(Refusal::Settled(status)))]);
+        false
+    }
+
     fn hear(&self, outcomes: Vec<(Act, Outcome)>) {
         _ = self.inbox.send(Message::Outcomes(self.party, outcomes));
     }
@@ -63,6 +80,7 @@ pub(crate) struct Shard<D> {
     docket: D,
     /// For each party.
     listeners: Vec<Arc<dyn Listener>>,
+    fallen: Fallen,
     queries: JoinSet<()>,
     /// The time that the scheduler was last told.
     planned_at: LogTime,
@@ -77,7 +95,10 @@ pub(crate) struct Shard<D> {
 impl<D: Docket + 'static> Shard<D> {
     pub fn new(shared: Arc<Shared<D>>, number: usize, docket: D) -> Self {
         let inbox = shared.inboxes.of_shard(number);
-        let listener = |party| Arc::new(Forwarder { party, inbox: inbox.clone() }) as _;
+        let fallen = Fallen::default();
+        let listener = |party| {
+            Arc::new(Forwarder { party, inbox: inbox.clone(), fallen: fallen.clone() }) as _
+        };
         let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
         let (queries, planned_at, open_answers, has_looked) = Default::default();
         let may_have_room = false;
@@ -86,6 +107,7 @@ impl<D: Docket + 'static> Shard<D> {
             number,
             docket,
             listeners,
+            fallen,
             queries,
             planned_at,
             open_answers,
@@ -132,6 +154,16 @@ impl<D: Docket + 'static> Shard<D> {
             News::Events { now, events } => {
                 for event in &events {
                     self.docket.handle_event(event);
+                    if let Event::Settled {
+                        answer, status: status @ Status::Overturned(_), ..
+                    } = *event
+                    {
+                        let mut fallen = self.fallen.lock().expect("no holder panics");
+                        fallen.insert(answer, status);
+                        if fallen.len() > MOST_FALLEN {
+                            fallen.pop_first();
+                        }
+                    }
                     if let Event::Dismissed { answer, challenger, by } = *event
                         && self.shared.keys.contains(&challenger)
                     {

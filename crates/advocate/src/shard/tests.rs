@@ -193,3 +193,25 @@ async fn more_transcripts_are_fetched_as_soon_as_a_move_has_made_room() {
     inboxes.send(AnswerNo(0), Message::Move(Line::default(), INTERVAL, act));
     assert_eq!(rig.asked().await, 8);
 }
+
+/// W60.
+#[tokio::test(start_paused = true)]
+async fn a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent() {
+    let rig = Rig::new(1);
+    let mut shard = Shard::new(rig.0.0.shared.clone(), 0, Scripted::default());
+    let (inbox, mut messages) = mpsc::unbounded_channel::<Message<Scripted>>();
+    let listener = Forwarder { party: PartyNo(0), inbox, fallen: shard.fallen.clone() };
+    let (answer, status) = (AnswerNo(7), Status::Overturned(By::Step));
+    let pick = |answer| Act::Pick { answer, round: 0, segment: 0 };
+    assert!(listener.wants(&pick(answer)));
+
+    let settled =
+        Event::Settled { answer, id: AnswerId([0; 32]), server: PartyKey([0; 32]), status };
+    shard.handle_news(News::Events { now: LogTime(0), events: vec![settled] });
+    assert!(listener.wants(&pick(AnswerNo(8))) && messages.is_empty());
+    assert!(!listener.wants(&pick(answer)), "it is sent");
+    let Ok(Message::Outcomes(_, outcomes)) = messages.try_recv() else {
+        panic!("it is not heard of")
+    };
+    assert_eq!(outcomes, [(pick(answer), Err(Refusal::Settled(status)))]);
+}
