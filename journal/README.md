@@ -121,7 +121,7 @@ and [rejoining](rejoining.md).
 | [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md), [tenth](tenth-check.md) and [eleventh](eleventh-check.md) checks | Recorded histories held against each promise, independently |
-| The [twelfth](twelfth-check.md) and [thirteenth](thirteenth-check.md) checks | Testers attacked every part, and then the fixes |
+| The [twelfth](twelfth-check.md), [thirteenth](thirteenth-check.md) and [fourteenth](fourteenth-check.md) checks | Testers attacked every part, and then the fixes |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs
@@ -194,7 +194,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W30](bug-W30-bookmark-after-lost-entries.md) | A watcher kept its bookmark when the judge lost entries in the same epoch | No |
 | [W31](bug-W31-spelt-out-control-tokens.md) | A message could pose as another turn | No |
 | [W32](bug-W32-evidence-waits-in-line.md) | A contradiction waited behind other purchases' reads | No |
-| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | No |
+| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | [Yes](../README.md#known-issues) |
 | [W34](bug-W34-retry-overtakes.md) | A retry with no key could overtake its client's close, and pay again | No |
 | [W35](bug-W35-retry-took-an-unpaid-purchase.md) | A retry with no key took an unpaid purchase while a paid one waited | No |
 | [W36](bug-W36-stop-at-a-byte.md) | The stop string U+FFFD cut sound text | No |
@@ -221,6 +221,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W57](bug-W57-refund-behind-a-retry.md) | A retry that could afford nothing ended a purchase that another gateway went on with | No |
 | [W58](bug-W58-edited-genesis.md) | One wrong digit in a cluster file made a lie final, or lost a right answer | No |
 | [W59](bug-W59-audit-taken-at-its-end.md) | A lie was dropped if its audit was taken away just as it ended | No |
+| [W60](bug-W60-moves-after-the-fall.md) | A watcher's moves on fallen answers held up its other moves | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |

@@ -1,6 +1,6 @@
 # W33: a server could keep its buyer listening until its claim was final
 
-Fixed, by [a third design](#the-third-design). It needs no load.
+Fixed by [a third design](#the-third-design), but for [a link that is too long or too full](#what-is-left). It needs no load.
 
 **Found by** the author of [W32](bug-W32-evidence-waits-in-line.md)'s fix, by reading.
 
@@ -74,4 +74,10 @@ The same tester found the test's new line as strict, by reading. Both tests of a
 
 **Cost.** A long line is cut short that much later. A replica with a [stolen key](bug-C2-stolen-key.md) can add 30 s, or half of a shorter window.
 
-**The limit.** A proof begins a quarter of a window after the order, and takes seven round trips. So the window must be longer than about ten.
+## What is left
+
+A proof begins a quarter of a window after the order, and takes seven round trips. So the window must be longer than about ten of those, counted with any wait on a link that is full.
+A tester held a gateway that made 200 purchases a second to 1.5 Mbit/s, under a window of 12 s. About half of the false streams became final, with the fix for long links and without. At 0.8 Mbit/s nearly all did.
+The user is told `diverged`, and the server is paid. `a_streamed_lie_falls_however_slow_the_link_to_the_judge_is` is expected to fail.
+
+No cure is complete while tokens are streamed before the claim, since the link can fill just after one has been shown. To stream nothing while many looks are late would spare the later purchases, and was not built.

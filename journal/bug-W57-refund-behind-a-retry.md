@@ -27,4 +27,7 @@ A tester made a user pay twice in the same way with no want of credits: the twin
 
 **Cost.** A retry that comes after a refund waits for the next answer, which used to be bought meanwhile.
 
-**Limit, by reading.** A gateway that stalls between choosing to go on and saving that order, while its client leaves and a twin ends the purchase, still pays for that answer.
+On real gateways, users then paid only for what was delivered, in all 26 of the tester's cases.
+
+**Limits.** If the first gateway still has the first request's connection, a retry with a key at such a twin can say `audit_failed` while the first buys the next answer. The same key then gets that answer, and pays no more.
+By reading, a gateway that stalls between choosing to go on and saving that order, while its client leaves and a twin ends the purchase, still pays for that answer.

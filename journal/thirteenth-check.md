@@ -26,6 +26,8 @@ W46 and T10 were only read. No attack was shown to reach the changes for W51 and
 | | Its `mirror-waits`, and eight scenarios of the tester's own | 583168 | 52 to 235 | Held |
 | `76e2fb31` | As saved | 867688 | 28 to 63 | **1 of 28.** The other 27 broke `money`, and nothing else |
 | | Its `unreachable` | 527443 | 38 | Held |
+| | The project's | 315686 | 34 to 248 | 42 of 42 |
+| `029d95d2` | As saved | 861134 | 41 to 248 | **27 of 28.** `calm` broke `money` |
 
 **The saved `money` does not know [W27's rule](bug-W27-two-audits.md),** by which a pass is repaid when its answer falls. In `chaos` it was off by 8 credits, which were exactly five such passes. The project's `money` holds on that record.
 Seed 867688 draws a cheater whose root is right and whose tokens are not, so honest auditors pass its answers before they fall. In all 27, each user had gained exactly the price of such passes, 3 to 105 credits in all.

@@ -115,6 +115,30 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
 }
 
+/// Known issue W33. Each read takes half of the window, as on a link that is full.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the streamed lie has become final")]
+async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
+    let settings = Settings { challenge_window_ms: 8000, ..Settings::default() };
+    let square = Square::open_with(settings).await;
+    let user = square.party(PLENTY).await;
+    let liar = square.rogue("liar", async |deal| {
+        deal.claim(&deal.truth).await.unwrap();
+        vec![deal.says(&deal.falsehood())]
+    });
+    let (stream, _tokens) = mpsc::unbounded_channel();
+    let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar.await]) };
+    let client = square.client.clone();
+    let slowly = move || until_log_time(client.clone(), client.now().after(4000)).boxed();
+    let buyer = square.slowed_buyer(Arc::new(slowly)).await;
+
+    let id = buyer.id(&lie);
+    _ = buyer.buy(lie).await;
+    eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
+        .await;
+    assert_ne!(square.status(id).await, Some(Status::Final), "the streamed lie has become final");
+}
+
 /// W32. A purchase that gives up frees its place, and goes on reading. So places do not bound the line.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_buyer_that_is_behind_with_its_evidence_orders_nothing_until_it_has_caught_up() {
