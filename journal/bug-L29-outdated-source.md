@@ -14,3 +14,10 @@ The old directory was brought back, and could not reach one survivor. The judge 
 **Test.** judge `nor_is_the_source_of_a_restore` fails without it. It has the stand-in come with a `replace`, and without one.
 
 **Cost.** By reading, a disk from before the restore that comes back while the source is the only whole one can make it count as blank. The judge then asks for a salvage, and loses nothing. No format changes.
+
+## The attack on the fix
+
+A tester lost confirmed writes in one more way, with no cut. The source went down before it had seen three whole disks, and another replica's directory was moved aside and stood in for.
+After three more losses both came back. That directory was rightly blank, but the source still excused it, so it counted as the third witness.
+
+**Fix.** A source that hears of a new stand-in stops excusing that replica's old disk. **Test:** `nor_does_a_source_excuse_a_disk_that_another_has_stood_in_for` fails without it.

@@ -41,7 +41,7 @@ use self::incarnation::{Credential, Incarnation, Rank};
 use self::strays::Strays;
 use crate::halt::{Halt, Stopped};
 use crate::host::LogDisk;
-use crate::peer::Disk;
+use crate::peer::{Disk, others};
 use crate::raft::Leadership;
 use crate::{Boot, Config, Host, Position, ReplicaId};
 
@@ -68,6 +68,19 @@ impl Record {
     /// The record of a disk that holds a backup, from which the judge is to go on in `term`.
     pub fn of_backup(term: u64) -> Self {
         Self { disk: Disk::Source, restored: term, ..Self::default() }
+    }
+
+    /// Stops excusing the disk of `peer`, unless it is the one `born` then, which has newly had a floor.
+    ///
+    /// A source has heard all four before it excuses any, so such a disk is a later one that has stood in.
+    /// The list has the peers of replica `id` in order, and then its own disk, which takes the place.
+    fn excuse_only(&mut self, id: ReplicaId, peer: ReplicaId, born: Boot) {
+        if let Some(disks) = &mut self.excused
+            && let Some(place) = others(id).position(|it| it == peer)
+            && disks[place] != born
+        {
+            disks[place] = disks[REPLICAS - 1];
+        }
     }
 
     /// What the record `saved` is worth on a copy of its disk, which may lack anything since.
@@ -322,15 +335,22 @@ impl Roster {
 
     /// Takes up what is news in `stamp`, and fails if any of that is forged.
     fn merge(&self, stamp: &Stamp) -> io::Result<()> {
-        self.merge_list(&stamp.latest, |it| &it.latest, |it| &mut it.latest)?;
-        self.merge_list(&stamp.seated(), |it| &it.seated, |it| &mut it.seated)
+        let enter = |record: &mut Record, replica: ReplicaId, credential: &Credential| {
+            record.latest[replica as usize] = Some(credential.clone());
+        };
+        self.merge_list(&stamp.latest, |it| &it.latest, enter)?;
+        let seat = |record: &mut Record, replica: ReplicaId, credential: &Credential| {
+            record.seated[replica as usize] = Some(credential.clone());
+            record.excuse_only(self.config.id, replica, credential.incarnation().born);
+        };
+        self.merge_list(&stamp.seated(), |it| &it.seated, seat)
     }
 
     fn merge_list(
         &self,
         heard: &Credentials,
         list: fn(&Record) -> &Credentials,
-        list_mut: fn(&mut Record) -> &mut Credentials,
+        enter: impl Fn(&mut Record, ReplicaId, &Credential),
     ) -> io::Result<()> {
         for (replica, credential) in (0..).zip(heard) {
             let Some(credential) = credential else { continue };
@@ -347,7 +367,7 @@ impl Roster {
             self.update(|known| {
                 let is_news = is_news(known);
                 if is_news {
-                    list_mut(&mut known.record)[replica as usize] = Some(credential.clone());
+                    enter(&mut known.record, replica, credential);
                 }
                 is_news
             })?;

@@ -627,6 +627,37 @@ async fn nor_is_the_source_of_a_restore() {
     }
 }
 
+/// L29. The source can call nobody, and so never sees that three disks are whole.
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_source_excuse_a_disk_that_another_has_stood_in_for() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    sleep(SECOND).await;
+    let ids = [a, c, e];
+    let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
+    let (a, b) = (hosts.restart(a).await, hosts.restart(b).await);
+    hosts.connect(&[a, b, c, d, e]);
+    sleep(A_WHILE).await;
+    hosts.salvage(a, &identity(0)).await.unwrap();
+    hosts.connect(&[a]);
+    hosts.assert_balance(&[b, c, d, e], 100).await;
+    let (source, aside) = (hosts.kill(a), hosts.kill(c));
+    let interim = hosts.start(ids[1], Start::default()).await;
+    hosts.connect(&[b, interim, d, e]);
+    hosts.assert_balance(&[interim], 100).await;
+    sleep(SECOND).await;
+    let survivor = hosts.kill(e);
+    assert!(hosts.issue(&[b, interim, d], 5000).await);
+
+    hosts.kill(interim);
+    let mut all = vec![hosts.wipe(b).await, hosts.wipe(d).await];
+    for (id, disk) in ids.into_iter().zip([source, aside, survivor]) {
+        all.push(hosts.start(id, disk).await);
+    }
+    hosts.connect(&all);
+    assert_eq!(hosts.balance(all[4]).await, None, "undone in the same epoch");
+    assert!(hosts.obstacle(all[4]).contains("operator salvage"));
+}
+
 /// The images are made while all five are down, so the next election has the same term both times.
 #[tokio::test(start_paused = true)]
 async fn a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_again() {
