@@ -13,7 +13,7 @@ The old directory was brought back, and could not reach one survivor. The judge 
 
 **Test.** judge `nor_is_the_source_of_a_restore` fails without it. It has the stand-in come with a `replace`, and without one.
 
-**Cost.** By reading, a disk from before the restore that comes back while the source is the only whole one can make it count as blank. The judge then asks for a salvage, and loses nothing. No format changes.
+**Cost.** A disk from before the restore that comes back just after the source has taken its epoch can make that count as blank. A tester saw the judge then ask for a salvage, which kept the whole backup. No format changes.
 
 ## The attack on the fix
 

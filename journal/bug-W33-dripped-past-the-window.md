@@ -68,7 +68,7 @@ The same tester found the test's new line as strict, by reading. Both tests of a
 
 **Cause.** A look was late, and a reply slow, for the length of the link alone. So looks went 16 at a time, and waited for each other until the window had closed.
 
-**Fix.** Work is late six round trips later, and a quick reply may take one more. The six count for half of the window at most, since a replica can seem far at will. With a quarter, 42 of 163 still stood at 0.9 s.
+**Fix.** Work is late six round trips later, and a quick reply may take one more. The six count for half of the window at most, since a replica can seem far at will. With a quarter, 42 of 163 still stood at 0.9 s. With half, none of 133 did, in one run.
 
 **Tests.** client `a_look_is_not_late_for_the_length_of_its_link` and `nor_does_the_length_of_its_link_keep_a_lane_narrow` fail without it.
 

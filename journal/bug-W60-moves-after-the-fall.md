@@ -12,6 +12,8 @@ A connection is promised no more than that rate, so a shipped watcher with its o
 
 **Fix.** A pick or a proof that is still waiting when the feed shows its answer overturned is not sent. Its docket gets the refusal that the judge would have given.
 
-**Test.** advocate `a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent` fails without it. On eight cores the workload then had 6,400 answers settled after 58 s, where it had had under 3,700, and kept every promise.
+**Test.** advocate `a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent` fails without it. On eight cores the workload then had 6,400 answers settled after 58 s, where it had had under 3,700, and kept every promise. So did a run on the first 12 cores, at a load of 86 to 131.
 
 **Cost.** Each shard remembers 16,384 fallen answers, and each pick or proof takes a lock. No format or protocol changed.
+
+A tester's storm, crowd and restore held with it, but did not show that any move was dropped.

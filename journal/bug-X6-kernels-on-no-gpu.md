@@ -59,5 +59,5 @@ One more run of `upstream` ended at its start, since a draft of its seeds was wr
 - **The timeout** was of 20 s by the wall clock, in a run that got 2 s of a processor in 45. Its expression, which begins `[0-9]{62}{62}`, then took 2.2 s of one when run alone.
 
 **At `28ebfc64`** each target ran again for ten minutes, with four to ten of a processor, and 13 found nothing. `upstream` stopped at its own check of its seeds.
-That gave a mirror with no replica 4 s to believe an honest upstream, and since [X13](bug-X13-stale-upstream.md) it first waits 5 s for them, more than once. The target now gives it 24 s on its paused clock.
+That gave a mirror with no replica 4 s to believe an honest upstream, and since [X13](bug-X13-stale-upstream.md) it first waits 5 s for them, more than once. The target now gives it 24 s on its paused clock. At `19bb3427` it then ran for ten minutes, and found nothing in 27,988 inputs.
 A tester read that change: the assertions on fuzzed input are as they were.
