@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -30,7 +32,7 @@ use self::restores::{
 };
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Vote};
-use crate::peer::{Disk, Peers, Report, Salvage, Vouch, others};
+use crate::peer::{Disk, Peers, QUORUM, Report, Salvage, Vouch, others};
 use crate::raft::{self, Raft};
 use crate::roster::Roster;
 use crate::state::Machine;
@@ -307,8 +309,32 @@ impl Rejoin {
                 gate.handle_barrier(barrier);
             }
         }
-        self.move_gate(gate, &own, &peers).await?;
+        let is_first_floor = self.gate().floor().is_none() && gate.floor().is_some();
+        if !is_first_floor || self.announce_disk(&own, &peers).await? {
+            self.move_gate(gate, &own, &peers).await?;
+        }
         Ok(self.advice(&own, &peers))
+    }
+
+    /// A blank disk may stand in for one that comes back later. Before it acknowledges anything, three peers
+    /// must have that on their disks, so that one of any two knows. Says whether it may go on.
+    async fn announce_disk(&self, own: &Report, peers: &[Option<Report>]) -> io::Result<bool> {
+        let own = Report { disk: self.roster.disk().0, excused: self.roster.birth().1, ..*own };
+        if mark_with_floor(&own, false) != Disk::Blank {
+            return Ok(true);
+        }
+        self.roster.mark(Disk::Blank, restore_to_join(&own, peers))?;
+        self.roster.adopt_disk()?;
+        self.roster.flush().await?;
+        // Each call carries the roster, and a peer flushes that before it answers.
+        let tell = async |peer| timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?.ok();
+        let answers = FuturesUnordered::from_iter(others(self.id).map(tell)).filter_map(ready);
+        if answers.take(QUORUM).count().await == QUORUM {
+            return Ok(true);
+        }
+        // So do a leader's entries, to peers that this replica may not reach.
+        let Some(leader) = self.working_leader(peers).await else { return Ok(false) };
+        Ok(self.peers.barrier(leader).await.is_ok())
     }
 
     fn advice(&self, own: &Report, peers: &[Option<Report>]) -> String {

@@ -594,6 +594,35 @@ async fn a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in
     hosts.assert_balance(&[all[0], all[1], all[2]], 100).await;
 }
 
+/// L30. One of the three peers that a stand-in needs dies at some moment of its slow start.
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_if_a_peer_died_just_as_the_other_came_to_stand_in() {
+    let mut confirmed = 0;
+    for tenths in (0..40).step_by(2) {
+        let (mut hosts, [b, a, c, d, e]) = Hosts::founded().await;
+        sleep(SECOND).await;
+        let (absent, aside) = (hosts.kill(a), hosts.kill(c));
+        let interim = hosts.start(c, Start::default()).await;
+        *hosts[interim].log.flush_time.lock() = SECOND * 3 / 10;
+        hosts.connect(&[b, interim, d, e]);
+        sleep(SECOND * tenths / 10).await;
+        let survivor = hosts.kill(e);
+        hosts.connect(&[b, interim, d]);
+        if !hosts.issue(&[b, interim, d], 5000).await {
+            continue;
+        }
+        confirmed += 1;
+        hosts.kill(interim);
+        let mut all = vec![hosts.wipe(b).await, hosts.wipe(d).await];
+        for (id, disk) in [(a, absent), (c, aside), (e, survivor)] {
+            all.push(hosts.start(id, disk).await);
+        }
+        hosts.connect(&all);
+        assert_eq!(hosts.balance(all[4]).await, None, "undone in the same epoch, at {tenths}");
+    }
+    assert!(confirmed > 0);
+}
+
 /// L29. It has taken its epoch, and dies while the other restored disk keeps everyone from a floor.
 /// With a `serial`, its successor comes by a `replace`, and it comes back with that file.
 #[tokio::test(start_paused = true)]
