@@ -161,7 +161,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L27](bug-L27-backup-of-an-accident.md) | A judge that was founded by accident replaced the lost one's backup | No |
 | [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [L29](bug-L29-outdated-source.md) | The source of a restore was whole again after another disk had stood in for it | No |
-| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | No |
+| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | [Yes](../README.md#known-issues) |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |

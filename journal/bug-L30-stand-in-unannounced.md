@@ -1,6 +1,6 @@
 # L30: a stand-in acknowledged entries before its peers knew that it stood in
 
-Fixed. **No tester has attacked the fix.**
+The first case is fixed, and [two more are open](#what-is-left).
 
 **Found by** a tester of [L29](bug-L29-outdated-source.md)'s fix, on real processes. It is older than that.
 
@@ -17,3 +17,12 @@ The other two came back with the old directory, and the judge went on without th
 In three runs of the tester's case on real processes, the three now confirm nothing.
 
 **Cost.** An empty or copied disk needs one more round trip and two more flushes to rejoin, and needs its three peers for that much longer. No format or protocol changed.
+
+## What is left
+
+A tester got round the fix in two ways, each in three runs of three. Both are older than the fix. Each needs that same moment, and then three lost disks and an old directory.
+
+- **A second stand-in counts as one of the three peers,** though it has no floor. Its replica's old directory then comes back, and knows nothing. To count only peers that have a floor or a whole disk might cure that, and was not tried.
+  `nor_is_it_if_a_second_stand_in_took_that_peers_part` is expected to fail.
+- **A stand-in that has restarted with no floor is no longer passed on as one,** by reading, since a stamp leaves out an earlier run on the same disk. A peer that is wiped meanwhile never learns of it.
+  To send that in the stamp might cure it, and was not tried. This case has no test.

@@ -1,7 +1,7 @@
 # The fourteenth check
 
 Testers who wrote none of the system attacked release builds as separate processes, and each later wave attacked the fixes for the one before. They shared a 32-core machine, whose load was 23 to 465.
-**Every wave found bugs, and three found lost data.** So more are likely. Each bug's entry has its runs.
+**Every wave found bugs, and four found lost data.** So more are likely. Each bug's entry has its runs.
 
 | Build | Found | What held |
 |---|---|---|
@@ -10,8 +10,9 @@ Testers who wrote none of the system attacked release builds as separate process
 | `3891f682` | Further cases of W33, W57 and W58 | C25, C26, X31 and X37 to X39. A rolling upgrade under load. Nine restarts of a watcher after lost entries, in which all 775 lies fell |
 | `e9eeece3`, `19bb3427` | A further case of L29 | L17, W58, X13, and W33 on a long link. 14 random restores |
 | `b59defb6` | L30 | Four of the cases of L29 |
+| `cbbb6538` | Two further cases of L30, which are open | Its first case. Eight random restores |
 
-L30's fix came after all of these runs. W59 was only read, and no tester's run was shown to reach W60's change.
+W59 was only read, and no tester's run was shown to reach W60's change.
 
 Testers also read each changed test. Two had become weaker. A mirror's was mended. `a_start_makes_its_independent_reads_together` no longer covers the reads of seats and obligations. Another test now bounds those in a plain start, and none does in a start that changes its model.
 
@@ -29,8 +30,9 @@ Testers also read each changed test. Two had become weaker. A mirror's was mende
 | | The project's | 604623 | 70 to 236 | 42 of 42 |
 | `b59defb6` | As saved | 569078 | 30 to 236 | **3 of 28.** The other 25 broke `money`, and nothing else |
 | | The project's, eight at a time | 202883 | 120 to 236 | **41 of 42.** `storm` broke `watchers-never-lose` and `money` |
+| `cbbb6538` | As saved | 838361 | 8 to 133 | **1 of 28.** The other 27 broke `money`, and nothing else |
 
-The saved `money` [does not know W27's rule](thirteenth-check.md#the-outside-check). With only the payer of a fallen answer's pass changed, it holds on the records of the last two sets. The project's `money` holds on the first set's two.
+The saved `money` [does not know W27's rule](thirteenth-check.md#the-outside-check). With only the payer of a fallen answer's pass changed, it holds on the records of the last three sets. The project's `money` holds on the first set's two.
 
 **That `storm` kept its watchers paused for 33.2 s,** since it waits for 1,200 purchases, and their window and allowance come to 33. Two of them lost 64 games and three seats, which is [W25](bug-W25-away-past-the-allowance.md). Every lie fell, and no right answer did.
 Its `money` was off by 3,445 burned credits. That fits the fees of 39 resumed games, and was not confirmed to the credit.

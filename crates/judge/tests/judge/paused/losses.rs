@@ -623,6 +623,39 @@ async fn nor_is_it_if_a_peer_died_just_as_the_other_came_to_stand_in() {
     assert!(confirmed > 0);
 }
 
+/// Known issue L30. The third peer that hears of the stand-in is itself on an empty disk, and has no floor.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "undone in the same epoch")]
+async fn nor_is_it_if_a_second_stand_in_took_that_peers_part() {
+    for tenths in 6..16 {
+        let (mut hosts, [b, a, c, d, e]) = Hosts::founded().await;
+        sleep(SECOND).await;
+        let (absent, aside) = (hosts.kill(a), hosts.kill(c));
+        let second = hosts.start(a, Start::default()).await;
+        hosts.connect(&[b, d, e, second]);
+        hosts.connect(&[second]);
+        sleep(2 * SECOND).await;
+        let interim = hosts.start(c, Start::default()).await;
+        *hosts[interim].log.flush_time.lock() = SECOND * 3 / 10;
+        hosts.connect(&[b, interim, d, e, second]);
+        hosts.connect(&[second]);
+        sleep(SECOND * tenths / 10).await;
+        let survivor = hosts.kill(e);
+        hosts.connect(&[b, interim, d, second]);
+        hosts.connect(&[second]);
+        if !hosts.issue(&[b, interim, d], 5000).await {
+            continue;
+        }
+        drop((hosts.kill(interim), hosts.kill(second)));
+        let mut all = vec![hosts.wipe(b).await, hosts.wipe(d).await];
+        for (id, disk) in [(a, absent), (c, aside), (e, survivor)] {
+            all.push(hosts.start(id, disk).await);
+        }
+        hosts.connect(&all);
+        assert_eq!(hosts.balance(all[4]).await, None, "undone in the same epoch");
+    }
+}
+
 /// L29. It has taken its epoch, and dies while the other restored disk keeps everyone from a floor.
 /// With a `serial`, its successor comes by a `replace`, and it comes back with that file.
 #[tokio::test(start_paused = true)]
