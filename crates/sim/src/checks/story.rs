@@ -16,7 +16,8 @@ pub struct Story {
     pub tally: Tally,
     /// The first. Any others would mostly be its consequences.
     pub violation: Option<Violation>,
-    /// Covers the account, and the timing of all that any party heard from the judge.
+    /// Covers every time and number in the account, and the timing of all that any party heard from
+    /// the judge. It leaves out the account's words, so that renaming a type does not change it.
     pub digest: blake3::Hasher,
 }
 
@@ -24,7 +25,8 @@ impl Story {
     pub fn tell(&mut self, what: impl Display) {
         let (seconds, ms, from) = (self.now_ms / 1000, self.now_ms % 1000, self.account.len());
         let _ = writeln!(self.account, "{seconds:4}.{ms:03}  {what}");
-        self.digest.update(&self.account.as_bytes()[from..]);
+        let line = self.account.as_bytes()[from..].iter().copied();
+        self.digest.update(&Vec::from_iter(line.filter(|&it| it.is_ascii_digit() || it == b'\n')));
     }
 
     pub fn count(&mut self, what: &'static str) {
