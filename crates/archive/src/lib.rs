@@ -20,8 +20,8 @@ mod write;
 
 pub use crate::read::{Answers, Archive, Found, Parties};
 pub use crate::records::{
-    Account, Answer, Audit, Deviation, Game, Gap, Head, Party, Pick, Round, Seats, Signature,
-    Story, Tokens,
+    Account, Answer, Audit, Deviation, Game, GameHistory, Gap, Head, Party, Pick, Round, Seats,
+    Signature, Tokens,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};
 

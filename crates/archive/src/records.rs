@@ -229,7 +229,7 @@ pub struct Pick {
 
 /// A game, round by round.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Story {
+pub struct GameHistory {
     /// The game.
     pub game: Game,
     /// Each interval that it has been at, the present one last.

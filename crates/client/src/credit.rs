@@ -1,16 +1,16 @@
 //! Keeping to the credit that a replica grants in one lane.
 //!
-//! Acts that have no credit wait in their party's queue. There they gather into fuller batches, can
-//! be withdrawn, and go to a new leader without having burdened the old one.
+//! Transactions that have no credit wait in their party's queue. There they gather into fuller
+//! batches, can be withdrawn, and go to a new leader without having burdened the old one.
 
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
-use tollgate_protocol::Lane;
+use tollgate_protocol::TrafficClass;
 use tollgate_wire::MIN_CREDIT;
 
 pub(crate) struct Credit {
-    lane: Lane,
+    lane: TrafficClass,
     balance: watch::Sender<Balance>,
     /// Senders take turns in the order in which they came, so identities that share a line share it
     /// fairly, and the replica sees batches in the order in which they were counted.
@@ -35,7 +35,7 @@ pub(crate) struct Spent {
 }
 
 impl Credit {
-    pub(crate) fn new(lane: Lane) -> Arc<Self> {
+    pub(crate) fn new(lane: TrafficClass) -> Arc<Self> {
         let balance = watch::Sender::new(Balance { granted: MIN_CREDIT, unanswered: 0 });
         Arc::new(Self { lane, balance, turn: Arc::default() })
     }
@@ -56,7 +56,7 @@ impl Slot {
 }
 
 impl Spent {
-    pub(crate) fn lane(&self) -> Lane {
+    pub(crate) fn lane(&self) -> TrafficClass {
         self.credit.lane
     }
 

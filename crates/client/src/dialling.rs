@@ -1,4 +1,4 @@
-//! Opening and closing lines as the [`Plan`] says.
+//! Opening and closing lines as the [`Pool`] says.
 //!
 //! Open connections may work when no new one can be made, as when names do not resolve. So one that has
 //! fallen silent is kept until the client has a better, and is used again if it speaks.
@@ -14,11 +14,11 @@ use futures::future::{BoxFuture, OptionFuture, poll_fn};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
-use tollgate_protocol::Settings;
+use tollgate_protocol::GameParams;
 use tollgate_wire::{Dial, Judge, Pace, ReplicaId, Unavailable};
 
 use crate::listening::{Ending, listen};
-use crate::plan::Plan;
+use crate::pool::Pool;
 use crate::routes::Router;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,21 +40,21 @@ struct Slot {
     /// The oldest call that is still unanswered.
     late: Option<Awaited>,
     /// What either has given, until the next line begins.
-    woken: Option<Connection>,
+    woken: Option<Dialled>,
 }
 
-type Awaited = BoxFuture<'static, Option<Connection>>;
+type Awaited = BoxFuture<'static, Option<Dialled>>;
 
-struct Connection {
+struct Dialled {
     judge: Arc<dyn Judge>,
-    /// How long it took to make, or two of its round trips. A first pulse may be as slow.
+    /// How long it took to make, or two of its round trips. A first heartbeat may be as slow.
     dial_time: Duration,
 }
 
 /// How a line has ended.
 enum Ended {
     Closed,
-    Silent(Connection),
+    Silent(Dialled),
     Refused(Unavailable),
     Unanswered(Awaited),
 }
@@ -63,10 +63,10 @@ enum Ended {
 pub(crate) async fn keep_lines(
     network: Arc<dyn Dial>,
     router: Arc<Router>,
-    settings: Settings,
+    settings: GameParams,
     seed: u64,
 ) {
-    let mut plan = Plan::new(router.order.clone(), &settings, seed, Instant::now());
+    let mut plan = Pool::new(router.order.clone(), &settings, seed, Instant::now());
     let mut slots = Vec::from_iter(router.order.iter().map(|_| Slot::default()));
     let mut lines = JoinSet::new();
     loop {
@@ -129,13 +129,13 @@ impl Slot {
         let error = match ended {
             Ended::Closed => None,
             Ended::Silent(connection) => {
-                let mut pulses = connection.judge.pulses(Pace::Resting);
+                let mut heartbeats = connection.judge.heartbeats(Pace::Resting);
                 let wake = async move {
                     let asked_at = Instant::now();
-                    pulses.next().await?;
+                    heartbeats.next().await?;
                     // Its link may have become slow.
                     let dial_time = LATE_DIAL_TIMEOUT.min(2 * asked_at.elapsed());
-                    Some(Connection { dial_time, ..connection })
+                    Some(Dialled { dial_time, ..connection })
                 };
                 self.silent = Some(wake.boxed());
                 None
@@ -156,14 +156,14 @@ impl Slot {
 /// The whole life of one line, on a new connection or else on the `woken` one.
 async fn line(
     replica: ReplicaId,
-    woken: Option<Connection>,
+    woken: Option<Dialled>,
     network: Arc<dyn Dial>,
     router: Arc<Router>,
-    settings: Settings,
+    settings: GameParams,
 ) -> Ended {
     let patience = if woken.is_some() { REDIAL_TIMEOUT } else { DIAL_TIMEOUT };
     let dialled_at = Instant::now();
-    let connect = move |judge| Connection { judge, dial_time: dialled_at.elapsed() };
+    let connect = move |judge| Dialled { judge, dial_time: dialled_at.elapsed() };
     let mut call = network.dial(replica).map_ok(connect);
     let connection = match (timeout(patience, &mut call).await, woken) {
         (Ok(Ok(connection)), _) | (_, Some(connection)) => connection,
@@ -174,7 +174,7 @@ async fn line(
         }
     };
     drop(call);
-    let Connection { judge, dial_time } = &connection;
+    let Dialled { judge, dial_time } = &connection;
     match listen(replica, judge.clone(), *dial_time, &router, &settings).await {
         Ending::Broken => Ended::Closed,
         Ending::Silent => Ended::Silent(connection),

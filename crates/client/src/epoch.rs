@@ -17,8 +17,8 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tollgate_protocol::{Settings, TERMS_PER_EPOCH};
-use tollgate_wire::{Cursor, History, Position, Pulse, ReplicaId};
+use tollgate_protocol::{GameParams, TERMS_PER_EPOCH};
+use tollgate_wire::{Cursor, Heartbeat, History, Position, ReplicaId};
 
 /// So many replicas must name a leader in a later epoch. An earlier one takes a majority, since
 /// replicas from before a restore may still be running.
@@ -28,15 +28,16 @@ pub(crate) struct Epochs {
     /// At first, that of the first leader heard of.
     current: Option<u64>,
     era: u64,
-    /// The last entry that a pulse or an acknowledgement has told of.
+    /// The last entry that a heartbeat or an acknowledgement has told of.
     seen: Position,
     /// The last that a feed has. It does not say in which term.
     fed: u64,
-    /// The epoch of each replica's last pulse.
+    /// The epoch of each replica's last heartbeat.
     pulsed: Vec<u64>,
     /// The last entry that each replica has told of in this era.
     told: Vec<Position>,
-    /// The same, when its last connection ended. Pulses of one connection may overtake each other.
+    /// The same, when its last connection ended. Heartbeats of one connection may overtake each
+    /// other.
     owed: Vec<Position>,
     /// In which each replica names a leader now.
     named: Vec<Option<Named>>,
@@ -60,7 +61,7 @@ struct Named {
     goes_on: bool,
 }
 
-/// What a pulse's epoch is to a client.
+/// What a heartbeat's epoch is to a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Age {
     Current,
@@ -71,7 +72,7 @@ pub(crate) enum Age {
 }
 
 impl Epochs {
-    pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
+    pub(crate) fn new(replicas: u64, settings: &GameParams) -> Self {
         Self {
             current: None,
             era: 0,
@@ -108,20 +109,21 @@ impl Epochs {
         }
     }
 
-    pub(crate) fn handle_pulse(&mut self, replica: ReplicaId, pulse: Pulse) -> Age {
-        let epoch = pulse.term / TERMS_PER_EPOCH;
+    pub(crate) fn handle_heartbeat(&mut self, replica: ReplicaId, heartbeat: Heartbeat) -> Age {
+        let epoch = heartbeat.term / TERMS_PER_EPOCH;
         self.pulsed[replica as usize] = epoch;
-        self.current = self.current.or(pulse.leader.map(|_| epoch));
+        self.current = self.current.or(heartbeat.leader.map(|_| epoch));
         let own = self.current.map(|epoch| Log { epoch, is_undone: false });
-        let has_gone_back = pulse.leader.is_some()
-            && pulse.history.is_some_and(|it| it.applied < self.owed[replica as usize]);
-        let is_undone = has_gone_back || pulse.history.is_some_and(|it| it.rules_out(self.seen));
+        let has_gone_back = heartbeat.leader.is_some()
+            && heartbeat.history.is_some_and(|it| it.applied < self.owed[replica as usize]);
+        let is_undone =
+            has_gone_back || heartbeat.history.is_some_and(|it| it.rules_out(self.seen));
         let log = Log { epoch, is_undone: is_undone && self.current == Some(epoch) };
         // Until a later epoch has an entry, nobody knows from where it goes on.
         let has_begun =
-            Some(log) <= own || pulse.history.is_none_or(|it| it.applied.epoch() >= epoch);
-        let goes_on = pulse.history.is_some_and(|it| self.goes_on(it, epoch));
-        let named = pulse.leader.filter(|_| has_begun).map(|_| log);
+            Some(log) <= own || heartbeat.history.is_none_or(|it| it.applied.epoch() >= epoch);
+        let goes_on = heartbeat.history.is_some_and(|it| self.goes_on(it, epoch));
+        let named = heartbeat.leader.filter(|_| has_begun).map(|_| log);
         self.named[replica as usize] = named.map(|log| Named { log, goes_on });
         if named.is_some() && named != own && self.witnesses(own).count() == 0 {
             self.deserted_since.get_or_insert_with(Instant::now);
@@ -129,7 +131,7 @@ impl Epochs {
             self.deserted_since = None;
         }
         if Some(log) == own {
-            if let Some(History { applied, .. }) = pulse.history {
+            if let Some(History { applied, .. }) = heartbeat.history {
                 self.handle_entry(applied);
                 self.told[replica as usize] = self.told[replica as usize].max(applied);
             }
@@ -145,7 +147,7 @@ impl Epochs {
             return Age::Foreign;
         }
         let goes_on = self.witnesses(named).any(|it| it.goes_on);
-        self.enter(log, pulse.history.unwrap_or_default());
+        self.enter(log, heartbeat.history.unwrap_or_default());
         if goes_on { Age::Current } else { Age::New }
     }
 
@@ -183,8 +185,8 @@ mod tests {
 
     use super::*;
 
-    fn pulse(epoch: u64, leader: Option<ReplicaId>) -> Pulse {
-        Pulse {
+    fn heartbeat(epoch: u64, leader: Option<ReplicaId>) -> Heartbeat {
+        Heartbeat {
             term: epoch * TERMS_PER_EPOCH + 1,
             leader,
             now: LogTime(0),
@@ -195,18 +197,19 @@ mod tests {
 
     /// What a client makes of a log that goes on in `term` from entry 10, once it has been `told`.
     fn second_witness(term: u64, told: impl FnOnce(&mut Epochs)) -> Age {
-        let mut epochs = Epochs::new(5, &Settings::default());
-        let pulse = |term, history| Pulse { term, history: Some(history), ..pulse(0, Some(1)) };
+        let mut epochs = Epochs::new(5, &GameParams::default());
+        let heartbeat =
+            |term, history| Heartbeat { term, history: Some(history), ..heartbeat(0, Some(1)) };
         let before = History::at(Position { term: 1, index: 10 });
-        epochs.handle_pulse(0, pulse(1, before));
+        epochs.handle_heartbeat(0, heartbeat(1, before));
         told(&mut epochs);
         epochs.handle_loss(0);
         let after = (11..30).fold(before, |it, index| it.then(Position { term, index }));
         for replica in [1, 2] {
-            assert_ne!(epochs.handle_pulse(replica, pulse(term, before)), Age::New);
+            assert_ne!(epochs.handle_heartbeat(replica, heartbeat(term, before)), Age::New);
         }
-        assert_ne!(epochs.handle_pulse(1, pulse(term, after)), Age::New);
-        epochs.handle_pulse(2, pulse(term, after))
+        assert_ne!(epochs.handle_heartbeat(1, heartbeat(term, after)), Age::New);
+        epochs.handle_heartbeat(2, heartbeat(term, after))
     }
 
     #[test]
@@ -225,13 +228,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn short_elections_do_not_add_up_to_let_one_replica_begin_an_epoch() {
-        let mut epochs = Epochs::new(5, &Settings::default());
+        let mut epochs = Epochs::new(5, &GameParams::default());
         for _ in 0..10 {
-            epochs.handle_pulse(0, pulse(0, Some(0)));
-            epochs.handle_pulse(0, pulse(0, None));
-            assert_eq!(epochs.handle_pulse(4, pulse(1, Some(4))), Age::Foreign);
+            epochs.handle_heartbeat(0, heartbeat(0, Some(0)));
+            epochs.handle_heartbeat(0, heartbeat(0, None));
+            assert_eq!(epochs.handle_heartbeat(4, heartbeat(1, Some(4))), Age::Foreign);
             tokio::time::sleep(epochs.patience / 2).await;
-            assert_eq!(epochs.handle_pulse(4, pulse(1, Some(4))), Age::Foreign);
+            assert_eq!(epochs.handle_heartbeat(4, heartbeat(1, Some(4))), Age::Foreign);
         }
     }
 }

@@ -9,10 +9,10 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tollgate_protocol::{Event, LogTime, Topics};
-use tollgate_wire::{Bulletin, Cursor, Pace};
+use tollgate_wire::{Cursor, EventBatch, Pace};
 
-use crate::landmarks::Landmark;
-use crate::line::{Distance, Line};
+use crate::connection::{Connection, Distance};
+use crate::rollback_check::Landmark;
 use crate::{Client, RETRY_PAUSE};
 
 /// Lets decoding run ahead of the reader. One that falls further behind holds up its own stream and
@@ -102,7 +102,7 @@ struct Follower {
     cursor: Option<Cursor>,
     /// That of the cursor, which means nothing in another.
     era: u64,
-    /// The rests in which log time has moved since the last bulletin, on whatever line.
+    /// The rests in which log time has moved since the last event batch, on whatever line.
     silent_rests: u32,
     reader: mpsc::Sender<News>,
 }
@@ -124,7 +124,7 @@ impl Follower {
     }
 
     /// Returns when the stream ends, another replica would serve it better, or the pace changes.
-    async fn follow(&mut self, line: &Arc<Line>) {
+    async fn follow(&mut self, line: &Arc<Connection>) {
         let router = self.client.0.router.clone();
         let mut bettered = std::pin::pin!(async {
             loop {
@@ -142,27 +142,28 @@ impl Follower {
         let topics = Topics { resting, ..self.topics.clone() };
         let settings = self.client.genesis().settings;
         let rest = Pace::Resting.period(&settings);
-        let heartbeat = Bulletin::heartbeat(&topics, &settings);
+        let heartbeat = EventBatch::heartbeat(&topics, &settings);
         let late_rests = LATE_RESTS + heartbeat.div_duration_f32(rest) as u32;
         let mut rests = interval(rest);
         rests.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut looked_at = router.now();
         let asked_at = Instant::now();
-        let mut bulletins = line.judge.feed(self.cursor, topics);
+        let mut event_batches = line.judge.feed(self.cursor, topics);
         loop {
-            let bulletin = tokio::select! {
+            let event_batch = tokio::select! {
                 biased;
                 () = &mut bettered => {
-                    if let Some(Some(bulletin)) = line.while_flowing(bulletins.next()).await {
-                        self.pass_on(line, bulletin).await;
+                    if let Some(Some(event_batch)) = line.while_flowing(event_batches.next()).await {
+                        self.pass_on(line, event_batch).await;
                     } else if line.is_silent.load(Relaxed) {
-                        // If a large bulletin has blocked it, a new line there would look well too.
+                        // If a large event batch has blocked it, a new line there would look well
+                        // too.
                         router.shun([line.replica], None);
                     }
                     return;
                 }
                 _ = pace.changed() => return,
-                bulletin = bulletins.next() => bulletin,
+                event_batch = event_batches.next() => event_batch,
                 _ = rests.tick() => {
                     let now = router.now();
                     let Distance { trip, grace } = line.distance();
@@ -179,15 +180,19 @@ impl Follower {
                     continue;
                 }
             };
-            match bulletin {
-                Some(bulletin) => self.pass_on(line, bulletin).await,
+            match event_batch {
+                Some(event_batch) => self.pass_on(line, event_batch).await,
                 None => return sleep(RETRY_PAUSE).await,
             }
         }
     }
 
-    async fn pass_on(&mut self, line: &Line, Bulletin { cursor, now, gap, events }: Bulletin) {
-        if !self.client.0.router.handle_bulletin(line.replica, cursor, now, self.era) {
+    async fn pass_on(
+        &mut self,
+        line: &Connection,
+        EventBatch { cursor, now, gap, events }: EventBatch,
+    ) {
+        if !self.client.0.router.handle_event_batch(line.replica, cursor, now, self.era) {
             return;
         }
         if self.cursor.is_some_and(|last| last.is_at_odds_with(cursor)) {

@@ -1,28 +1,28 @@
 //! Reaching the judge.
 //!
 //! A process needs one [`Client`] for a cluster, however many identities it hosts. The client keeps
-//! one connection while it is idle, and turns to another replica when that one falls behind or is late with its work. Each identity
-//! is a [`Party`], which gathers its acts into batches and sends them again until the judge has done
-//! or refused them. Nothing here gives up: a caller that cannot wait for ever sets a timeout, or
-//! says that it no longer wants an act.
+//! one connection while it is idle, and turns to another replica when that one falls behind or is
+//! late with its work. Each identity is a [`Party`], which gathers its transactions into batches
+//! and sends them again until the judge has done or refused them. Nothing here gives up: a caller
+//! that cannot wait for ever sets a timeout, or says that it no longer wants a transaction.
 //!
 //! Only tokio's clock is read, and only a [`Dial`] touches the network.
 
+mod connection;
 mod credit;
-mod detours;
 mod dialling;
 mod epoch;
 mod feed;
-mod landmarks;
-mod line;
+mod hedging;
 mod listening;
-mod owed;
 mod party;
 mod patience;
-mod plan;
+mod pool;
+mod priority_reads;
 mod query;
 mod queues;
 mod relayed;
+mod rollback_check;
 mod routes;
 mod stats;
 mod survey;
@@ -36,18 +36,18 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tollgate_protocol::{
-    Batch, ClusterId, Done, Genesis, Identity, Lane, LogTime, Outcome, Refusal,
+    Batch, ClusterId, Effect, Genesis, Identity, LogTime, Outcome, Refusal, TrafficClass,
 };
 use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Response};
 
 use crate::credit::Slot;
-use crate::detours::Work;
 pub use crate::feed::{Feed, News};
-pub use crate::landmarks::Landmark;
-use crate::owed::Turns;
+use crate::hedging::Work;
 pub use crate::party::{Listener, Party, Unraised};
 use crate::patience::Backlog;
+use crate::priority_reads::Turns;
 pub use crate::relayed::Relay;
+pub use crate::rollback_check::Landmark;
 use crate::routes::{Route, Router};
 use crate::stats::Counters;
 pub use crate::stats::Stats;
@@ -136,7 +136,8 @@ impl Client {
     }
 
     /// The latest log time that any replica has told of; zero until one has. It may be a
-    /// [rest](tollgate_protocol::Settings::rest_ms) old, unless somebody follows the [clock](Self::clock).
+    /// [rest](tollgate_protocol::GameParams::rest_ms) old, unless somebody follows the
+    /// [clock](Self::clock).
     pub fn now(&self) -> LogTime {
         self.0.router.now()
     }
@@ -210,7 +211,7 @@ impl Client {
         let bytes = bytes.into();
         let (lane, cost) = match Batch::decode(&bytes) {
             Ok(batch) => (batch.body.lane(), batch.body.cost()),
-            Err(_) => (Lane::Other, Batch::SIGNATURE_COST),
+            Err(_) => (TrafficClass::Other, Batch::SIGNATURE_COST),
         };
         loop {
             let (route, slot) = self.wait_for_credit(lane).await;
@@ -221,7 +222,7 @@ impl Client {
     }
 
     /// A good replica, and leave to send it one batch in `lane`.
-    async fn wait_for_credit(&self, lane: Lane) -> (Route, Slot) {
+    async fn wait_for_credit(&self, lane: TrafficClass) -> (Route, Slot) {
         loop {
             let route = self.0.router.route(lane.into()).await;
             if let Some(slot) = self.0.router.while_good(&route, route.line.slot(lane)).await {
@@ -236,7 +237,7 @@ impl Client {
         &self,
         route: Route,
         slot: Slot,
-        lane: Lane,
+        lane: TrafficClass,
         batch: Bytes,
         cost: u64,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
@@ -280,7 +281,7 @@ impl Client {
         match self.0.router.while_good(route, response).await.flatten() {
             Some(Response::Outcomes(outcomes)) => return Some(Ok(outcomes)),
             Some(Response::Refused(refusal)) => return Some(Err(refusal)),
-            // The next pulse names the leader too, and says in which term.
+            // The next heartbeat names the leader too, and says in which term.
             Some(Response::Elsewhere { .. }) => tokio::time::sleep(RETRY_PAUSE).await,
             None => {}
         }
@@ -289,11 +290,11 @@ impl Client {
     }
 }
 
-/// Whether a batch's `outcomes` may be those of a copy that came second. An act that ends a game or an
-/// answer is refused for that reason the next time, and not as repeated.
+/// Whether a batch's `outcomes` may be those of a copy that came second. A transaction that ends a
+/// game or an answer is refused for that reason the next time, and not as repeated.
 fn may_be_outrun(outcomes: &[Outcome]) -> bool {
     let mut parts = outcomes.iter().flat_map(|outcome| match outcome {
-        Ok(Done::Each(parts)) => parts,
+        Ok(Effect::Each(parts)) => parts,
         whole => std::slice::from_ref(whole),
     });
     parts.clone().all(Result::is_err) || parts.any(|part| *part == Err(Refusal::Repeated))

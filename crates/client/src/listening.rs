@@ -1,8 +1,9 @@
 //! Reading one line, and noticing when it has been silent for too long.
 //!
-//! A line rests until it has been waited for much longer than usual. It then asks for quick pulses
-//! for a moment, which tell a slow replica from a paused one. So neither an idle party nor one that
-//! is served as usual, however slowly, costs its replica more than a pulse in each rest.
+//! A line rests until it has been waited for much longer than usual. It then asks for quick
+//! heartbeats for a moment, which tell a slow replica from a paused one. So neither an idle party
+//! nor one that is served as usual, however slowly, costs its replica more than a heartbeat in each
+//! rest.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,11 +15,11 @@ use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{LogTime, Settings};
-use tollgate_wire::{Judge, Pace, Pulse, ReplicaId, Response};
+use tollgate_protocol::{GameParams, LogTime};
+use tollgate_wire::{Heartbeat, Judge, Pace, ReplicaId, Response};
 
-use crate::landmarks::Landmark;
-use crate::line::{Distance, Line};
+use crate::connection::{Connection, Distance};
+use crate::rollback_check::Landmark;
 use crate::routes::Router;
 
 /// A line is in doubt once word from it is so many beats overdue. Beats are counted in place of
@@ -26,8 +27,8 @@ use crate::routes::Router;
 const DOUBTFUL_BEATS: u32 = 4;
 /// One that is waited for is worth a second opinion after this many.
 const SUSPECT_BEATS: u32 = 2;
-/// So many quick pulses take longer than any lag is tolerated, and show that it is only slow.
-const QUICK_PULSES: u32 = 8;
+/// So many quick heartbeats take longer than any lag is tolerated, and show that it is only slow.
+const QUICK_HEARTBEATS: u32 = 8;
 /// A line is given up once its beats come to this, because after a partition TCP's own backoff
 /// would keep it silent for much longer.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -35,16 +36,16 @@ const SILENCE: Duration = Duration::from_secs(2);
 const LONGEST_TRIP: Duration = Duration::from_secs(5);
 /// While log time stands still, a second replica is asked the time at least this often.
 const SLOWEST_GLANCE: Duration = Duration::from_secs(60);
-/// Two must fit between quick pulses.
+/// Two must fit between quick heartbeats.
 const SHORTEST_BEAT: Duration = Duration::from_millis(50);
 
-pub(crate) fn beat(settings: &Settings) -> Duration {
+pub(crate) fn beat(settings: &GameParams) -> Duration {
     SHORTEST_BEAT.max(Duration::from_millis(settings.tolerated_lag_ms()) / DOUBTFUL_BEATS)
 }
 
 /// Tells the router of a line's end, however that comes about.
 struct Open<'a> {
-    line: Arc<Line>,
+    line: Arc<Connection>,
     router: &'a Router,
 }
 
@@ -60,20 +61,22 @@ pub(crate) enum Ending {
     Silent,
 }
 
-/// Returns when the connection has broken or fallen silent. Its first pulse may be as late as its `dial_time` was long.
+/// Returns when the connection has broken or fallen silent. Its first heartbeat may be as late as
+/// its `dial_time` was long.
 pub(crate) async fn listen(
     replica: ReplicaId,
     judge: Arc<dyn Judge>,
     dial_time: Duration,
     router: &Router,
-    settings: &Settings,
+    settings: &GameParams,
 ) -> Ending {
     let (submissions, outgoing) = mpsc::unbounded();
     let mut acks = judge.submit(outgoing.boxed());
-    let Open { line, .. } = &Open { line: Line::new(replica, judge, submissions).into(), router };
+    let Open { line, .. } =
+        &Open { line: Connection::new(replica, judge, submissions).into(), router };
     let mut vigil = Vigil::new(line, settings);
-    let mut resting = line.judge.pulses(Pace::Resting);
-    let mut quick: Option<BoxStream<Pulse>> = None;
+    let mut resting = line.judge.heartbeats(Pace::Resting);
+    let mut quick: Option<BoxStream<Heartbeat>> = None;
     let mut trip = Trip::new(dial_time, vigil.beat);
     trip.publish(line, router);
     let mut timer = pin!(sleep_until(vigil.due_at));
@@ -81,27 +84,27 @@ pub(crate) async fn listen(
     while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= patience {
         tokio::select! {
             biased;
-            pulse = resting.next() => {
-                let Some(pulse) = pulse else { return Ending::Broken };
-                trip.handle_resting_pulse(line, router);
+            heartbeat = resting.next() => {
+                let Some(heartbeat) = heartbeat else { return Ending::Broken };
+                trip.handle_resting_heartbeat(line, router);
                 patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
-                vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
-                vigil.handle_pulse(pulse, trip.grace(), router);
-                line.forget_neglected(pulse.now, settings.response_window_ms);
+                vigil.heartbeat_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
+                vigil.handle_heartbeat(heartbeat, trip.grace(), router);
+                line.forget_neglected(heartbeat.now, settings.response_window_ms);
             }
-            Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
-                let Some(pulse) = pulse else { return Ending::Broken };
-                trip.handle_quick_pulse(line, router);
+            Some(heartbeat) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
+                let Some(heartbeat) = heartbeat else { return Ending::Broken };
+                trip.handle_quick_heartbeat(line, router);
                 // Only the stream that is as old as the line shows that its other streams live.
-                if Instant::now() < vigil.pulse_due_at {
-                    vigil.handle_pulse(pulse, trip.grace(), router);
+                if Instant::now() < vigil.heartbeat_due_at {
+                    vigil.handle_heartbeat(heartbeat, trip.grace(), router);
                 }
             }
             ack = acks.next() => {
                 let Some(ack) = ack else { return Ending::Broken };
                 // Being turned away at once is no more use than waiting.
                 if matches!(ack.response, Response::Elsewhere { .. }) {
-                    vigil.quick_pulses = QUICK_PULSES;
+                    vigil.quick_heartbeats = QUICK_HEARTBEATS;
                 }
                 ack.entry.inspect(|&entry| router.handle_entry(entry));
                 router.handle_claim(line, Landmark::in_response(&ack.response));
@@ -119,27 +122,27 @@ pub(crate) async fn listen(
         quick = match vigil.pace() {
             Pace::Quick => quick.or_else(|| {
                 trip.quick_asked_at = Some(Instant::now());
-                Some(line.judge.pulses(Pace::Quick))
+                Some(line.judge.heartbeats(Pace::Quick))
             }),
             Pace::Resting => None,
         };
-        // Until quick pulses can have begun, only a resting one can be missed.
-        if let Some(begun_at) = trip.quick_pulses_due_at().filter(|_| quick.is_some()) {
-            vigil.due_at = vigil.due_at.max(begun_at.min(vigil.pulse_due_at));
+        // Until quick heartbeats can have begun, only a resting one can be missed.
+        if let Some(begun_at) = trip.quick_heartbeats_due_at().filter(|_| quick.is_some()) {
+            vigil.due_at = vigil.due_at.max(begun_at.min(vigil.heartbeat_due_at));
         }
         timer.as_mut().reset(vigil.due_at);
     }
     Ending::Silent
 }
 
-/// A line's round trip, by how long its streams of pulses take to begin.
+/// A line's round trip, by how long its streams of heartbeats take to begin.
 struct Trip {
     beat: Duration,
     /// The last two. The lesser counts, since one may have met a pause.
     samples: [Duration; 2],
     /// The least of all, the dial's included.
     least: Duration,
-    /// When each stream was asked for, until its first pulse.
+    /// When each stream was asked for, until its first heartbeat.
     resting_asked_at: Option<Instant>,
     quick_asked_at: Option<Instant>,
 }
@@ -151,17 +154,17 @@ impl Trip {
         Self { beat, samples, least, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
     }
 
-    fn handle_resting_pulse(&mut self, line: &Line, router: &Router) {
+    fn handle_resting_heartbeat(&mut self, line: &Connection, router: &Router) {
         let asked_at = self.resting_asked_at.take();
         self.sample(asked_at, line, router);
     }
 
-    fn handle_quick_pulse(&mut self, line: &Line, router: &Router) {
+    fn handle_quick_heartbeat(&mut self, line: &Connection, router: &Router) {
         let asked_at = self.quick_asked_at.take();
         self.sample(asked_at, line, router);
     }
 
-    fn sample(&mut self, asked_at: Option<Instant>, line: &Line, router: &Router) {
+    fn sample(&mut self, asked_at: Option<Instant>, line: &Connection, router: &Router) {
         if let Some(asked_at) = asked_at {
             self.samples = [self.samples[1], asked_at.elapsed()];
             self.least = self.least.min(self.samples[1]);
@@ -169,7 +172,7 @@ impl Trip {
         }
     }
 
-    fn publish(&self, line: &Line, router: &Router) {
+    fn publish(&self, line: &Connection, router: &Router) {
         let trip = self.if_slow().unwrap_or_default();
         line.set_distance(Distance { trip, grace: self.grace() });
         router.handle_trip(self.samples[1].min(LONGEST_TRIP));
@@ -192,27 +195,27 @@ impl Trip {
         DOUBTFUL_BEATS + self.grace().div_duration_f32(self.beat).ceil() as u32
     }
 
-    fn quick_pulses_due_at(&self) -> Option<Instant> {
+    fn quick_heartbeats_due_at(&self) -> Option<Instant> {
         Some(self.quick_asked_at? + self.if_slow()?)
     }
 }
 
 /// When word from a line is due.
 struct Vigil<'a> {
-    line: &'a Arc<Line>,
+    line: &'a Arc<Connection>,
     beat: Duration,
     rest: Duration,
     /// When the next beat is missed, if nothing comes first.
     due_at: Instant,
-    /// When the next resting pulse is overdue.
-    pulse_due_at: Instant,
+    /// When the next resting heartbeat is overdue.
+    heartbeat_due_at: Instant,
     missed_beats: u32,
-    /// Whether `due_at` is when an answer is due, ahead of the next pulse.
+    /// Whether `due_at` is when an answer is due, ahead of the next heartbeat.
     is_timing_answer: bool,
-    /// The term and the time of the last pulse that was passed on.
+    /// The term and the time of the last heartbeat that was passed on.
     latest: (u64, LogTime),
-    /// How many more pulses should be quick because an answer is late.
-    quick_pulses: u32,
+    /// How many more heartbeats should be quick because an answer is late.
+    quick_heartbeats: u32,
     timekeeping: Timekeeping,
 }
 
@@ -220,8 +223,8 @@ struct Vigil<'a> {
 struct Timekeeping {
     rest: Duration,
     window: Duration,
-    /// A time that the client knew at least a rest ago. A later one would count against pulses that
-    /// this process has only been too busy to read.
+    /// A time that the client knew at least a rest ago. A later one would count against heartbeats
+    /// that this process has only been too busy to read.
     known: LogTime,
     /// What it knew at some moment since.
     sample: (Instant, LogTime),
@@ -233,7 +236,7 @@ struct Timekeeping {
 }
 
 impl Timekeeping {
-    fn new(settings: &Settings) -> Self {
+    fn new(settings: &GameParams) -> Self {
         let window = Duration::from_millis(settings.response_window_ms).min(SLOWEST_GLANCE);
         let (rest, start) = (Pace::Resting.period(settings), (Instant::now(), LogTime(0)));
         let known = LogTime(0);
@@ -241,7 +244,7 @@ impl Timekeeping {
     }
 
     /// How far the replica is behind, at least.
-    fn handle_pulse(&mut self, pulse: Pulse, router: &Router) -> u64 {
+    fn handle_heartbeat(&mut self, heartbeat: Heartbeat, router: &Router) -> u64 {
         let (now, era) = (Instant::now(), router.era());
         if std::mem::replace(&mut self.era, era) != era {
             self.sample.1 = LogTime(0);
@@ -250,19 +253,19 @@ impl Timekeeping {
         if now - self.sample.0 >= self.rest {
             self.known = std::mem::replace(&mut self.sample, (now, router.now())).1;
         }
-        if pulse.now != self.told.1 {
-            self.told = (now, pulse.now);
+        if heartbeat.now != self.told.1 {
+            self.told = (now, heartbeat.now);
             self.glance_after = self.window;
         } else if now - self.told.0 >= self.glance_after {
             self.glance_after += self.glance_after.min(SLOWEST_GLANCE);
             router.want_glance();
         }
-        self.known.since(pulse.now)
+        self.known.since(heartbeat.now)
     }
 }
 
 impl<'a> Vigil<'a> {
-    fn new(line: &'a Arc<Line>, settings: &Settings) -> Self {
+    fn new(line: &'a Arc<Connection>, settings: &GameParams) -> Self {
         let (beat, rest) = (beat(settings), Pace::Resting.period(settings));
         let due_at = Instant::now() + beat;
         Self {
@@ -270,38 +273,43 @@ impl<'a> Vigil<'a> {
             beat,
             rest,
             due_at,
-            pulse_due_at: due_at,
+            heartbeat_due_at: due_at,
             missed_beats: 0,
             is_timing_answer: false,
             latest: (0, LogTime(0)),
-            quick_pulses: 0,
+            quick_heartbeats: 0,
             timekeeping: Timekeeping::new(settings),
         }
     }
 
     fn pace(&self) -> Pace {
-        if self.quick_pulses > 0 || self.line.keeps_time() { Pace::Quick } else { Pace::Resting }
+        if self.quick_heartbeats > 0 || self.line.keeps_time() {
+            Pace::Quick
+        } else {
+            Pace::Resting
+        }
     }
 
-    fn handle_pulse(&mut self, pulse: Pulse, grace: Duration, router: &Router) {
+    fn handle_heartbeat(&mut self, heartbeat: Heartbeat, grace: Duration, router: &Router) {
         // The two streams may overtake each other.
-        let is_overtaken = self.pace() == Pace::Quick && (pulse.term, pulse.now) < self.latest;
-        if !is_overtaken || pulse.leader.is_none() {
-            self.latest = (pulse.term, pulse.now);
-            let behind_ms = self.timekeeping.handle_pulse(pulse, router);
-            let lag_ms = pulse.lag_ms.max(behind_ms.saturating_sub(grace.as_millis() as u64));
-            router.handle_pulse(self.line, Pulse { lag_ms, ..pulse });
+        let is_overtaken =
+            self.pace() == Pace::Quick && (heartbeat.term, heartbeat.now) < self.latest;
+        if !is_overtaken || heartbeat.leader.is_none() {
+            self.latest = (heartbeat.term, heartbeat.now);
+            let behind_ms = self.timekeeping.handle_heartbeat(heartbeat, router);
+            let lag_ms = heartbeat.lag_ms.max(behind_ms.saturating_sub(grace.as_millis() as u64));
+            router.handle_heartbeat(self.line, Heartbeat { lag_ms, ..heartbeat });
         }
-        let is_late = self.quick_pulses > 0 && self.line.is_awaited();
-        self.quick_pulses = if is_late { self.quick_pulses - 1 } else { 0 };
-        if is_late && self.quick_pulses == 0 {
+        let is_late = self.quick_heartbeats > 0 && self.line.is_awaited();
+        self.quick_heartbeats = if is_late { self.quick_heartbeats - 1 } else { 0 };
+        if is_late && self.quick_heartbeats == 0 {
             self.line.note_wait(self.rest);
         }
-        // A pulse is no answer, and must not put off the moment at which one counts as late.
+        // A heartbeat is no answer, and must not put off the moment at which one counts as late.
         if self.pace() == Pace::Quick || self.missed_beats > 0 || !self.is_timing_answer {
             self.handle_word();
         }
-        if is_late && Duration::from_millis(pulse.lag_ms) > self.beat * 2 / 3 {
+        if is_late && Duration::from_millis(heartbeat.lag_ms) > self.beat * 2 / 3 {
             router.want_witness();
         }
     }
@@ -312,16 +320,16 @@ impl<'a> Vigil<'a> {
         self.due_at = match self.pace() {
             Pace::Quick => Instant::now() + self.beat,
             Pace::Resting if self.line.is_awaited() => self.answer_due_at(),
-            Pace::Resting => self.pulse_due_at,
+            Pace::Resting => self.heartbeat_due_at,
         };
     }
 
     /// The line has come to be waited for, or to keep time.
     fn handle_need(&mut self) {
-        if self.missed_beats == 0 && self.quick_pulses == 0 {
+        if self.missed_beats == 0 && self.quick_heartbeats == 0 {
             self.due_at = match self.pace() {
                 Pace::Quick => self.due_at.min(Instant::now() + self.beat),
-                Pace::Resting => self.answer_due_at().min(self.pulse_due_at + self.beat),
+                Pace::Resting => self.answer_due_at().min(self.heartbeat_due_at + self.beat),
             };
         }
     }
@@ -329,21 +337,21 @@ impl<'a> Vigil<'a> {
     fn answer_due_at(&mut self) -> Instant {
         let patience = self.beat.max(2 * self.line.last_wait());
         self.is_timing_answer = patience < self.rest;
-        if self.is_timing_answer { Instant::now() + patience } else { self.pulse_due_at }
+        if self.is_timing_answer { Instant::now() + patience } else { self.heartbeat_due_at }
     }
 
     /// Gives the number of beats that have been missed.
     fn handle_timer(&mut self) -> u32 {
         let is_awaited = self.line.is_awaited();
         self.is_timing_answer = false;
-        if is_awaited || self.pace() == Pace::Quick || Instant::now() >= self.pulse_due_at {
+        if is_awaited || self.pace() == Pace::Quick || Instant::now() >= self.heartbeat_due_at {
             self.missed_beats += 1;
             self.due_at = Instant::now() + self.beat;
         } else {
-            self.due_at = self.pulse_due_at;
+            self.due_at = self.heartbeat_due_at;
         }
-        if is_awaited && self.quick_pulses == 0 {
-            self.quick_pulses = QUICK_PULSES;
+        if is_awaited && self.quick_heartbeats == 0 {
+            self.quick_heartbeats = QUICK_HEARTBEATS;
         }
         self.missed_beats
     }

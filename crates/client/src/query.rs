@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, LogTime, Manifest, Overview,
-    Page, PartyKey, PurchaseView, Query, Receipt, Reply, Scope, Signed, Staffing, Story,
-    Transcript,
+    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LogTime, Manifest,
+    Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply, Scope, Signed,
+    Staffing, Transcript,
 };
 use tollgate_wire::ReplicaId;
 
-use crate::detours::Work;
-use crate::landmarks::Landmark;
-use crate::line::Line;
+use crate::connection::Connection;
+use crate::hedging::Work;
+use crate::rollback_check::Landmark;
 use crate::routes::Route;
 use crate::{Client, RETRY_PAUSE};
 
@@ -21,7 +21,8 @@ use crate::{Client, RETRY_PAUSE};
 const NAMED_ANSWERS: usize = 1024;
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
-/// On a slow link it gets more: four round trips for a connection, a first pulse and the query, and two to spare.
+/// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
+/// and two to spare.
 const THIRD_WORD_TRIPS: u32 = 6;
 
 /// Asks until the reply is of the query's kind, which a replica's always is.
@@ -165,7 +166,7 @@ impl Client {
         &self,
         barred: &[ReplicaId],
         query: Query,
-    ) -> (Arc<Line>, Reply) {
+    ) -> (Arc<Connection>, Reply) {
         let read = self.0.backlog.enter();
         let _place = self.0.turns.place().await;
         let (router, query) = (&self.0.router, &query);
@@ -186,7 +187,7 @@ impl Client {
         }
     }
 
-    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(Arc<Line>, Reply)> {
+    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(Arc<Connection>, Reply)> {
         let mut asking = route.line.judge.query(query.clone());
         let reply = match self.0.router.while_good(route, &mut asking).await {
             Some(reply) => reply,
@@ -207,7 +208,7 @@ impl Client {
     }
 
     /// The same, and the line that it came on.
-    pub(crate) async fn overview_with_line(&self) -> (Arc<Line>, Overview) {
+    pub(crate) async fn overview_with_line(&self) -> (Arc<Connection>, Overview) {
         loop {
             if let (line, Reply::Overview(overview)) =
                 self.query_apart_from(&[], Query::Overview).await
@@ -266,8 +267,8 @@ impl Client {
     }
 
     /// One game, round by round.
-    pub async fn story(&self, answer: AnswerNo, challenger: PartyKey) -> Option<Story> {
-        ask!(self, Query::Story { answer, challenger } => Story)
+    pub async fn story(&self, answer: AnswerNo, challenger: PartyKey) -> Option<GameHistory> {
+        ask!(self, Query::GameHistory { answer, challenger } => GameHistory)
     }
 
     /// One page of the transcripts that have not been pruned.
@@ -286,12 +287,12 @@ impl Client {
     }
 
     /// Where all of a party's open games in `scope` stand.
-    pub async fn duties(&self, party: PartyKey, scope: Scope) -> Vec<Duty> {
-        all_pages(scope, |scope| self.duty_page(party, scope)).await
+    pub async fn pending_moves(&self, party: PartyKey, scope: Scope) -> Vec<PendingMove> {
+        all_pages(scope, |scope| self.pending_move_page(party, scope)).await
     }
 
-    async fn duty_page(&self, party: PartyKey, scope: Scope) -> Page<Duty> {
-        ask!(self, Query::Duties { party, scope: scope.clone() } => Duties)
+    async fn pending_move_page(&self, party: PartyKey, scope: Scope) -> Page<PendingMove> {
+        ask!(self, Query::PendingMoves { party, scope: scope.clone() } => PendingMoves)
     }
 }
 

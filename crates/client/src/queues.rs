@@ -1,13 +1,14 @@
-//! When one party's acts are sent, and how many together.
+//! When one party's transactions are sent, and how many together.
 //!
-//! There is no timer. An act that finds its lane idle goes at once; those that come while it is in
-//! flight gather behind it. The more batches are in flight, the fuller the next must be to join them.
-//! Batches therefore grow exactly as the judge slows down, which is when its time for signatures
-//! matters. A slow link is no slow judge, so there a batch of moves or challenges is counted as finished early.
+//! There is no timer. A transaction that finds its lane idle goes at once; those that come while it
+//! is in flight gather behind it. The more batches are in flight, the fuller the next must be to
+//! join them. Batches therefore grow exactly as the judge slows down, which is when its time for
+//! signatures matters. A slow link is no slow judge, so there a batch of moves or challenges is
+//! counted as finished early.
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{Batch, Lane, MAX_ACT_BYTES};
+use tollgate_protocol::{Batch, MAX_TRANSACTION_BYTES, TrafficClass};
 
 /// For each batch that is in flight, the next waits for this much more.
 const GATHERED: usize = Batch::ROOM / 8;
@@ -19,7 +20,7 @@ pub(crate) struct Queued<T> {
 }
 
 pub(crate) struct Queues<T> {
-    lanes: [Queue<T>; Lane::ALL.len()],
+    lanes: [Queue<T>; TrafficClass::ALL.len()],
 }
 
 struct Queue<T> {
@@ -27,14 +28,14 @@ struct Queue<T> {
     waiting_room: usize,
     /// Batches that have been started and not yet finished.
     in_flight: usize,
-    /// Whether one of them is waiting for credit, and has yet to take its acts.
+    /// Whether one of them is waiting for credit, and has yet to take its transactions.
     is_loading: bool,
 }
 
 impl<T> Queue<T> {
-    fn is_ready(&self, lane: Lane) -> bool {
+    fn is_ready(&self, lane: TrafficClass) -> bool {
         // A user waits for each claim, and its order's signature must be checked anyway.
-        let wanted = if lane == Lane::Claims { 0 } else { self.in_flight * GATHERED };
+        let wanted = if lane == TrafficClass::Claims { 0 } else { self.in_flight * GATHERED };
         !self.is_loading && self.waiting_room >= wanted.clamp(1, Batch::ROOM)
     }
 }
@@ -46,51 +47,57 @@ impl<T> Queues<T> {
         Self { lanes: std::array::from_fn(queue) }
     }
 
-    pub(crate) fn push(&mut self, lane: Lane, act: Queued<T>) {
+    pub(crate) fn push(&mut self, lane: TrafficClass, transaction: Queued<T>) {
         let queue = &mut self.lanes[lane as usize];
-        queue.waiting_room += act.room;
-        queue.waiting.push_back(act);
+        queue.waiting_room += transaction.room;
+        queue.waiting.push_back(transaction);
     }
 
-    /// Puts acts that must be sent again ahead of those that have not been sent at all.
-    pub(crate) fn put_back(&mut self, lane: Lane, acts: Vec<Queued<T>>) {
+    /// Puts transactions that must be sent again ahead of those that have not been sent at all.
+    pub(crate) fn put_back(&mut self, lane: TrafficClass, transactions: Vec<Queued<T>>) {
         let queue = &mut self.lanes[lane as usize];
-        for act in acts.into_iter().rev() {
-            queue.waiting_room += act.room;
-            queue.waiting.push_front(act);
+        for transaction in transactions.into_iter().rev() {
+            queue.waiting_room += transaction.room;
+            queue.waiting.push_front(transaction);
         }
     }
 
     /// A lane in which a batch should start now. It must [`load`](Self::load), and then
     /// [`finish`](Self::finish).
-    pub(crate) fn start(&mut self) -> Option<Lane> {
-        let lane = Lane::ALL.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
+    pub(crate) fn start(&mut self) -> Option<TrafficClass> {
+        let lane =
+            TrafficClass::ALL.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
         let queue = &mut self.lanes[lane as usize];
         queue.in_flight += 1;
         queue.is_loading = true;
         Some(lane)
     }
 
-    /// As many acts as fit in a batch; or one that is too large, for the judge to refuse.
-    pub(crate) fn load(&mut self, lane: Lane) -> Vec<Queued<T>> {
+    /// As many transactions as fit in a batch; or one that is too large, for the judge to refuse.
+    pub(crate) fn load(&mut self, lane: TrafficClass) -> Vec<Queued<T>> {
         let queue = &mut self.lanes[lane as usize];
         let mut taken = 0;
-        let fitting = queue.waiting.iter().take_while(|act| {
-            let room = if act.room > MAX_ACT_BYTES { Batch::ROOM } else { act.room };
+        let fitting = queue.waiting.iter().take_while(|transaction| {
+            let room = if transaction.room > MAX_TRANSACTION_BYTES {
+                Batch::ROOM
+            } else {
+                transaction.room
+            };
             taken += room;
             taken <= Batch::ROOM
         });
         let count = fitting.count();
         queue.is_loading = false;
-        queue.waiting_room -= queue.waiting.range(..count).map(|act| act.room).sum::<usize>();
-        let acts = queue.waiting.drain(..count).collect();
+        queue.waiting_room -=
+            queue.waiting.range(..count).map(|transaction| transaction.room).sum::<usize>();
+        let transactions = queue.waiting.drain(..count).collect();
         if queue.waiting.is_empty() {
             queue.waiting.shrink_to(0);
         }
-        acts
+        transactions
     }
 
-    pub(crate) fn finish(&mut self, lane: Lane) {
+    pub(crate) fn finish(&mut self, lane: TrafficClass) {
         self.lanes[lane as usize].in_flight -= 1;
     }
 }

@@ -18,7 +18,7 @@ use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{AnswerNo, Event, Overview, Root, Token, Topics, Transcript};
-use tollgate_wire::{Bulletin, Dial, Pace};
+use tollgate_wire::{Dial, EventBatch, Pace};
 
 use crate::{Client, Feed, Landmark, News};
 
@@ -128,14 +128,14 @@ impl Follower {
     async fn follow_mirror(&self) -> Result<std::convert::Infallible, Fault> {
         let subscribing = async {
             let mirror = self.relay.mirror.dial(0).await.ok()?;
-            let mut bulletins = mirror.feed(None, Topics { resting: true, ..claims() });
-            bulletins.next().await.map(|_| bulletins)
+            let mut event_batches = mirror.feed(None, Topics { resting: true, ..claims() });
+            event_batches.next().await.map(|_| event_batches)
         };
-        let bulletins = timeout(self.patience, subscribing).await.ok().flatten();
-        let bulletins = bulletins.ok_or(Fault::Unreachable)?;
+        let event_batches = timeout(self.patience, subscribing).await.ok().flatten();
+        let event_batches = event_batches.ok_or(Fault::Unreachable)?;
         // An honest mirror is never ahead of the judge, so its feed has every claim after these.
         let start = self.client.overview().await;
-        let mut waiting = Unconfirmed::new(bulletins, &start);
+        let mut waiting = Unconfirmed::new(event_batches, &start);
         self.tell(News::Gap { now: start.now }).await;
         let rest = Pace::Resting.period(&self.client.genesis().settings);
         loop {
@@ -170,7 +170,7 @@ fn claims() -> Topics {
 
 /// What a mirror has sent since the last confirmation.
 struct Unconfirmed {
-    bulletins: BoxStream<'static, Bulletin>,
+    event_batches: BoxStream<'static, EventBatch>,
     /// In order, from the first answer that is not confirmed.
     claims: VecDeque<Arc<Transcript>>,
     bytes: usize,
@@ -180,20 +180,20 @@ struct Unconfirmed {
 }
 
 impl Unconfirmed {
-    fn new(bulletins: BoxStream<'static, Bulletin>, start: &Overview) -> Self {
+    fn new(event_batches: BoxStream<'static, EventBatch>, start: &Overview) -> Self {
         let (confirmed, hash) = (start.counts.claimed, start.claims_hash);
-        Self { bulletins, claims: VecDeque::new(), bytes: 0, confirmed, hash }
+        Self { event_batches, claims: VecDeque::new(), bytes: 0, confirmed, hash }
     }
 
     fn next(&self) -> AnswerNo {
         AnswerNo(self.confirmed + self.claims.len() as u64)
     }
 
-    /// Takes in one bulletin. If the future is dropped, none is lost.
+    /// Takes in one event batch. If the future is dropped, none is lost.
     async fn read(&mut self) -> Result<(), Fault> {
         // A mirror that always has something to say must not keep the timers from running.
         tokio::task::coop::consume_budget().await;
-        for event in self.bulletins.next().await.ok_or(Fault::Unreachable)?.events {
+        for event in self.event_batches.next().await.ok_or(Fault::Unreachable)?.events {
             let Event::Claimed(claim) = event else { continue };
             if claim.answer > self.next() {
                 return Err(Fault::Omission);

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use tollgate_protocol::{Lane, LogTime, Settings};
-use tollgate_wire::{Cursor, Pace, Position, Pulse, ReplicaId};
+use tollgate_protocol::{GameParams, LogTime, TrafficClass};
+use tollgate_wire::{Cursor, Heartbeat, Pace, Position, ReplicaId};
 
-use crate::detours::Detours;
+use crate::connection::{Awaited, Connection};
 use crate::epoch::{Age, Epochs};
-use crate::landmarks::{Landmark, Landmarks};
-use crate::line::{Awaited, Line};
+use crate::hedging::Hedging;
 use crate::lock;
-use crate::plan::{self, BUSY_REQUESTS, Look, Needs};
+use crate::pool::{self, BUSY_REQUESTS, Look, Needs};
+use crate::rollback_check::{Landmark, Landmarks};
 use crate::survey::{Standing, Survey};
 
 /// How long a replica that has been late with work is used only if no other can be.
@@ -30,15 +30,15 @@ pub(crate) enum Prefer {
     Follower,
 }
 
-impl From<Lane> for Prefer {
-    fn from(lane: Lane) -> Self {
+impl From<TrafficClass> for Prefer {
+    fn from(lane: TrafficClass) -> Self {
         if lane.is_timed() { Self::Leader } else { Self::Follower }
     }
 }
 
 /// A replica that was good in some term, and is waited for.
 pub(crate) struct Route {
-    pub(crate) line: Arc<Line>,
+    pub(crate) line: Arc<Connection>,
     pub(crate) term: u64,
     /// Spares go to shunned replicas too.
     is_spare: bool,
@@ -59,21 +59,21 @@ impl Drop for Wanted<'_> {
 struct Routes {
     era: u64,
     term: u64,
-    leader: Option<Arc<Line>>,
+    leader: Option<Arc<Connection>>,
     /// The best first: those that are not in doubt, in this client's order of preference.
-    followers: Vec<Arc<Line>>,
+    followers: Vec<Arc<Connection>>,
     /// Those that would be among the above, had they not been late with work.
-    shunned: Vec<Arc<Line>>,
+    shunned: Vec<Arc<Connection>>,
 }
 
 impl Routes {
-    fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
+    fn lines(&self) -> impl Iterator<Item = &Arc<Connection>> {
         self.followers.iter().chain(&self.leader)
     }
 
     /// With no way to the leader, moves keep to one follower. Each line has credit of its own, so
     /// by way of them all a party would pile four times its share on a new leader.
-    fn choose(&self, prefer: Prefer, turn: u64) -> Option<&Arc<Line>> {
+    fn choose(&self, prefer: Prefer, turn: u64) -> Option<&Arc<Connection>> {
         match prefer {
             Prefer::Leader => self.leader.as_ref().or(self.followers.first()),
             Prefer::Follower => self.lines().nth(turn as usize % self.followers.len().max(1)),
@@ -100,8 +100,8 @@ pub(crate) struct Router {
     pub(crate) wants_all: AtomicBool,
     /// Whether requests go to each follower in turn, and not to the best.
     pub(crate) is_spreading: AtomicBool,
-    pub(crate) detours: Detours,
-    settings: Settings,
+    pub(crate) detours: Hedging,
+    settings: GameParams,
     /// Whether the judge has left the epoch that the client keeps to. Nothing is routed after that.
     is_outlived: watch::Sender<bool>,
     /// Changes when a landmark may have come into doubt.
@@ -114,7 +114,7 @@ struct Known {
     keeps_to_epoch: bool,
     landmarks: Landmarks,
     /// These three are by replica.
-    lines: Vec<Option<Arc<Line>>>,
+    lines: Vec<Option<Arc<Connection>>>,
     shunned_until: Vec<Option<Instant>>,
     spares: Vec<usize>,
 }
@@ -126,7 +126,7 @@ impl Known {
 }
 
 impl Router {
-    pub(crate) fn new(replicas: u64, settings: Settings, seed: u64) -> Self {
+    pub(crate) fn new(replicas: u64, settings: GameParams, seed: u64) -> Self {
         let known = Known {
             survey: Survey::new(replicas, settings),
             epochs: Epochs::new(replicas, &settings),
@@ -141,7 +141,7 @@ impl Router {
             pace: watch::Sender::new(Pace::Resting),
             routes: watch::Sender::default(),
             known: known.into(),
-            order: plan::order(replicas, seed),
+            order: pool::order(replicas, seed),
             changed: Notify::new(),
             requests: 0.into(),
             trip_ms: 0.into(),
@@ -150,7 +150,7 @@ impl Router {
             wants_glance: false.into(),
             wants_all: false.into(),
             is_spreading: false.into(),
-            detours: Detours::new(replicas, &settings),
+            detours: Hedging::new(replicas, &settings),
             settings,
             is_outlived: watch::Sender::default(),
             doubts: watch::Sender::default(),
@@ -192,7 +192,7 @@ impl Router {
     }
 
     /// Takes the last claim in a message from `line`, before anybody else hears of it.
-    pub(crate) fn handle_claim(&self, line: &Line, landmark: Option<Landmark>) {
+    pub(crate) fn handle_claim(&self, line: &Connection, landmark: Option<Landmark>) {
         let Some(landmark) = landmark else { return };
         let mut known = lock(&self.known);
         if known.keeps_to_epoch && line.is_closed() {
@@ -227,7 +227,7 @@ impl Router {
         lock(&self.known).landmarks.handle_borne_out(landmark);
     }
 
-    /// The judge has lost something that the client was told, though no pulse has shown it.
+    /// The judge has lost something that the client was told, though no heartbeat has shown it.
     pub(crate) fn handle_undoing(&self) {
         let known = lock(&self.known);
         if known.keeps_to_epoch {
@@ -237,7 +237,7 @@ impl Router {
     }
 
     /// Takes the time from a feed that began in `era`, and says whether that is still the judge's.
-    pub(crate) fn handle_bulletin(
+    pub(crate) fn handle_event_batch(
         &self,
         replica: ReplicaId,
         cursor: Cursor,
@@ -267,12 +267,12 @@ impl Router {
         clock
     }
 
-    pub(crate) fn handle_pulse(&self, line: &Arc<Line>, pulse: Pulse) {
+    pub(crate) fn handle_heartbeat(&self, line: &Arc<Connection>, heartbeat: Heartbeat) {
         let mut known = lock(&self.known);
-        let pulse = match known.epochs.handle_pulse(line.replica, pulse) {
-            Age::Current => pulse,
+        let heartbeat = match known.epochs.handle_heartbeat(line.replica, heartbeat) {
+            Age::Current => heartbeat,
             Age::Foreign => {
-                Pulse { term: 0, leader: None, now: LogTime(0), lag_ms: 0, history: None }
+                Heartbeat { term: 0, leader: None, now: LogTime(0), lag_ms: 0, history: None }
             }
             Age::New => {
                 known.survey = Survey::new(known.lines.len() as u64, self.settings);
@@ -280,14 +280,14 @@ impl Router {
                 if known.keeps_to_epoch {
                     self.is_outlived.send_replace(true);
                 } else {
-                    self.clock.send_replace(pulse.now);
+                    self.clock.send_replace(heartbeat.now);
                 }
                 // Its lag was reckoned by the old clock.
-                Pulse { lag_ms: 0, ..pulse }
+                Heartbeat { lag_ms: 0, ..heartbeat }
             }
         };
-        self.handle_time(pulse.now);
-        known.survey.handle_pulse(line.replica, pulse, line.is_awaited());
+        self.handle_time(heartbeat.now);
+        known.survey.handle_heartbeat(line.replica, heartbeat, line.is_awaited());
         known.lines[line.replica as usize] = Some(line.clone());
         self.publish(&known);
     }
@@ -383,7 +383,7 @@ impl Router {
     pub(crate) fn look(&self) -> (Vec<Option<Look>>, Needs) {
         let known = &*lock(&self.known);
         let Known { survey, lines, .. } = known;
-        let look = |line: &Arc<Line>| Look {
+        let look = |line: &Arc<Connection>| Look {
             is_good: survey.is_good(line.replica),
             is_in_doubt: survey.is_in_doubt(line.replica) || known.is_shunned(line.replica),
             is_awaited: line.is_awaited(),
@@ -413,7 +413,7 @@ impl Router {
     }
 
     /// Waits until there is a good replica, and gives the best, with its [era](Epochs::era).
-    pub(crate) async fn best(&self) -> (Arc<Line>, u64) {
+    pub(crate) async fn best(&self) -> (Arc<Connection>, u64) {
         self.wait_for(|routes| Some((routes.lines().next()?.clone(), routes.era))).await
     }
 
@@ -490,15 +490,15 @@ impl Router {
     }
 
     /// Waits until another line would serve a feed better than `line`: that is not good, or it leads.
-    pub(crate) async fn bettered(&self, line: &Arc<Line>) {
+    pub(crate) async fn bettered(&self, line: &Arc<Connection>) {
         self.wait_for(|routes| Self::betters(routes, line).then_some(())).await;
     }
 
-    pub(crate) fn is_bettered(&self, line: &Arc<Line>) -> bool {
+    pub(crate) fn is_bettered(&self, line: &Arc<Connection>) -> bool {
         Self::betters(&self.routes.borrow(), line)
     }
 
-    fn betters(routes: &Routes, line: &Arc<Line>) -> bool {
+    fn betters(routes: &Routes, line: &Arc<Connection>) -> bool {
         routes.lines().next().is_some_and(|best| best != line) && !routes.followers.contains(line)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tollgate_protocol::Lane;
+use tollgate_protocol::TrafficClass;
 
 /// What a client has sent since it was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -11,12 +11,12 @@ pub struct Stats {
     pub batches: u64,
     /// Those that were given up on and sent again, because of a failover.
     pub unanswered: u64,
-    busy: [u64; Lane::ALL.len()],
+    busy: [u64; TrafficClass::ALL.len()],
 }
 
 impl Stats {
-    /// How often an act in `lane` was refused as busy, and then tried again.
-    pub fn busy(&self, lane: Lane) -> u64 {
+    /// How often a transaction in `lane` was refused as busy, and then tried again.
+    pub fn busy(&self, lane: TrafficClass) -> u64 {
         self.busy[lane as usize]
     }
 }
@@ -25,7 +25,7 @@ impl Stats {
 pub(crate) struct Counters {
     batches: AtomicU64,
     unanswered: AtomicU64,
-    busy: [AtomicU64; Lane::ALL.len()],
+    busy: [AtomicU64; TrafficClass::ALL.len()],
 }
 
 impl Counters {
@@ -37,8 +37,8 @@ impl Counters {
         self.unanswered.fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn count_busy(&self, lane: Lane, acts: usize) {
-        self.busy[lane as usize].fetch_add(acts as u64, Relaxed);
+    pub(crate) fn count_busy(&self, lane: TrafficClass, transactions: usize) {
+        self.busy[lane as usize].fetch_add(transactions as u64, Relaxed);
     }
 
     pub(crate) fn read(&self) -> Stats {

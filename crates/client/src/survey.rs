@@ -6,8 +6,8 @@
 //! evidence, so nobody fails over and adds retries to the load; and since deadlines are in log time
 //! too, nothing is lost by waiting.
 
-use tollgate_protocol::Settings;
-use tollgate_wire::{Pulse, ReplicaId};
+use tollgate_protocol::GameParams;
+use tollgate_wire::{Heartbeat, ReplicaId};
 
 /// How one replica looks to a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub enum Standing {
 }
 
 pub(crate) struct Survey {
-    settings: Settings,
+    settings: GameParams,
     /// The highest term in which any replica has named a leader.
     term: u64,
     leader: Option<ReplicaId>,
@@ -34,30 +34,35 @@ pub(crate) struct Survey {
 
 #[derive(Clone, Copy)]
 struct Heard {
-    pulse: Pulse,
+    heartbeat: Heartbeat,
     is_in_doubt: bool,
 }
 
 impl Survey {
-    pub(crate) fn new(replicas: u64, settings: Settings) -> Self {
+    pub(crate) fn new(replicas: u64, settings: GameParams) -> Self {
         Self { settings, term: 0, leader: None, replicas: vec![None; replicas as usize] }
     }
 
     /// A replica that nobody is waiting for may lag by a rest more, so that a short spell of load
     /// does not send all its idle parties to the others.
-    pub(crate) fn handle_pulse(&mut self, replica: ReplicaId, pulse: Pulse, is_awaited: bool) {
+    pub(crate) fn handle_heartbeat(
+        &mut self,
+        replica: ReplicaId,
+        heartbeat: Heartbeat,
+        is_awaited: bool,
+    ) {
         let slot = &mut self.replicas[replica as usize];
         let tolerated_ms = self.settings.tolerated_lag_ms();
         let limit_ms = match slot {
             // Coming back takes more than staying, so a replica on the edge does not flap.
             Some(Heard { is_in_doubt: true, .. }) | None => tolerated_ms * 3 / 4,
-            Some(_) if pulse.leader.is_none() => tolerated_ms * 3 / 4,
+            Some(_) if heartbeat.leader.is_none() => tolerated_ms * 3 / 4,
             Some(_) if is_awaited => tolerated_ms,
             Some(_) => tolerated_ms + self.settings.rest_ms(),
         };
-        *slot = Some(Heard { pulse, is_in_doubt: pulse.lag_ms > limit_ms });
-        if pulse.leader.is_some() && pulse.term >= self.term {
-            (self.term, self.leader) = (pulse.term, pulse.leader);
+        *slot = Some(Heard { heartbeat, is_in_doubt: heartbeat.lag_ms > limit_ms });
+        if heartbeat.leader.is_some() && heartbeat.term >= self.term {
+            (self.term, self.leader) = (heartbeat.term, heartbeat.leader);
         }
     }
 
@@ -73,27 +78,31 @@ impl Survey {
     /// is in doubt too once that leader has said that it no longer leads.
     pub(crate) fn is_in_doubt(&self, replica: ReplicaId) -> bool {
         let leader = self.leader.and_then(|leader| *self.replicas.get(leader as usize)?);
-        let has_resigned =
-            leader.is_some_and(|it| it.pulse.term >= self.term && it.pulse.leader.is_none());
-        self.replicas[replica as usize].is_some_and(|Heard { pulse, is_in_doubt }| {
-            is_in_doubt || (has_resigned && pulse.leader.is_some())
+        let has_resigned = leader
+            .is_some_and(|it| it.heartbeat.term >= self.term && it.heartbeat.leader.is_none());
+        self.replicas[replica as usize].is_some_and(|Heard { heartbeat, is_in_doubt }| {
+            is_in_doubt || (has_resigned && heartbeat.leader.is_some())
         })
     }
 
     pub(crate) fn is_good(&self, replica: ReplicaId) -> bool {
-        let is_passed = |pulse: Pulse| {
+        let is_passed = |heartbeat: Heartbeat| {
             let mut sound = self.replicas.iter().flatten().filter(|other| !other.is_in_doubt);
-            sound.any(|it| it.pulse.now.since(pulse.now) > self.settings.tolerated_lag_ms() / 2)
+            sound.any(|it| {
+                it.heartbeat.now.since(heartbeat.now) > self.settings.tolerated_lag_ms() / 2
+            })
         };
-        self.replicas[replica as usize].is_some_and(|Heard { pulse, is_in_doubt }| {
-            pulse.leader.is_some() && pulse.term == self.term && !(is_in_doubt && is_passed(pulse))
+        self.replicas[replica as usize].is_some_and(|Heard { heartbeat, is_in_doubt }| {
+            heartbeat.leader.is_some()
+                && heartbeat.term == self.term
+                && !(is_in_doubt && is_passed(heartbeat))
         })
     }
 
     pub(crate) fn standings(&self) -> Vec<Standing> {
         let standing = |(replica, heard): (ReplicaId, &Option<Heard>)| match heard {
             None => Standing::Unreachable,
-            Some(heard) if heard.pulse.leader.is_none() => Standing::Waiting,
+            Some(heard) if heard.heartbeat.leader.is_none() => Standing::Waiting,
             Some(_) if !self.is_good(replica) => Standing::Behind,
             Some(_) if self.leader == Some(replica) => Standing::Leader,
             Some(_) => Standing::Follower,
@@ -116,39 +125,39 @@ mod tests {
 
     use super::*;
 
-    fn pulse(now_ms: u64, lag_ms: u64) -> Pulse {
-        Pulse { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms, history: None }
+    fn heartbeat(now_ms: u64, lag_ms: u64) -> Heartbeat {
+        Heartbeat { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms, history: None }
     }
 
     #[test]
-    fn a_replica_is_not_blamed_for_pulses_that_this_process_has_been_too_busy_to_read() {
-        let mut survey = Survey::new(2, Settings::default());
-        survey.handle_pulse(1, pulse(0, 0), true);
-        survey.handle_pulse(0, pulse(5000, 0), true);
+    fn a_replica_is_not_blamed_for_heartbeats_that_this_process_has_been_too_busy_to_read() {
+        let mut survey = Survey::new(2, GameParams::default());
+        survey.handle_heartbeat(1, heartbeat(0, 0), true);
+        survey.handle_heartbeat(0, heartbeat(5000, 0), true);
         assert!(survey.is_good(1));
         survey.handle_silence(1);
         assert!(!survey.is_good(1));
-        survey.handle_pulse(1, pulse(5000, 0), true);
+        survey.handle_heartbeat(1, heartbeat(5000, 0), true);
         assert!(survey.is_good(1));
     }
 
     #[test]
     fn a_follower_is_in_doubt_while_the_leader_that_it_names_says_that_it_does_not_lead() {
-        let mut survey = Survey::new(2, Settings::default());
-        survey.handle_pulse(0, Pulse { leader: None, ..pulse(0, 0) }, true);
-        survey.handle_pulse(1, pulse(0, 0), true);
+        let mut survey = Survey::new(2, GameParams::default());
+        survey.handle_heartbeat(0, Heartbeat { leader: None, ..heartbeat(0, 0) }, true);
+        survey.handle_heartbeat(1, heartbeat(0, 0), true);
         assert!(survey.is_good(1) && survey.is_in_doubt(1));
-        survey.handle_pulse(0, pulse(0, 0), true);
+        survey.handle_heartbeat(0, heartbeat(0, 0), true);
         assert!(!survey.is_in_doubt(1));
     }
 
     #[test]
     fn a_replica_that_lags_is_left_only_for_one_that_does_not() {
-        let mut survey = Survey::new(3, Settings::default());
-        survey.handle_pulse(1, pulse(0, 5000), false);
-        survey.handle_pulse(2, pulse(2000, 3000), false);
+        let mut survey = Survey::new(3, GameParams::default());
+        survey.handle_heartbeat(1, heartbeat(0, 5000), false);
+        survey.handle_heartbeat(2, heartbeat(2000, 3000), false);
         assert!(survey.is_good(1) && survey.is_in_doubt(1));
-        survey.handle_pulse(0, pulse(5000, 0), false);
+        survey.handle_heartbeat(0, heartbeat(5000, 0), false);
         assert!(!survey.is_good(1) && !survey.is_good(2));
     }
 }

@@ -4,33 +4,33 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tollgate_client::{Client, Unraised};
 use tollgate_judge::LocalJudge;
-use tollgate_protocol::{Batch, Credits, PartyKey, Refusal, Settings, Terms, Total};
+use tollgate_protocol::{Batch, Credits, Economics, GameParams, PartyKey, Refusal, Total};
 use tollgate_wire::{MAX_REQUEST_BYTES, new_identity};
 
 async fn judge() -> (LocalJudge, Client, tempfile::TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    let judge = LocalJudge::start(dir.path(), Settings::default(), Terms::default()).unwrap();
+    let judge = LocalJudge::start(dir.path(), GameParams::default(), Economics::default()).unwrap();
     let client = Client::connect(judge.cluster());
     client.ready().await;
     (judge, client, dir)
 }
 
 #[tokio::test]
-async fn every_act_takes_effect_once_though_two_leaders_die_under_them() {
-    const ACTS: u32 = 60_000;
+async fn every_transaction_takes_effect_once_though_two_leaders_die_under_them() {
+    const TRANSACTIONS: u32 = 60_000;
     let (mut judge, client, _dir) = judge().await;
     let operator = client.party(judge.operator().clone());
     let key = |index: u32| PartyKey(std::array::from_fn(|at| index.to_le_bytes()[at % 4]));
     let mut issues: FuturesUnordered<_> =
-        (0..ACTS).map(|it| operator.issue(key(it), Credits(1))).collect();
+        (0..TRANSACTIONS).map(|it| operator.issue(key(it), Credits(1))).collect();
     while let Some(issued) = issues.next().await {
         issued.unwrap();
-        if [ACTS - 1, ACTS / 2].contains(&(issues.len() as u32)) {
+        if [TRANSACTIONS - 1, TRANSACTIONS / 2].contains(&(issues.len() as u32)) {
             let leader = judge.ready().await;
             judge.stop(leader);
         }
     }
-    assert_eq!(client.overview().await.issued, Credits(ACTS.into()));
+    assert_eq!(client.overview().await.issued, Credits(TRANSACTIONS.into()));
 }
 
 #[tokio::test]

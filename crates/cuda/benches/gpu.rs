@@ -1,6 +1,6 @@
 //! A typical answer on the first GPU: `cargo bench --bench gpu [MODEL]`, by default with `7b-shape`.
 //!
-//! It prints one JSON object, with the keys of `bench/pytorch.py`. Each time is a median, is of the whole
+//! It prints one JSON object, with the keys of `testing/bench/pytorch.py`. Each time is a median, is of the whole
 //! engine, and includes sampling with a nucleus. It fails unless the processor gets the same root.
 
 use std::num::NonZero;
@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde_json::json;
-use tollgate_catalog::Catalog;
 use tollgate_cuda::Cuda;
 use tollgate_model::backend::Backend;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Model, Replay, Run};
+use tollgate_model_import::Catalog;
 use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 
 const PROMPT: usize = 1020;

@@ -16,8 +16,8 @@ use axum::Router;
 use axum::http::Uri;
 use tokio::sync::Semaphore;
 use tollgate_archive::Archive;
-use tollgate_catalog::Tokenizer;
 use tollgate_model::Model;
+use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{PartyKey, Root};
 
 use crate::reruns::Reruns;

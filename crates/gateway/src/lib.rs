@@ -1,8 +1,8 @@
 //! The user's side of a purchase.
 //!
-//! [`buyer`] turns token ids into a checked receipt, and knows nothing of text or HTTP. [`directory`]
-//! chooses its servers. [`openai`] puts the OpenAI API in front of both. All act for the user and
-//! trust no server.
+//! [`buyer`] turns token ids into a checked receipt, and knows nothing of text or HTTP.
+//! [`directory`] chooses its servers. [`openai`] puts the OpenAI API in front of both. All
+//! transaction for the user and trust no server.
 
 pub mod buyer;
 pub mod directory;

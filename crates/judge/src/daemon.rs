@@ -12,13 +12,13 @@ use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
-use crate::backup::refuse_unfinished_restore;
-use crate::door::{Door, PARTIES_ROOM_BYTES};
-use crate::os::{
+use crate::admission::connections::{PARTIES_ROOM_BYTES, PartyPort};
+use crate::host::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_roll,
     report_footprint, serve_peers, touch_program,
 };
-use crate::{Boot, Config, Host, Replica, Stopped, http};
+use crate::recovery::backup::refuse_unfinished_restore;
+use crate::{Boot, Config, Host, Replica, Stopped, api::http};
 
 /// What a daemon is started with.
 #[derive(Clone)]
@@ -197,7 +197,7 @@ fn run(
         wall_clock_s: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()),
         relocation: cluster.relocations.iter().find(|it| it.replica == secrets.replica).cloned(),
     };
-    crate::os::notice_copy(&data, &log, &*host.log).map_err(unusable)?;
+    crate::host::os::notice_copy(&data, &log, &*host.log).map_err(unusable)?;
     let config = Config {
         id: secrets.replica,
         genesis: cluster.genesis.clone(),
@@ -209,9 +209,9 @@ fn run(
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let open_door = async {
-        let door = Door::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
+        let door = PartyPort::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
         replica.halt.spawn(keep_roll(&replica, data.join("attendance")));
-        door.take_attendance();
+        door.take_presence();
         door.open(listeners.parties, lobby.handle())
     };
     parties.block_on(open_door).map_err(misconfigured)?;

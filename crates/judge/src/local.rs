@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tollgate_protocol::{Identity, Query, Settings, Terms};
+use tollgate_protocol::{Economics, GameParams, Identity, Query};
 use tollgate_wire::{Addresses, Cluster, Founding, Judge, REPLICAS, ReplicaSecrets};
 
 use crate::{Config, Daemon, Listeners, Replica, ReplicaId, Role, Setup, Stopped};
@@ -33,15 +33,15 @@ pub struct LocalJudge {
 
 impl LocalJudge {
     /// Founds a cluster, writes its files into `directory` and starts its replicas there.
-    pub fn start(directory: &Path, settings: Settings, terms: Terms) -> io::Result<Self> {
+    pub fn start(directory: &Path, settings: GameParams, terms: Economics) -> io::Result<Self> {
         Self::start_with_retention(directory, settings, terms, Config::LOG_RETENTION_BYTES)
     }
 
     /// The same, with another [`Config::log_retention_bytes`].
     pub fn start_with_retention(
         directory: &Path,
-        settings: Settings,
-        terms: Terms,
+        settings: GameParams,
+        terms: Economics,
         log_retention_bytes: u64,
     ) -> io::Result<Self> {
         let any = || "127.0.0.1:0".to_owned();

@@ -12,30 +12,30 @@ use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
 use tollgate_protocol::{Identity, LogTime, PartyKey, Query, Reply, Topics, encode};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+    Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Submission, Unavailable,
 };
 
-use crate::abdication::Abdication;
-use crate::ceiling::Ceiling;
-use crate::comparison::Comparison;
-use crate::contradiction::Contradictions;
+use crate::admission::{Admission, Session};
+use crate::api::admin_rate_limit::AdminRateLimit;
+use crate::api::heartbeat::Heartbeats;
+use crate::api::publisher::Publisher;
+use crate::consensus::append_validation::AppendValidation;
+use crate::consensus::raft::{self, Leadership, Raft};
+use crate::consensus::reads::{Asker, Reads};
+use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
-use crate::handover::Handover;
 use crate::host::Pool;
-use crate::intake::{Intake, Session};
-use crate::pacing::Pacing;
-use crate::pings::Pings;
-use crate::publisher::Publisher;
-use crate::pulse::Pulses;
-use crate::raft::{self, Leadership, Raft};
-use crate::reads::{Asker, Reads};
-use crate::rejoin::Rejoin;
-use crate::roster::{Fenced, Roster};
+use crate::leadership::fast_election::FastElection;
+use crate::leadership::leader_transfer::LeaderTransfer;
+use crate::leadership::pings::Pings;
+use crate::leadership::step_down::StepDown;
+use crate::recovery::Rejoin;
+use crate::recovery::fencing::{Fenced, Roster};
+use crate::recovery::stall_guard::StallGuard;
+use crate::recovery::undone_entries::UndoneEntries;
 use crate::state::{Command, Machine};
-use crate::takeover::Takeover;
-use crate::vetting::Vetting;
-use crate::waking::Waking;
-use crate::witness::Witness;
+use crate::state_sync::hash_check::HashCheck;
+use crate::state_sync::snapshot_quorum::Witness;
 use crate::{Config, Disk, Host, Peers, Position, Reading, ReplicaId};
 
 /// What a replica is doing.
@@ -94,23 +94,23 @@ pub struct Parts {
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
-    pub(crate) contradictions: Contradictions,
-    pub(crate) ceiling: Arc<Ceiling>,
+    pub(crate) contradictions: UndoneEntries,
+    pub(crate) ceiling: Arc<TermLimit>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
-    pub(crate) waking: Arc<Waking>,
-    pub(crate) intake: Arc<Intake>,
-    pub(crate) comparison: Comparison,
+    pub(crate) stall_guard: Arc<StallGuard>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) comparison: HashCheck,
     pub(crate) witness: Witness,
-    pub(crate) handover: Handover,
+    pub(crate) handover: LeaderTransfer,
     pub(crate) reads: Reads,
-    pub(crate) takeover: Takeover,
+    pub(crate) fast_election: FastElection,
     pub(crate) pings: Arc<Pings>,
     pub(crate) publisher: Arc<Publisher>,
-    pub(crate) vetting: Vetting,
-    pub(crate) pacing: Arc<Pacing>,
-    pulses: Pulses,
-    muffler: raft::Muffler,
+    pub(crate) append_validation: AppendValidation,
+    pub(crate) pacing: Arc<AdminRateLimit>,
+    heartbeats: Heartbeats,
+    block: raft::OutboundBlock,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -129,32 +129,31 @@ impl Replica {
         let (leading, leadership) = watch::channel(Leadership::default());
         let roster = Roster::open(&config, &host, &halt, leadership.clone())?;
         host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
-        let ceiling = Ceiling::put_over(&mut host);
+        let ceiling = TermLimit::put_over(&mut host);
         let peers = Peers::new(host.network.clone());
         let machine = Arc::new(open_machine(config.clone(), host.clone(), halt.clone()).await?);
         refuse_empty_source(&machine, &host, &roster)?;
         // Only now is the disk known to be this judge's, and fit to be written to.
         roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
-        let muffler = raft::Muffler::default();
-        let raft =
-            raft::start(id, &host, machine.clone(), transfers.clone(), muffler.clone(), &halt)
-                .await?;
+        let block = raft::OutboundBlock::default();
+        let raft = raft::start(id, &host, machine.clone(), transfers.clone(), block.clone(), &halt)
+            .await?;
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
-        let contradictions = Contradictions::new(id, &host, raft.clone(), machine.clone(), &halt);
+        let contradictions = UndoneEntries::new(id, &host, raft.clone(), machine.clone(), &halt);
         let pings = Pings::new(id, host.boot, machine.clone());
-        let intake = Arc::new(Intake::new(
+        let admission = Arc::new(Admission::new(
             &config,
             &host,
             machine.clone(),
             rejoin.clone(),
             leadership.clone(),
-            pings.soundings.backlog.clone(),
+            pings.path_probe.backlog.clone(),
             halt.clone(),
         ));
-        intake.start(raft.clone(), peers.clone(), pings.clone());
+        admission.start(raft.clone(), peers.clone(), pings.clone());
         let (reads, reading) = Reads::new(
             id,
             config.identity.clone(),
@@ -165,7 +164,7 @@ impl Replica {
             leadership.clone(),
         );
         halt.spawn(reading);
-        let handover = Handover {
+        let handover = LeaderTransfer {
             id,
             raft: raft.clone(),
             peers: peers.clone(),
@@ -175,10 +174,10 @@ impl Replica {
         };
         halt.spawn(handover.clone().give_way_if_slow());
         halt.spawn(handover.clone().give_way_if_out_of_reach(pings.clone()));
-        let takeover = Takeover { handover: handover.clone(), pings: pings.clone() };
-        let pulses =
-            Pulses::new(machine.clone(), intake.clone(), pings.clone(), leadership.clone());
-        halt.spawn(pulses.clone().run());
+        let fast_election = FastElection { handover: handover.clone(), pings: pings.clone() };
+        let heartbeats =
+            Heartbeats::new(machine.clone(), admission.clone(), pings.clone(), leadership.clone());
+        halt.spawn(heartbeats.clone().run());
         let publisher = Publisher::new(
             &config,
             &host,
@@ -189,15 +188,15 @@ impl Replica {
         );
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
         let comparison =
-            Comparison { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
+            HashCheck { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
         halt.spawn(comparison.clone().run(contradictions.clone()));
 
         let parts = Arc::new(Parts {
             id,
             identity: config.identity,
-            vetting: Vetting::new(id, machine.clone(), &host),
-            pacing: Pacing::new().into(),
-            waking: Waking::new(host.wall_clock_s),
+            append_validation: AppendValidation::new(id, machine.clone(), &host),
+            pacing: AdminRateLimit::new().into(),
+            stall_guard: StallGuard::new(host.wall_clock_s),
             witness: Witness::new(machine.clone(), halt.clone()),
             host,
             halt,
@@ -207,15 +206,15 @@ impl Replica {
             ceiling,
             roster,
             rejoin,
-            intake,
+            admission,
             reads,
             comparison,
             handover,
-            takeover,
+            fast_election,
             pings,
             publisher,
-            pulses,
-            muffler,
+            heartbeats,
+            block,
             leadership,
         });
         let replica = Self { parts, party: None };
@@ -243,23 +242,23 @@ impl Replica {
         ));
         halt.spawn(raft::order_checkpoints(raft.clone(), machine.clone(), retention_bytes));
         let peers = Peers::new(host.network.clone());
-        let abdication = Abdication {
+        let step_down = StepDown {
             id: self.id,
             raft: raft.clone(),
             peers: peers.clone(),
-            soundings: self.pings.soundings.clone(),
+            path_probe: self.pings.path_probe.clone(),
             leadership: self.leadership.clone(),
-            muffler: self.muffler.clone(),
+            block: self.block.clone(),
         };
-        halt.spawn(abdication.run());
+        halt.spawn(step_down.run());
         halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
         let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
-        halt.spawn(self.vetting.clone().keep_time(raft.clone(), pings, leadership));
-        halt.spawn(self.takeover.clone().run());
+        halt.spawn(self.append_validation.clone().keep_time(raft.clone(), pings, leadership));
+        halt.spawn(self.fast_election.clone().run());
         halt.spawn(self.ceiling.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
-        halt.spawn(self.waking.clone().run(self.id, Peers::new(host.network.clone())));
+        halt.spawn(self.stall_guard.clone().run(self.id, Peers::new(host.network.clone())));
         let (halt, raft) = (halt.clone(), raft.clone());
         tokio::spawn(async move {
             halt.stopped().await;
@@ -316,17 +315,17 @@ impl Replica {
             term,
             leader,
             is_unheard: self.pings.is_unheard(now),
-            is_cut_off: self.muffler.is_cut_off(),
+            is_cut_off: self.block.is_cut_off(),
             lag: self.pings.lag(),
             applied,
             now,
-            readings: [self.machine.meters.read(), self.intake.readings().into()].concat(),
+            readings: [self.machine.meters.read(), self.admission.readings().into()].concat(),
         }
     }
 
     /// The leader, if this replica serves parties and knows of one.
     pub(crate) fn leader(&self) -> Option<ReplicaId> {
-        self.intake.leader()
+        self.admission.leader()
     }
 
     pub(crate) fn until_stopped<T>(
@@ -356,14 +355,14 @@ async fn open_machine(config: Config, host: Host, halt: Halt) -> Result<Machine,
 }
 
 impl Judge for Replica {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.until_stopped(self.pulses.at(pace))
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.until_stopped(self.heartbeats.at(pace))
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let origin = self.intake.origin();
+        let origin = self.admission.origin();
         self.party.inspect(|&party| origin.assign(party));
-        self.until_stopped(Session::new(self.intake.clone(), origin, submissions).acks())
+        self.until_stopped(Session::new(self.admission.clone(), origin, submissions).acks())
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
@@ -371,7 +370,7 @@ impl Judge for Replica {
         async move { replica.reads.read(query, Asker::Party(replica.party)).await }.boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         if !self.rejoin.is_serving() {
             return stream::empty().boxed();
         }

@@ -12,7 +12,7 @@ use tollgate_wire::{Cluster, ReplicaSecrets};
 
 use crate::halt::Halt;
 use crate::host::LogEntry;
-use crate::os::{AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory};
+use crate::host::os::{AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory};
 use crate::state::{Command, Effects, Machine};
 use crate::{Boot, Config, Host, Position};
 
@@ -67,7 +67,7 @@ impl Solo {
         Ok(solo)
     }
 
-    /// Makes `commands` one durable entry, and gives the outcomes of their acts.
+    /// Makes `commands` one durable entry, and gives the outcomes of their transactions.
     pub async fn commit(&mut self, commands: Vec<Entry>) -> io::Result<Effects> {
         let commands = Vec::from_iter(commands.into_iter().map(|it| encode(&Command::Rules(it))));
         let position = Position { term: 1, index: self.machine.applied().index + 1 };

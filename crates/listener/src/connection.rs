@@ -13,15 +13,15 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
 use crate::scheduler::poll_turn;
-use crate::tab::Eviction;
-use crate::{Tab, unreceived};
+use crate::usage::Eviction;
+use crate::{Usage, unreceived};
 
 /// A connection that fails once it has been evicted, whatever it was waiting for. It is read only
 /// while its turn lasts.
 pub struct Connection {
     pub(crate) stream: TcpStream,
     pub(crate) eviction: Arc<Eviction>,
-    pub(crate) tab: Tab,
+    pub(crate) tab: Usage,
     /// What is to be read again.
     pub(crate) unread: Bytes,
     /// Its place among its listener's open files, which it keeps even after an eviction.
@@ -30,7 +30,7 @@ pub struct Connection {
 
 impl Connection {
     /// What it is charged on.
-    pub fn tab(&self) -> &Tab {
+    pub fn tab(&self) -> &Usage {
         &self.tab
     }
 
@@ -76,9 +76,9 @@ impl Drop for Connection {
 }
 
 impl Connected for Connection {
-    type ConnectInfo = Tab;
+    type ConnectInfo = Usage;
 
-    fn connect_info(&self) -> Tab {
+    fn connect_info(&self) -> Usage {
         self.tab.clone()
     }
 }

@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::framing::Framing;
-use crate::{Charge, Tab};
+use crate::{Charge, Usage};
 
 /// A call's task, and its two buffers as they start.
 pub const CALL_BYTES: usize = 20 << 10;
@@ -112,7 +112,7 @@ pub fn charge_messages(
 /// A frame is charged for until it has gone to the socket, and `call` is kept until the last has.
 pub fn charge_response(
     response: Response<Body>,
-    tab: Tab,
+    tab: Usage,
     call: impl Send + Sync + 'static,
 ) -> Response<Body> {
     let call = Arc::new((tab.charge(0), call));

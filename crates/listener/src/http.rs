@@ -19,7 +19,7 @@ use tower::ServiceExt;
 
 use crate::listener::Stopping;
 use crate::scheduler::within_turns;
-use crate::{Connection, Listener, Tab};
+use crate::{Connection, Listener, Usage};
 
 /// The most that is buffered each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -28,7 +28,7 @@ const COPIES: usize = 3;
 
 /// Serves `router` until `stop` resolves, and then until the requests under way are answered.
 ///
-/// Each request has its connection's [`Tab`] among its extensions.
+/// Each request has its connection's [`Usage`] among its extensions.
 pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output = ()>) {
     let mut server = http1::Builder::new();
     // A connection that is slow or idle may stay until its room is needed.
@@ -45,7 +45,7 @@ pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output 
 
 fn answer(
     router: Router,
-    tab: Tab,
+    tab: Usage,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Result<axum::response::Response, std::convert::Infallible>> {
     tab.take_on_loss();

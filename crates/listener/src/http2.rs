@@ -27,7 +27,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Serves `service` until `stop` resolves, and then until the calls under way have ended.
 ///
-/// Each request has its connection's [`Tab`](crate::Tab) among its extensions.
+/// Each request has its connection's [`Usage`](crate::Usage) among its extensions.
 pub async fn serve<S>(
     listener: Listener,
     service: S,

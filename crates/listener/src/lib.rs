@@ -2,36 +2,36 @@
 //!
 //! Anyone may connect, and no limit on one connection bounds them all. Nor would a limit on their
 //! number do: whoever came first could keep everyone else out. So nobody is turned away. Each
-//! [`Connection`] has a [`Tab`], which is charged for what it makes the process hold. When the
+//! [`Connection`] has a [`Usage`], which is charged for what it makes the process hold. When the
 //! listener's room is used up, it hangs up on whoever holds the most. The [`Scheduler`]
 //! shares out the processor in the same spirit, and a [`FairSemaphore`] any work that goes on elsewhere.
 
-mod books;
 mod by_owner;
 mod connection;
+mod fair_queue;
 mod framing;
 pub mod grpc;
 pub mod http;
 pub mod http2;
 mod listener;
+mod memory_budget;
 mod one_task;
-mod room;
-mod rota;
 mod scheduler;
 mod semaphore;
-mod tab;
 mod tables;
 mod unreceived;
+mod usage;
+mod usage_table;
 
-pub use books::Owner;
 pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
+pub use fair_queue::Turn;
 pub use framing::Framing;
 pub use listener::Listener;
+pub use memory_budget::{CONNECTION_BYTES, MemoryBudget};
 pub use one_task::{Calls, Executor, in_one_task};
-pub use room::{CONNECTION_BYTES, Room};
-pub use rota::Turn;
 pub use scheduler::Scheduler;
 pub use semaphore::{FairSemaphore, Place};
-pub use tab::{Charge, Tab};
 pub use tables::{Behind, OpenCalls, charge_tables};
+pub use usage::{Charge, Usage};
+pub use usage_table::Owner;

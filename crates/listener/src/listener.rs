@@ -8,8 +8,8 @@ use futures::{Stream, stream};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
-use crate::room::files;
-use crate::{CONNECTION_BYTES, Connection, Owner, Room, Scheduler};
+use crate::memory_budget::files;
+use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler};
 
 /// For the ports that only a few have any business at.
 const FEW_CONNECTIONS: usize = 128;
@@ -24,7 +24,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// A listening socket, and the room that its connections share.
 pub struct Listener {
     socket: TcpListener,
-    room: Room,
+    room: MemoryBudget,
     files: Arc<Semaphore>,
 }
 
@@ -49,7 +49,7 @@ impl Listener {
     pub fn for_many(socket: TcpListener, room_bytes: usize) -> Self {
         // The standard library asks for 128, which a flood fills in a millisecond.
         let _ = rustix::net::listen(&socket, BACKLOG);
-        let room = Room::new(room_bytes, room_bytes / 2);
+        let room = MemoryBudget::new(room_bytes, room_bytes / 2);
         let files = Semaphore::new(room.capacity() + CLOSING_CONNECTIONS).into();
         Self { socket, room, files }
     }

@@ -5,17 +5,18 @@
 //! a [slice](SLICE) lets everything else go first. Addresses are cheap, so they share one turn
 //! between them: all strangers together weigh as much as one party, and use at most one thread. Holders
 //! of accounts share another such turn, so that addresses cannot keep a buyer from challenging. They
-//! take it by a [`Rota`], so that other accounts cannot either.
+//! take it by a [`FairQueue`], so that other accounts cannot either.
 //!
 //! Stakes are dearer, but a few hundred busy owners would still make every round of turns that many
 //! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
 //! one line for a thread. Everything else, from a light owner's claim to the judge's tick, then
 //! waits for only a slice or two.
 //!
-//! That line is given up when it grows long, so that the judge's clock slows down. But a follower has no
-//! clock to slow. There, owners who go on being heavy are **hogs**, and wait in a line that is never given up.
-//! A party that has just started is heavy for a moment, and does not wait behind them. That line is a rota
-//! too, so a party that is merely busy passes those that flood. Hanging up clears no party's record.
+//! That line is given up when it grows long, so that the judge's clock slows down. But a follower
+//! has no clock to slow. There, owners who go on being heavy are **hogs**, and wait in a line that
+//! is never given up. A party that has just started is heavy for a moment, and does not wait behind
+//! them. That line is a fair queue too, so a party that is merely busy passes those that flood.
+//! Hanging up clears no party's record.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -33,11 +34,12 @@ use tokio::sync::{AcquireError, Mutex as Queue, Notify, Semaphore, SemaphorePerm
 use tokio::task::{coop, yield_now};
 use tokio::time::timeout;
 
-use crate::rota::{Rota, Turn};
+use crate::fair_queue::{FairQueue, Turn};
 use crate::{ByOwner, OfOwner, Owner};
 
 const SLICE: Duration = Duration::from_millis(1);
-/// Enough for a buyer to shake hands, read and act. Among thousands, a round for each step would outlast its dial.
+/// Enough for a buyer to shake hands, read and transaction. Among thousands, a round for each step
+/// would outlast its dial.
 const HOLDERS_STINT: Duration = Duration::from_millis(8);
 /// A shorter turn is not worth asking the kernel about.
 const SHORT_TURN: Duration = Duration::from_micros(100);
@@ -61,13 +63,13 @@ thread_local! {
 /// The turns of one port's connections.
 pub struct Scheduler {
     /// Each is held by the connection of its owner's that runs.
-    owners: ByOwner<Queue<Usage>>,
+    owners: ByOwner<Queue<CpuTime>>,
     /// Keeps each party's while it has no connection. Only the operator opens accounts.
-    parties: Mutex<BTreeMap<Owner, Arc<OfOwner<Queue<Usage>>>>>,
+    parties: Mutex<BTreeMap<Owner, Arc<OfOwner<Queue<CpuTime>>>>>,
     strangers: Line<Semaphore>,
-    holders: Line<Rota>,
+    holders: Line<FairQueue>,
     heavy: Line<Semaphore>,
-    hogs: Line<Rota>,
+    hogs: Line<FairQueue>,
     are_holders_awaited: AtomicBool,
     keeps_time: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -80,7 +82,7 @@ struct Line<T> {
 }
 
 #[derive(Default)]
-struct Usage {
+struct CpuTime {
     /// The time that the owner has used since it last gave way.
     used: Duration,
     /// When a light owner would have earned all that this one has used.
@@ -89,7 +91,7 @@ struct Usage {
     all_earned_at: Option<Instant>,
 }
 
-impl Usage {
+impl CpuTime {
     fn is_heavy(&self) -> bool {
         self.earned_at.is_some_and(|at| at > Instant::now() + LIGHT_PART * SLICE)
     }
@@ -120,16 +122,18 @@ impl Scheduler {
     /// For the calling runtime. `keeps_time` says whether log time slows down when this runtime does.
     pub fn new(keeps_time: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
-        let rota =
-            |threads, stint| Line { threads: Rota::new(threads, stint), used: Mutex::default() };
+        let fair_queue = |threads, stint| Line {
+            threads: FairQueue::new(threads, stint),
+            used: Mutex::default(),
+        };
         let threads = Handle::current().metrics().num_workers();
         Self {
             owners: ByOwner::default(),
             parties: Mutex::default(),
             strangers: line(1),
-            holders: rota(1, HOLDERS_STINT),
+            holders: fair_queue(1, HOLDERS_STINT),
             heavy: line(threads),
-            hogs: rota(threads, Duration::ZERO),
+            hogs: fair_queue(threads, Duration::ZERO),
             are_holders_awaited: false.into(),
             keeps_time: Box::new(keeps_time),
         }
@@ -185,7 +189,7 @@ impl Scheduler {
         }
     }
 
-    fn usage_of(&self, owner: Owner) -> Arc<OfOwner<Queue<Usage>>> {
+    fn usage_of(&self, owner: Owner) -> Arc<OfOwner<Queue<CpuTime>>> {
         let usage = self.owners.get(owner, Queue::default);
         if let Owner::Party(_) = owner {
             self.parties.lock().entry(owner).or_insert_with(|| usage.clone());
@@ -193,7 +197,7 @@ impl Scheduler {
         usage
     }
 
-    async fn in_turn<T>(&self, owner: Owner, usage: &mut Usage, work: impl FnOnce() -> T) -> T {
+    async fn in_turn<T>(&self, owner: Owner, usage: &mut CpuTime, work: impl FnOnce() -> T) -> T {
         let (mut _thread, mut turn) = (None, None);
         let shared = if let Owner::Stranger(_) = owner {
             _thread = Some(self.strangers.threads.acquire().await);
@@ -279,7 +283,7 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
 
     use super::*;
-    use crate::books::tests::{party, stranger};
+    use crate::usage_table::tests::{party, stranger};
 
     /// Uses up every turn that it gets, and counts them.
     async fn hog(scheduler: Arc<Scheduler>, owner: Owner, turns: Arc<AtomicUsize>) {
@@ -314,7 +318,7 @@ mod tests {
         let _others = scheduler.heavy.threads.acquire().await;
         let began = tokio::time::Instant::now();
         let earned_at = Some(Instant::now() + Duration::from_secs(3600));
-        scheduler.in_turn(party(0), &mut Usage { earned_at, ..Usage::default() }, || ()).await;
+        scheduler.in_turn(party(0), &mut CpuTime { earned_at, ..CpuTime::default() }, || ()).await;
         assert!((SLICE..100 * SLICE).contains(&began.elapsed()), "{:?}", began.elapsed());
     }
 
@@ -354,7 +358,7 @@ mod tests {
 
     /// An owner that has just run for so many `slices`, and stays as heavy as that makes it.
     async fn take_turn(scheduler: &Scheduler, number: u32, slices: u32, work: impl FnOnce()) {
-        let mut usage = Usage::default();
+        let mut usage = CpuTime::default();
         let long = Instant::now() + Duration::from_secs(3600);
         usage.charge(Instant::now(), slices * SLICE);
         usage.earned_at = Some(long);

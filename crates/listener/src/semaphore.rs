@@ -51,7 +51,7 @@ mod tests {
     use futures::future::BoxFuture;
 
     use super::*;
-    use crate::books::tests::{party, stranger};
+    use crate::usage_table::tests::{party, stranger};
 
     /// A call that has joined the queue.
     fn waiting(queue: &FairSemaphore, owner: Owner) -> BoxFuture<'_, Place> {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf};
 
 use crate::framing::Framing;
-use crate::{Charge, Tab};
+use crate::{Charge, Usage};
 
 /// An entry in each of HTTP/2's tables of streams and of frames, which grow by doubling.
 const SLOT_BYTES: usize = 1024;
@@ -67,7 +67,7 @@ impl OpenCalls {
 /// The same `socket`, which charges `tab` for the tables of the HTTP/2 server that reads it.
 pub fn charge_tables<S: AsyncRead + AsyncWrite>(
     socket: S,
-    tab: &Tab,
+    tab: &Usage,
 ) -> (impl AsyncRead + AsyncWrite + Unpin + use<S>, OpenCalls) {
     let ((reader, writer), calls) = (tokio::io::split(socket), OpenCalls::default());
     let (frames, tables, buffers) = (Framing::http2(), tab.charge(0), tab.charge(0));
@@ -109,8 +109,8 @@ async fn frames_that_trickle_in_are_charged_for_only_while_a_call_is_behind() {
     use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    let books = Arc::new(crate::books::Books::new(1 << 30, 1 << 30).into());
-    let (tab, _) = Tab::open(&books, crate::Owner::Peer);
+    let books = Arc::new(crate::usage_table::UsageTable::new(1 << 30, 1 << 30).into());
+    let (tab, _) = Usage::open(&books, crate::Owner::Peer);
     let (mut caller, socket) = tokio::io::duplex(64);
     let (mut socket, calls) = charge_tables(socket, &tab);
     caller.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
@@ -133,8 +133,8 @@ async fn a_call_that_is_behind_is_charged_for_the_buffers_that_its_frames_keep()
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     const IGNORED_BYTES: usize = 16_000;
-    let books = Arc::new(crate::books::Books::new(1 << 30, 1 << 30).into());
-    let (tab, _) = Tab::open(&books, crate::Owner::Peer);
+    let books = Arc::new(crate::usage_table::UsageTable::new(1 << 30, 1 << 30).into());
+    let (tab, _) = Usage::open(&books, crate::Owner::Peer);
     let (mut caller, socket) = tokio::io::duplex(1 << 16);
     let (mut socket, calls) = charge_tables(socket, &tab);
     let mut held_after = async |bytes: &[u8], times, taker: Option<&Behind>| {

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::room::files;
+use crate::memory_budget::files;
 
 /// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`. This side's close counts as one more.
 const FRAMING_BYTES: usize = 8;
@@ -140,7 +140,7 @@ mod tests {
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::{Listener, Owner, Room, Tab};
+    use crate::{Listener, MemoryBudget, Owner, Usage};
 
     const RESPONSE: [u8; 100] = [1; _];
 
@@ -151,7 +151,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut peer = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
         let (stream, from) = listener.accept().await.unwrap();
-        let mut connection = Room::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
+        let mut connection =
+            MemoryBudget::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
         before(&mut peer);
         connection.write_all(&RESPONSE).await.unwrap();
         let (report, loss) = oneshot::channel();
@@ -169,7 +170,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (stream, from) = listener.accept().await.unwrap();
-        let mut connection = Room::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
+        let mut connection =
+            MemoryBudget::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
         let files = Arc::new(Semaphore::new(1));
         connection.file = files.clone().try_acquire_owned().ok();
         // More than any socket holds.
@@ -188,7 +190,7 @@ mod tests {
         let address = socket.local_addr().unwrap();
         let in_doubt = Arc::new(());
         let doubt = Arc::downgrade(&in_doubt);
-        let respond = async move |Extension(tab): Extension<Tab>| {
+        let respond = async move |Extension(tab): Extension<Usage>| {
             let doubt = doubt.upgrade();
             tab.if_unreceived(|| drop(doubt));
             vec![0u8; 32 << 10]

@@ -71,13 +71,13 @@ fn take_wrong_heads(parts: &Parts) -> Signatures {
     }
     let mut votes = vec![];
     parts.tally.send_if_modified(|tally| {
-        votes = tally.take_up_to(parts.learner.latest_head());
+        votes = tally.take_up_to(parts.log_replayer.latest_head());
         !votes.is_empty()
     });
     let mut wrong = vec![];
     for vote in votes {
         let head = vote.signed.body;
-        if parts.learner.head(head.number) == Some(head) {
+        if parts.log_replayer.head(head.number) == Some(head) {
             parts.history.iter().for_each(|it| it.note_signature(vote.replica, head.index));
         } else if head.epoch() >= parts.tip().epoch() {
             // Otherwise it was lost at a restore from before this mirror's time.
@@ -115,7 +115,7 @@ async fn find_suspect(
         let its = || wrong.iter().filter(|it| it.signer == key).map(|it| it.body);
         let ends = [its().min_by_key(|it| it.number), its().max_by_key(|it| it.number)];
         for head in ends.into_iter().flatten() {
-            let own = parts.learner.head(head.number);
+            let own = parts.log_replayer.head(head.number);
             let mut of_our_log = own.iter().chain(in_log.iter().map(|it| &it.body));
             if of_our_log.any(|it| is_same_log(it, &head)) && head.index >= base_index {
                 return Ok(Some(Suspect::Results(head)));
@@ -137,7 +137,7 @@ async fn find_suspect(
 }
 
 fn has_wrong_rows(parts: &Parts, snapshot: &Snapshot) -> bool {
-    let own = parts.learner.snapshot(snapshot.head.index);
+    let own = parts.log_replayer.snapshot(snapshot.head.index);
     own.is_some_and(|own| own.head == snapshot.head && own.rows != snapshot.rows)
 }
 
@@ -229,7 +229,7 @@ async fn file(
     status.deviation = Some(Deviation { finding, evidence: evidence.clone() });
     let told = status.notice().expect("it has a deviation");
 
-    parts.learner.flush_witness().await?;
+    parts.log_replayer.flush_witness().await?;
     let after = after.unwrap_or(base.head(&parts.genesis).index);
     let (folder, log, history) = (parts.folder.clone(), parts.log.clone(), parts.history.clone());
     let (base, saved) = (base.clone(), status.clone());

@@ -33,7 +33,7 @@ struct Group {
 
 /// Returns once a forged entry has stopped the mirror, or the disk fails.
 pub async fn run(parts: &Parts) -> io::Result<()> {
-    let applied = parts.learner.applied();
+    let applied = parts.log_replayer.applied();
     let last_signed = parts.read_log(move |log| log.signed_up_to(applied)).await?;
     compare(parts, last_signed.unwrap_or_default()).await?;
     let check = |stored| {
@@ -51,13 +51,13 @@ pub async fn run(parts: &Parts) -> io::Result<()> {
             }
             () = sleep(IDLE_PAUSE) => Group::default(),
         };
-        parts.learner.apply(group.entries).await?;
+        parts.log_replayer.apply(group.entries).await?;
         if let Some((index, why)) = group.forgery {
             return accusing::charge_forgery(parts, index, &why).await;
         }
         compare(parts, group.signatures).await?;
-        if parts.learner.applied() == parts.tip().index {
-            parts.learner.flush_witness().await?;
+        if parts.log_replayer.applied() == parts.tip().index {
+            parts.log_replayer.flush_witness().await?;
         }
     }
 }
@@ -68,17 +68,17 @@ pub async fn complete_archive(parts: &Parts) -> io::Result<()> {
     let Some(history) = &parts.history else { return Ok(()) };
     // An archive that is ahead of the state copies nothing from it.
     let last = parts.status.borrow().verified.max(history.last_index()).min(parts.tip().index);
-    while parts.learner.applied() < last {
-        let (after, genesis) = (parts.learner.applied(), parts.genesis.clone());
+    while parts.log_replayer.applied() < last {
+        let (after, genesis) = (parts.log_replayer.applied(), parts.genesis.clone());
         let stored = parts.read_log(move |log| log.read(after, last)).await?;
         let group = parts.host.cpu.run(Pool::Signatures, move || check(&genesis, stored)).await?;
         if group.entries.is_empty() {
             return Err(base::damaged("an entry of the log"));
         }
-        parts.learner.apply(group.entries).await?;
+        parts.log_replayer.apply(group.entries).await?;
     }
     loop {
-        parts.learner.flush_witness().await?;
+        parts.log_replayer.flush_witness().await?;
         let history = history.clone();
         if !parts.on_disk(move || history.has_backlog_once_written()).await? {
             return Ok(());
@@ -92,7 +92,7 @@ fn groups(parts: &Parts) -> impl Stream<Item = io::Result<Vec<Stored>>> {
         let mut tip = parts.tip.subscribe();
         let last = tip.wait_for(|tip| tip.index > after).await.map_err(io::Error::other)?.index;
         // The state has jumped, if it has taken a snapshot.
-        let after = after.max(parts.learner.applied());
+        let after = after.max(parts.log_replayer.applied());
         let entries = parts.read_log(move |log| log.read(after, last)).await?;
         if entries.is_empty() && after < last {
             return Err(base::damaged("an entry of the log"));
@@ -107,7 +107,7 @@ fn groups(parts: &Parts) -> impl Stream<Item = io::Result<Vec<Stored>>> {
         groups.retain(|group| !group.is_empty());
         Ok(Some((stream::iter(groups.into_iter().map(Ok)), after)))
     };
-    stream::try_unfold(parts.learner.applied(), read).try_flatten()
+    stream::try_unfold(parts.log_replayer.applied(), read).try_flatten()
 }
 
 fn check(genesis: &Genesis, entries: Vec<Stored>) -> Group {
@@ -125,13 +125,13 @@ fn check(genesis: &Genesis, entries: Vec<Stored>) -> Group {
 
 async fn late_signatures(parts: &Parts) {
     let mut tally = parts.tally.subscribe();
-    let _ = tally.wait_for(|tally| tally.has_up_to(parts.learner.latest_head())).await;
+    let _ = tally.wait_for(|tally| tally.has_up_to(parts.log_replayer.latest_head())).await;
     sleep(LATE_SIGNATURES_PAUSE).await;
 }
 
 /// `signatures` are those in the log on the last entry that has been applied, if it has any.
 async fn compare(parts: &Parts, signatures: Signatures) -> io::Result<()> {
-    let own = signatures.first().and_then(|first| parts.learner.head(first.body.number));
+    let own = signatures.first().and_then(|first| parts.log_replayer.head(first.body.number));
     let (right, wrong): (Signatures, _) =
         signatures.into_iter().partition(|it| Some(it.body) == own);
     match own {

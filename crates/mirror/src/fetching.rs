@@ -21,7 +21,7 @@ use crate::sources::{Patience, SILENCE, Source, Sources, Word};
 use crate::stretch::Stretch;
 use crate::{QUORUM, accusing, snapshots};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// How far a source may fall behind twice the pace of log time.
 const MOST_LAG: Duration = Duration::from_secs(3);
 /// What a source earns with each stretch, which is a second of an idle log, and with each entry.
@@ -56,7 +56,7 @@ impl DeadEnd {
         let tip = parts.tip();
         let seems_so = self.replicas.len() >= QUORUM
             && tip.index > 0
-            && parts.learner.applied() >= tip.index
+            && parts.log_replayer.applied() >= tip.index
             && parts.tally.borrow().has_epoch_after(&tip)
             && sources.epoch_that_keeps(parts, &tip).is_none();
         self.since = seems_so.then(|| self.since.unwrap_or_else(Instant::now));
@@ -197,7 +197,7 @@ async fn follow(
         let reader = connection.get_or_insert_with(|| Reader {
             stream: source.read(LogRequest::Entries { after: tip.index }),
             records: VecDeque::new(),
-            patience: Patience::new(PATIENCE),
+            patience: Patience::new(TIMEOUT),
             lag: Duration::ZERO,
         });
         let mut stretch = Stretch::after(parts, &tip);

@@ -46,7 +46,7 @@ impl Witness for History {
 
     fn record(&self, entry: &AppliedEntry, rules: &mut LiveRules) -> io::Result<()> {
         let mut recorder = self.0.lock();
-        recorder.record(entry.index, &entry.acts, entry.events, rules)?;
+        recorder.record(entry.index, &entry.transactions, entry.events, rules)?;
         if let Some(unix_ms) = entry.unix_ms {
             recorder.clock(rules.now(), unix_ms);
         }

@@ -51,7 +51,7 @@ use crate::parts::Parts;
 use crate::sources::Sources;
 pub use crate::status::{Deviation, Status};
 
-/// How many replicas must sign something before a mirror acts on it.
+/// How many replicas must sign something before a mirror transactions on it.
 const QUORUM: usize = REPLICAS / 2 + 1;
 
 /// What a mirror is started with.
@@ -91,7 +91,8 @@ impl Mirror {
         self.parts.status.subscribe()
     }
 
-    /// Its log and its feed, as a replica offers them. It takes no acts and answers no queries.
+    /// Its log and its feed, as a replica offers them. It takes no transactions and answers no
+    /// queries.
     pub fn relay(&self) -> Arc<dyn Judge> {
         Arc::new(relay::Relay::new(self.parts.clone()))
     }
@@ -107,7 +108,7 @@ impl Mirror {
         tokio::select! {
             biased;
             _ = status.wait_for(|status| status.stopped) => {}
-            why = parts.learner.stopped() => return Err(io::Error::other(why)),
+            why = parts.log_replayer.stopped() => return Err(io::Error::other(why)),
             () = sources.listen(parts) => {}
             result = fetching::run(parts, sources) => result?,
             result = fetching::mind_epoch(parts, sources) => result?,

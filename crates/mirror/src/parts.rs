@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
 use tollgate_judge::host::Pool;
-use tollgate_judge::{Learner, LocalHost};
+use tollgate_judge::{LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 
 use crate::base::{self, Base};
@@ -24,7 +24,7 @@ pub struct Parts {
     pub host: LocalHost,
     pub folder: Arc<dyn Folder>,
     pub history: Option<Arc<History>>,
-    pub learner: Learner,
+    pub log_replayer: LogReplayer,
     pub log: Log,
     /// The end of the log's last stretch. Only what it says of the log is known to be right.
     pub tip: watch::Sender<Head>,
@@ -46,7 +46,7 @@ impl Parts {
         history: Option<Arc<History>>,
     ) -> io::Result<Self> {
         let witness = history.clone().map(|history| history as _);
-        let learner = Learner::open(genesis.clone(), host.clone(), witness).await?;
+        let log_replayer = LogReplayer::open(genesis.clone(), host.clone(), witness).await?;
         let log = Log(host.log.clone());
         let reading = host.cpu.run(Pool::Disk, {
             let (folder, log, genesis) = (folder.clone(), log.clone(), genesis.clone());
@@ -72,7 +72,7 @@ impl Parts {
             host,
             folder,
             history,
-            learner,
+            log_replayer,
             log,
             tip: watch::Sender::new(tip),
             stored_index: tip.index,
@@ -96,13 +96,13 @@ impl Parts {
             self.log.skip_to(head.index)?;
             self.host.log.sync().await?;
         }
-        if self.learner.applied() < head.index {
+        if self.log_replayer.applied() < head.index {
             let (base, folder, state) =
                 (base.clone(), self.folder.clone(), self.host.state.clone());
             let staging = self.on_disk(move || {
                 base::stage(&mut base.rows(&*folder)?.expect("it is not the genesis"), &*state)
             });
-            self.learner.install(staging.await?, head).await?;
+            self.log_replayer.install(staging.await?, head).await?;
         }
         self.base_signatures.send_replace(base.signatures.clone());
         self.status.send_modify(|status| status.skipped = base.skipped);
@@ -120,7 +120,7 @@ impl Parts {
     /// Whether it has run all the log that it started with. Until then, it may say that it has
     /// verified less than it had, and to stop would make that last.
     pub fn has_run_stored_log(&self) -> bool {
-        self.learner.applied() >= self.stored_index
+        self.log_replayer.applied() >= self.stored_index
     }
 
     pub fn note_verified(&self, head: &Head) {

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tollgate_judge::host::Pool;
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+    Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Submission, Unavailable,
 };
 
 use crate::frames;
@@ -33,7 +33,7 @@ pub struct Relay {
 }
 
 impl Judge for Relay {
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         stream::pending().boxed()
     }
 
@@ -45,8 +45,8 @@ impl Judge for Relay {
         ready(Err(Unavailable("this is a mirror; ask a replica".to_owned()))).boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
-        self.parts.learner.feed(after, topics)
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
+        self.parts.log_replayer.feed(after, topics)
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {

@@ -22,7 +22,7 @@ use crate::parts::Parts;
 use crate::sources::{Patience, Source, Sources};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Signatures are overdue this long after the rows, or as long as the rows took if that is more.
 const OVERDUE: Duration = Duration::from_secs(5);
 
@@ -36,12 +36,12 @@ const ROW_BYTES: usize = 9;
 /// Makes each snapshot the base once it is signed, so that old entries can go. Returns only if the
 /// disk fails.
 pub async fn keep_base_recent(parts: &Parts) -> io::Result<()> {
-    let mut made = parts.learner.next_snapshot().await;
+    let mut made = parts.log_replayer.next_snapshot().await;
     while let Some((head, export)) = made {
         // The signatures on an old one may never come.
-        let mut next = Box::pin(parts.learner.next_snapshot());
+        let mut next = Box::pin(parts.log_replayer.next_snapshot());
         let signing = async {
-            let own = parts.learner.finished_snapshot(head.index).await?;
+            let own = parts.log_replayer.finished_snapshot(head.index).await?;
             Some(signatures_on(parts, own).await)
         };
         made = tokio::select! {
@@ -104,7 +104,7 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
     // The entries that it has are checked first.
     let tip = parts.tip();
     let mut status = parts.status.subscribe();
-    while parts.learner.applied() < tip.index {
+    while parts.log_replayer.applied() < tip.index {
         status.changed().await.expect("the parts hold the sender");
     }
     tracing::warn!(after = tip.index, "no source keeps the next entry, so asking for a snapshot");
@@ -151,7 +151,7 @@ async fn download(
     base: &Base,
     most_bytes: u64,
 ) -> io::Result<Option<Download>> {
-    let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
+    let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(TIMEOUT));
     let tip = parts.tip();
     // A later epoch may have undone entries that the mirror has, and a snapshot would not show it.
     let may_follow = |head: &Head| {
@@ -173,7 +173,7 @@ async fn download(
     let began_at = Instant::now();
     let mut signatures = 0;
     let mut taken_bytes = 0;
-    patience.add(PATIENCE);
+    patience.add(TIMEOUT);
     loop {
         match patience.next(&mut stream).await {
             Some(LogPart::Rows(rows)) if !rows.is_empty() => {
@@ -210,7 +210,7 @@ async fn download(
         signatures = signatures_on(parts, snapshot) => return Ok(Some((draft, signatures))),
         () = until_passed_over(parts, sources, snapshot) => {}
         () = ask_for_later(sources, head, OVERDUE.max(began_at.elapsed())) => {}
-        () = sleep(PATIENCE) => {}
+        () = sleep(TIMEOUT) => {}
     }
     tracing::warn!(at = head.index, "too few replicas have signed a snapshot, so asking again");
     Ok(None)

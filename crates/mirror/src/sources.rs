@@ -13,7 +13,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
-use tollgate_wire::{Dial, Judge, LogPart, LogRequest, Pace, Position, Pulse, ReplicaId};
+use tollgate_wire::{Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId};
 
 use crate::QUORUM;
 use crate::parts::Parts;
@@ -21,8 +21,8 @@ use crate::tally::Vote;
 
 /// Heads come once a second, unless log time stands still.
 pub const SILENCE: Duration = Duration::from_secs(5);
-/// A replica sends its first pulse at once.
-const FIRST_PULSE: Duration = Duration::from_secs(1);
+/// A replica sends its first heartbeat at once.
+const FIRST_HEARTBEAT: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const SLOWEST_REDIAL: Duration = Duration::from_secs(2);
 /// About five times what a signature takes to check, so that no source can fill a core with them.
@@ -41,9 +41,9 @@ pub struct Source {
     replica: ReplicaId,
     line: watch::Sender<Option<Arc<dyn Judge>>>,
     /// The latest on that line.
-    pulse: watch::Sender<Option<Pulse>>,
-    /// The epoch of the latest on any line. A replica that is rejoining has pulses but serves no heads,
-    /// so no line to it lasts.
+    heartbeat: watch::Sender<Option<Heartbeat>>,
+    /// The epoch of the latest on any line. A replica that is rejoining has heartbeats but serves
+    /// no heads, so no line to it lasts.
     named_epoch: watch::Sender<Option<u64>>,
 }
 
@@ -81,7 +81,7 @@ impl Sources {
             network,
             replica,
             line: <_>::default(),
-            pulse: <_>::default(),
+            heartbeat: <_>::default(),
             named_epoch: <_>::default(),
         };
         Self { all: all.map(source).collect(), has_upstream }
@@ -89,17 +89,20 @@ impl Sources {
 
     /// An upstream's word will not do: it has three signatures on the heads of any epoch that has been.
     pub async fn present_epoch(&self, parts: &Parts) -> Word {
-        // An epoch has no head until its log time passes a whole second, but it has pulses.
-        let epoch = |head: Head, pulse: Option<Pulse>| {
-            Some(head.epoch().max(pulse.map_or(0, |it| it.term / TERMS_PER_EPOCH)))
+        // An epoch has no head until its log time passes a whole second, but it has heartbeats.
+        let epoch = |head: Head, heartbeat: Option<Heartbeat>| {
+            Some(head.epoch().max(heartbeat.map_or(0, |it| it.term / TERMS_PER_EPOCH)))
         };
         self.agreed_epoch(parts, epoch).await
     }
 
     /// The same of those that name a leader, and so have applied all that they ever had.
     pub async fn working_epoch(&self, parts: &Parts) -> Word {
-        let epoch = |head: Head, pulse: Option<Pulse>| {
-            Some(head.epoch().max(pulse.filter(|it| it.leader.is_some())?.term / TERMS_PER_EPOCH))
+        let epoch = |head: Head, heartbeat: Option<Heartbeat>| {
+            Some(
+                head.epoch()
+                    .max(heartbeat.filter(|it| it.leader.is_some())?.term / TERMS_PER_EPOCH),
+            )
         };
         self.agreed_epoch(parts, epoch).await
     }
@@ -107,15 +110,15 @@ impl Sources {
     async fn agreed_epoch(
         &self,
         parts: &Parts,
-        epoch: fn(Head, Option<Pulse>) -> Option<u64>,
+        epoch: fn(Head, Option<Heartbeat>) -> Option<u64>,
     ) -> Word {
         let replicas = self.all.iter().skip(self.has_upstream.into());
         let mut answers: FuturesUnordered<_> = replicas.map(|it| it.standing(parts)).collect();
         let mut heard = BTreeSet::new();
         let agreeing = async {
             loop {
-                let (replica, head, pulse) = answers.next().await?;
-                let Some(epoch) = epoch(head, pulse) else { continue };
+                let (replica, head, heartbeat) = answers.next().await?;
+                let Some(epoch) = epoch(head, heartbeat) else { continue };
                 heard.insert((epoch, replica));
                 if heard.iter().filter(|it| it.0 == epoch).count() >= QUORUM {
                     return Some(epoch);
@@ -126,28 +129,29 @@ impl Sources {
             parts.tally.send_modify(|tally| tally.cap_latest(epoch));
             return Word::Agreed(epoch);
         }
-        // A pulse alone makes no agreement, since an empty disk names the first epoch.
+        // A heartbeat alone makes no agreement, since an empty disk names the first epoch.
         let named = self.highest_named_epoch(parts);
         let tally = parts.tally.borrow();
         let highest = heard.into_iter().rfind(|&(_, replica)| !tally.is_shunned(replica));
         highest.map(|(epoch, _)| epoch).max(named).map_or(Word::Silence, Word::Highest)
     }
 
-    /// Among the last pulses of the replicas that still count, whether or not they are connected.
+    /// Among the last heartbeats of the replicas that still count, whether or not they are
+    /// connected.
     fn highest_named_epoch(&self, parts: &Parts) -> Option<u64> {
         let tally = parts.tally.borrow();
         let counted = self.replicas().iter().filter(|it| !tally.is_shunned(it.replica as usize));
         counted.filter_map(|it| *it.named_epoch.borrow()).max()
     }
 
-    /// The latest pulse of each replica that is connected, and still counts.
-    fn pulses(&self, parts: &Parts) -> Vec<Pulse> {
+    /// The latest heartbeat of each replica that is connected, and still counts.
+    fn heartbeats(&self, parts: &Parts) -> Vec<Heartbeat> {
         let tally = parts.tally.borrow();
         let counted = self.replicas().iter().filter(|it| !tally.is_shunned(it.replica as usize));
-        counted.filter_map(|it| *it.pulse.borrow()).collect()
+        counted.filter_map(|it| *it.heartbeat.borrow()).collect()
     }
 
-    /// Whether any replica's pulses name a later epoch than `head`'s.
+    /// Whether any replica's heartbeats name a later epoch than `head`'s.
     pub fn hears_of_epoch_after(&self, parts: &Parts, head: &Head) -> bool {
         self.highest_named_epoch(parts).is_some_and(|it| it > head.epoch())
     }
@@ -157,7 +161,7 @@ impl Sources {
     /// The last entry before it must be of `tip`'s own term. One leader made both, so its log holds `tip`.
     pub fn epoch_that_keeps(&self, parts: &Parts, tip: &Head) -> Option<u64> {
         let keeps = |last: Position| last.term == tip.term && last.index >= tip.index;
-        let histories = self.pulses(parts).into_iter().filter_map(|it| it.history);
+        let histories = self.heartbeats(parts).into_iter().filter_map(|it| it.history);
         let keeping = histories.filter(|it| it.before_epoch.is_some_and(keeps));
         let epochs = Vec::from_iter(keeping.map(|it| it.applied.epoch()));
         epochs
@@ -219,12 +223,13 @@ impl Source {
         futures::stream::iter(stream).flatten().take_until(given_up).boxed()
     }
 
-    /// Which replica this is, its latest head and its first pulse.
-    async fn standing(&self, parts: &Parts) -> (usize, Head, Option<Pulse>) {
+    /// Which replica this is, its latest head and its first heartbeat.
+    async fn standing(&self, parts: &Parts) -> (usize, Head, Option<Heartbeat>) {
         let (replica, head) = self.latest_head(parts).await;
-        let pulses = self.line.borrow().as_ref().map(|judge| judge.pulses(Pace::Resting));
-        let pulse = timeout(FIRST_PULSE, futures::stream::iter(pulses).flatten().next()).await;
-        (replica, head, pulse.ok().flatten())
+        let heartbeats = self.line.borrow().as_ref().map(|judge| judge.heartbeats(Pace::Resting));
+        let heartbeat =
+            timeout(FIRST_HEARTBEAT, futures::stream::iter(heartbeats).flatten().next()).await;
+        (replica, head, heartbeat.ok().flatten())
     }
 
     /// Asks until it has one, and says which replica has signed it.
@@ -253,26 +258,27 @@ impl Source {
             let began = Instant::now();
             let dialled = timeout(SILENCE, self.network.dial(self.replica)).await;
             let judge = dialled.ok().and_then(Result::ok);
-            // Pulses also bring the new addresses of replicas that move.
-            let pulses = judge.as_ref().map(|it| it.pulses(Pace::Resting));
-            let mut pulses = futures::stream::iter(pulses).flatten().fuse().inspect(|pulse| {
-                self.named_epoch.send_replace(Some(pulse.term / TERMS_PER_EPOCH));
-            });
+            // Heartbeats also bring the new addresses of replicas that move.
+            let heartbeats = judge.as_ref().map(|it| it.heartbeats(Pace::Resting));
+            let mut heartbeats =
+                futures::stream::iter(heartbeats).flatten().fuse().inspect(|heartbeat| {
+                    self.named_epoch.send_replace(Some(heartbeat.term / TERMS_PER_EPOCH));
+                });
             if let Some(judge) = &judge {
                 self.line.send_replace(Some(judge.clone()));
-                let note = |pulse| self.pulse.send_replace(Some(pulse));
+                let note = |heartbeat| self.heartbeat.send_replace(Some(heartbeat));
                 tokio::select! {
                     biased;
-                    _ = pulses.by_ref().map(note).count() => {}
+                    _ = heartbeats.by_ref().map(note).count() => {}
                     _ = self.hear(&**judge, parts, sources, &mut undone) => {}
                 }
-                self.pulse.send_replace(None);
+                self.heartbeat.send_replace(None);
                 self.line.send_replace(None);
             }
             let has_lasted = began.elapsed() >= SILENCE;
             pause = if has_lasted { FIRST_REDIAL } else { SLOWEST_REDIAL.min(2 * pause) };
-            // The heads may have ended before the first pulse came.
-            let _ = tokio::join!(sleep(pause), timeout(pause, pulses.count()));
+            // The heads may have ended before the first heartbeat came.
+            let _ = tokio::join!(sleep(pause), timeout(pause, heartbeats.count()));
         }
     }
 

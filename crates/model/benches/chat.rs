@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Replay, Run};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_vm::{Sampling, Task, Token, tokens_root};
 
 const EARLIER: u64 = 2260;

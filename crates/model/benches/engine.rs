@@ -25,7 +25,7 @@ const SMOLLM2: Shape = Shape {
 };
 
 /// How long each case is repeated for.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Case {
     name: &'static str,
@@ -69,7 +69,7 @@ impl Case {
     fn measure(&self, engine: &Engine) -> String {
         let starts: Vec<_> = (0..self.buyers).map(|seed| self.start(engine, seed)).collect();
         let (begun, mut running, mut committing) = (Instant::now(), Duration::MAX, Duration::MAX);
-        while begun.elapsed() < PATIENCE {
+        while begun.elapsed() < TIMEOUT {
             let (mut runs, start) = (starts.clone(), Instant::now());
             let mut runs: Vec<_> = runs.iter_mut().collect();
             while !runs.iter().all(|run| run.is_finished()) {

@@ -8,7 +8,7 @@ use tollgate_model::spec::layout::{CacheLayout, ScratchLayout};
 use tollgate_model::spec::steering::{self, Steering};
 use tollgate_model::{Engine, Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
-    Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
+    Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
     Task,
 };
 use tollgate_vm::{Graph, Image, tokens_root};
@@ -96,7 +96,7 @@ fn floor_speed(shape: &Shape) -> FloorSpeed {
 /// Why a party must not sell or challenge a model.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unfit {
-    /// Games would be played on another course than the model's, and an honest party could lose.
+    /// Games would be played on another bisection than the model's, and an honest party could lose.
     #[error("the judge's manifest does not describe this model; tell the operator")]
     OtherModel,
     /// Deadlines would be too short for it.
@@ -143,7 +143,7 @@ pub fn make_trial_move(engine: &Engine, registered: &Manifest, kind: Trial) -> D
     let engine = engine.clone().with_threads(1).with_prefixes(0).with_own_count();
     let model = engine.model();
     let lengths = trial_lengths(model.shape(), registered.context, kind);
-    let steps = Course::new(model.graph(), 2).most_steps(lengths);
+    let steps = Bisection::new(model.graph(), 2).most_steps(lengths);
     std::hint::black_box(trial(&engine, lengths, steps));
     Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
 }
@@ -200,7 +200,7 @@ fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
     let node = (0..end).rev().map(NodeIndex).find(|&node| model.graph().steps(node) == steps);
     let node = node.expect("some node takes the most steps");
     let interval = Interval::Steps { node, start: StepIndex(0), end: StepIndex(steps) };
-    let cuts: Vec<_> = Course::new(model.graph(), ROOTS_A_MOVE as u8).cuts(interval).collect();
+    let cuts: Vec<_> = Bisection::new(model.graph(), ROOTS_A_MOVE as u8).cuts(interval).collect();
     replay.roots(interval, &cuts)
 }
 
@@ -224,7 +224,7 @@ mod tests {
         assert!(lengths.steering_tokens() > 0, "buyers can choose work that is never measured");
         // It runs every position that it is allowed time for.
         let engine = Engine::single_threaded(Arc::new(Model::tiny()));
-        trial(&engine, lengths, Course::new(engine.model().graph(), 2).most_steps(lengths));
+        trial(&engine, lengths, Bisection::new(engine.model().graph(), 2).most_steps(lengths));
         assert!(engine.positions_run() >= u64::from(lengths.positions()));
         let words = trial_steering();
         let steering = Steering::new(&words).unwrap();
@@ -259,7 +259,7 @@ mod tests {
         let mut roots = trial(
             &Engine::single_threaded(model.clone()),
             lengths,
-            Course::new(model.graph(), 2).most_steps(lengths),
+            Bisection::new(model.graph(), 2).most_steps(lengths),
         );
         let cuts = roots.len();
         roots.dedup();

@@ -1,71 +1,79 @@
-//! From a duty to a move.
+//! From a pending move to a move.
 
 use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
-use tollgate_protocol::{Act, AnswerNo, Course, Duty, Interval, PartyKey, Transcript, Turn};
+use tollgate_protocol::{
+    AnswerNo, Bisection, Interval, PartyKey, PendingMove, Transaction, Transcript, Turn,
+};
 
 use crate::Trace;
 
-/// The honest move for `duty`, or none if it is the other side's turn. An audit needs the claim too, so
-/// [`Strategy::audit`] makes that move.
+/// The honest move for `pending_move`, or none if it is the other side's turn. An audit needs the
+/// claim too, so [`Strategy::audit`] makes that move.
 ///
 /// Why it wins: a challenger only ever moves to a segment whose start is true and whose end is not,
 /// so it reaches a step that the server got wrong. A server only ever states true roots, so any step
 /// that a challenger reaches is one that it got right.
-pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option<Act> {
-    let Duty { answer, interval, round, .. } = *duty;
-    let cuts = || course.cuts(interval).collect::<Vec<_>>();
-    Some(match &duty.turn {
+pub fn respond(
+    bisection: Bisection<'_>,
+    trace: &mut dyn Trace,
+    pending_move: &PendingMove,
+) -> Option<Transaction> {
+    let PendingMove { answer, interval, round, .. } = *pending_move;
+    let cuts = || bisection.cuts(interval).collect::<Vec<_>>();
+    Some(match &pending_move.turn {
         Turn::Wait | Turn::Audit => return None,
         Turn::Dissect => {
-            Act::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
+            Transaction::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
         }
         Turn::Pick(stated) => {
-            let mut preparation = Preparation::new(course, duty);
+            let mut preparation = Preparation::new(bisection, pending_move);
             while is_short_of(trace, interval) && preparation.advance(trace) {}
             // If every cut is right, the fault is in the last segment, whose end is disputed already.
-            let segment = early_fault(course, trace, duty)
+            let segment = early_fault(bisection, trace, pending_move)
                 .unwrap_or_else(|| trace.agreed(interval, &cuts(), stated));
-            Act::Pick { answer, round, segment: segment as u8 }
+            Transaction::Pick { answer, round, segment: segment as u8 }
         }
         Turn::Prove => {
             let (node, step) = interval.lone_step()?;
-            Act::Prove { answer, node, step, proof: trace.prove(node, step).into() }
+            Transaction::Prove { answer, node, step, proof: trace.prove(node, step).into() }
         }
     })
 }
 
 /// The re-execution that one move needs, a stretch at a time.
 pub struct Preparation<'a> {
-    course: Course<'a>,
-    duty: &'a Duty,
+    bisection: Bisection<'a>,
+    pending_move: &'a PendingMove,
     /// The first cut that has not been compared with the server's root. A cheater can make every stretch
     /// one token long, and to compare costs more than that.
     next_cut: u32,
 }
 
 impl<'a> Preparation<'a> {
-    /// For the move that `duty` asks for.
-    pub fn new(course: Course<'a>, duty: &'a Duty) -> Self {
-        Self { course, duty, next_cut: 0 }
+    /// For the move that `pending_move` asks for.
+    pub fn new(bisection: Bisection<'a>, pending_move: &'a PendingMove) -> Self {
+        Self { bisection, pending_move, next_cut: 0 }
     }
 
     /// Re-executes a further stretch, and says whether more may be left.
     pub fn advance(&mut self, trace: &mut dyn Trace) -> bool {
-        let Self { course, duty, .. } = *self;
-        if duty.turn == Turn::Audit {
+        let Self { bisection, pending_move, .. } = *self;
+        if pending_move.turn == Turn::Audit {
             return !trace.refutes_claim() && trace.advance_to_end();
         }
         let reached = trace.reached().0;
-        if matches!(duty.turn, Turn::Pick(_)) && reached >= self.next_cut {
-            if early_fault(course, trace, duty).is_some() {
+        if matches!(pending_move.turn, Turn::Pick(_)) && reached >= self.next_cut {
+            if early_fault(bisection, trace, pending_move).is_some() {
                 return false;
             }
-            self.next_cut =
-                course.cuts(duty.interval).find(|&cut| cut > reached).unwrap_or(u32::MAX);
+            self.next_cut = bisection
+                .cuts(pending_move.interval)
+                .find(|&cut| cut > reached)
+                .unwrap_or(u32::MAX);
         }
-        trace.advance(duty.interval)
+        trace.advance(pending_move.interval)
     }
 }
 
@@ -73,11 +81,16 @@ impl<'a> Preparation<'a> {
 ///
 /// A check stops at the first wrong token, and from there on the true run has to be decoded. Mostly the
 /// server's roots have gone wrong before that, and then it never is.
-fn early_fault(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option<usize> {
-    let Turn::Pick(stated) = &duty.turn else { return None };
-    let reached = is_short_of(trace, duty.interval).then(|| trace.reached())?;
-    let cuts: Vec<_> = course.cuts(duty.interval).take_while(|&cut| cut <= reached.0).collect();
-    Some(trace.agreed(duty.interval, &cuts, stated)).filter(|&agreed| agreed < cuts.len())
+fn early_fault(
+    bisection: Bisection<'_>,
+    trace: &mut dyn Trace,
+    pending_move: &PendingMove,
+) -> Option<usize> {
+    let Turn::Pick(stated) = &pending_move.turn else { return None };
+    let reached = is_short_of(trace, pending_move.interval).then(|| trace.reached())?;
+    let cuts: Vec<_> =
+        bisection.cuts(pending_move.interval).take_while(|&cut| cut <= reached.0).collect();
+    Some(trace.agreed(pending_move.interval, &cuts, stated)).filter(|&agreed| agreed < cuts.len())
 }
 
 fn is_short_of(trace: &dyn Trace, interval: Interval) -> bool {
@@ -99,24 +112,24 @@ pub trait Strategy: Send + Sync {
         Line::default()
     }
 
-    /// The move for `duty` on `line`.
+    /// The move for `pending_move` on `line`.
     fn respond(
         &self,
         _line: Line,
         _transcript: &Transcript,
-        course: Course<'_>,
+        bisection: Bisection<'_>,
         trace: &mut dyn Trace,
-        duty: &Duty,
-    ) -> Option<Act> {
-        respond(course, trace, duty)
+        pending_move: &PendingMove,
+    ) -> Option<Transaction> {
+        respond(bisection, trace, pending_move)
     }
 
     /// An auditor's move: a pass if the claim is right, and otherwise a challenge.
-    fn audit(&self, transcript: &Transcript, trace: &mut dyn Trace) -> Option<Act> {
+    fn audit(&self, transcript: &Transcript, trace: &mut dyn Trace) -> Option<Transaction> {
         let answer = transcript.answer;
         Some(match trace.ends_in(transcript.root) {
-            true => Act::Pass { answer, children: trace.cache_children().into() },
-            false => Act::Challenge { answer, refunds: true },
+            true => Transaction::Pass { answer, children: trace.cache_children().into() },
+            false => Transaction::Challenge { answer, refunds: true },
         })
     }
 
@@ -210,13 +223,13 @@ mod tests {
     #[test]
     fn a_pick_that_must_decode_compares_once_for_each_cut_and_not_for_each_token() {
         let model = Model::tiny();
-        let course = Course::new(model.graph(), 32);
-        let interval = course.whole(Lengths::plain(1, 8000));
-        let duty = Duty {
+        let bisection = Bisection::new(model.graph(), 32);
+        let interval = bisection.whole(Lengths::plain(1, 8000));
+        let pending_move = PendingMove {
             answer: AnswerNo(0),
             interval,
             round: 0,
-            turn: Turn::Pick(course.cuts(interval).map(|_| Root::from([0; 32])).collect()),
+            turn: Turn::Pick(bisection.cuts(interval).map(|_| Root::from([0; 32])).collect()),
             deadline: None,
             sequence: None,
             grace_ms: 0,
@@ -225,7 +238,7 @@ mod tests {
         };
         let nodes_a_position = model.graph().nodes_per_position();
         let mut trace = Decoding { reached: 0, nodes_a_position, comparisons: 0 };
-        respond(course, &mut trace, &duty).unwrap();
+        respond(bisection, &mut trace, &pending_move).unwrap();
         assert!(trace.comparisons <= 33, "{} comparisons", trace.comparisons);
     }
 }

@@ -3,7 +3,9 @@
 //! True roots cannot save a wrong answer, and would only put its verdict off.
 
 use tollgate_model::Replay;
-use tollgate_protocol::{Act, Course, Duty, Interval, NodeIndex, Root, StepIndex, Transcript};
+use tollgate_protocol::{
+    Bisection, Interval, NodeIndex, PendingMove, Root, StepIndex, Transaction, Transcript,
+};
 
 use crate::{Honest, Line, Strategy, Trace, respond};
 
@@ -19,11 +21,11 @@ impl Strategy for Vouching {
         &self,
         _: Line,
         transcript: &Transcript,
-        course: Course<'_>,
+        bisection: Bisection<'_>,
         trace: &mut dyn Trace,
-        duty: &Duty,
-    ) -> Option<Act> {
-        trace.ends_in(transcript.root).then(|| respond(course, trace, duty))?
+        pending_move: &PendingMove,
+    ) -> Option<Transaction> {
+        trace.ends_in(transcript.root).then(|| respond(bisection, trace, pending_move))?
     }
 }
 

@@ -13,7 +13,7 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// The most that one act has [room](crate::Batch::room_of) for.
+    /// The most that one transaction has [room](crate::Batch::room_of) for.
     pub const MOST: usize = 256;
 
     /// A list of one.

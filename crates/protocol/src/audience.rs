@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{AnswerNo, Event, LogTime, PartyKey, Root, Settings, Topics};
+use crate::{AnswerNo, Event, GameParams, LogTime, PartyKey, Root, Topics};
 
 /// The leader, and the followers that would step in for it one after another.
 pub const FIRST_CHALLENGERS: u32 = 4;
@@ -25,7 +25,7 @@ pub const FIRST_CHALLENGERS: u32 = 4;
 const MOST_INSIDERS: usize = 16;
 /// What all private disputes may hold between them.
 const MOST_HELD_BYTES: usize = 48 << 20;
-/// About so much is told again with one entry, since a bulletin holds whole entries.
+/// About so much is told again with one entry, since an event batch holds whole entries.
 const REPEATED_BYTES: usize = 512 << 10;
 
 /// A challenger who needs to hear of a dispute's rounds as they are played.
@@ -130,7 +130,7 @@ struct Repeat {
 
 impl Audiences {
     /// Knows of no dispute.
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &GameParams) -> Self {
         Self {
             window_ms: settings.response_window_ms,
             disputes: BTreeMap::new(),

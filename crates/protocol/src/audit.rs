@@ -2,7 +2,7 @@
 //!
 //! A key that sells nothing may take a *seat* for a model. After a claim is in the log, the leader's
 //! random bytes decide whether it is audited, and by which seat. The auditor then owes a move: it
-//! [passes](crate::Act::Pass) the answer or challenges it.
+//! [passes](crate::Transaction::Pass) the answer or challenges it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::Domain;
@@ -114,7 +114,7 @@ pub struct Staffing {
 pub struct SeatView {
     /// The model's root.
     pub model: Root,
-    /// That of the party's last [`Seat`](crate::Act::Seat) act for this model.
+    /// That of the party's last [`Seat`](crate::Transaction::Seat) transaction for this model.
     pub version: u64,
     /// Whether new audits may be drawn for it.
     pub is_taken: bool,
@@ -130,9 +130,9 @@ pub struct SeatView {
 pub struct Permit {
     /// Higher than that of the party's last permit.
     pub version: u64,
-    /// If so, the party may take seats beyond the [ration](crate::Terms::seat_ration). If not, it may take
-    /// none, and is put out of those that it has: its audits are drawn again, and its bonds go back
-    /// unless it loses a game that it has started as an auditor.
+    /// If so, the party may take seats beyond the [ration](crate::Economics::seat_ration). If not,
+    /// it may take none, and is put out of those that it has: its audits are drawn again, and its
+    /// bonds go back unless it loses a game that it has started as an auditor.
     pub is_granted: bool,
 }
 

@@ -1,25 +1,28 @@
-//! Acts under one signature.
+//! Transactions under one signature.
 //!
 //! A signature costs the judge as much as twenty dissections or two hundred picks do, so it must
-//! cover several times that many. Each act is still checked by itself.
+//! cover several times that many. Each transaction is still checked by itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::signed_batch::TRAILER_BYTES;
-use crate::{Act, ClusterId, Lane, MAX_ACT_BYTES, Refusal, SignedBatch, encoded_len};
+use crate::{
+    ClusterId, MAX_TRANSACTION_BYTES, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
+};
 
-/// Acts that are done in order. Each is done or refused by itself.
+/// Transactions that are done in order. Each is done or refused by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     /// At least one, and no more than there is [room](Self::ROOM) for.
-    pub acts: Vec<Act>,
+    pub transactions: Vec<Transaction>,
 }
 
 impl Batch {
-    /// What the acts of one batch may [take](Self::room_for) between them.
-    pub const ROOM: usize = 8 * MAX_ACT_BYTES;
+    /// What the transactions of one batch may [take](Self::room_for) between them.
+    pub const ROOM: usize = 8 * MAX_TRANSACTION_BYTES;
 
-    /// The longest that a signed batch can be: its acts, their count, a secret, a key and a signature.
+    /// The longest that a signed batch can be: its transactions, their count, a secret, a key and a
+    /// signature.
     pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + TRAILER_BYTES;
 
     /// What checking one signature adds to a batch's [cost](Self::cost).
@@ -32,21 +35,22 @@ impl Batch {
     /// in each of the timed lanes, however overloaded the judge is. It is a full batch of dissections.
     pub const GUARANTEED_COST: u64 = Self::ROOM as u64 + Self::SIGNATURE_COST;
 
-    /// The room that an act of `bytes` takes. A pick is tiny on the wire, but not in the judge's
-    /// time or memory.
+    /// The room that a transaction of `bytes` takes. A pick is tiny on the wire, but not in the
+    /// judge's time or memory.
     pub fn room_for(bytes: usize) -> usize {
         bytes.max(64)
     }
 
-    /// What an act of `bytes` costs, apart from any signature in it. A pick takes the judge nearly as
-    /// long as a dissection does.
+    /// What a transaction of `bytes` costs, apart from any signature in it. A pick takes the judge
+    /// nearly as long as a dissection does.
     pub fn cost_for(bytes: usize) -> u64 {
         bytes.max(1024) as u64
     }
 
-    /// The room that `act` takes. Each answer of a challenge of many counts as a quarter of a pick.
-    pub fn room_of(act: &Act) -> usize {
-        Self::room_for(encoded_len(act)).max(act.checks() * Self::room_for(0) / 4)
+    /// The room that `transaction` takes. Each answer of a challenge of many counts as a quarter of
+    /// a pick.
+    pub fn room_of(transaction: &Transaction) -> usize {
+        Self::room_for(encoded_len(transaction)).max(transaction.checks() * Self::room_for(0) / 4)
     }
 
     /// The judge's work on this batch, in units of roughly 5 ns. Credit and fair shares are
@@ -62,12 +66,12 @@ impl Batch {
     }
 
     fn cost_at(&self, each_check: u64) -> u64 {
-        let cost = |act: &Act| {
-            let for_checks = act.checks() as u64 * each_check;
-            let for_signatures = act.signatures() * Self::SIGNATURE_COST;
-            Self::cost_for(encoded_len(act)).max(for_checks) + for_signatures
+        let cost = |transaction: &Transaction| {
+            let for_checks = transaction.checks() as u64 * each_check;
+            let for_signatures = transaction.signatures() * Self::SIGNATURE_COST;
+            Self::cost_for(encoded_len(transaction)).max(for_checks) + for_signatures
         };
-        Self::SIGNATURE_COST + self.acts.iter().map(cost).sum::<u64>()
+        Self::SIGNATURE_COST + self.transactions.iter().map(cost).sum::<u64>()
     }
 
     /// Decodes a signed batch, without yet believing the signature.
@@ -76,7 +80,9 @@ impl Batch {
             return Err(Refusal::Oversized);
         }
         match borsh::from_slice::<SignedBatch>(bytes) {
-            Ok(batch) if !batch.body.acts.is_empty() => batch.body.check_size().map(|()| batch),
+            Ok(batch) if !batch.body.transactions.is_empty() => {
+                batch.body.check_size().map(|()| batch)
+            }
             _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
         }
     }
@@ -87,26 +93,26 @@ impl Batch {
         batch.verify(cluster).map(|()| batch)
     }
 
-    /// Refuses a batch that is too large, or has an act that is.
+    /// Refuses a batch that is too large, or has a transaction that is.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let mut taken = 0;
-        let is_oversized = self.acts.iter().map(Self::room_of).any(|room| {
+        let is_oversized = self.transactions.iter().map(Self::room_of).any(|room| {
             taken += room;
-            room > MAX_ACT_BYTES || taken > Self::ROOM
+            room > MAX_TRANSACTION_BYTES || taken > Self::ROOM
         });
         if is_oversized { Err(Refusal::Oversized) } else { Ok(()) }
     }
 
-    /// The runs of acts between those at the `skipped` places, which must ascend. A place that does
-    /// not, or is past the end, skips nothing.
-    pub fn without<'a>(&'a self, skipped: &'a [u16]) -> impl Iterator<Item = &'a [Act]> {
+    /// The runs of transactions between those at the `skipped` places, which must ascend. A place
+    /// that does not, or is past the end, skips nothing.
+    pub fn without<'a>(&'a self, skipped: &'a [u16]) -> impl Iterator<Item = &'a [Transaction]> {
         let mut start = 0;
-        let ends = skipped.iter().map(|&place| usize::from(place)).chain([self.acts.len()]);
-        ends.filter_map(move |end| self.acts.get(start..end).inspect(|_| start = end + 1))
+        let ends = skipped.iter().map(|&place| usize::from(place)).chain([self.transactions.len()]);
+        ends.filter_map(move |end| self.transactions.get(start..end).inspect(|_| start = end + 1))
     }
 
     /// The queue that it waits in.
-    pub fn lane(&self) -> Lane {
-        Lane::of(&self.acts)
+    pub fn lane(&self) -> TrafficClass {
+        TrafficClass::of(&self.transactions)
     }
 }

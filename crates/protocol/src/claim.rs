@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{Image, tokens_root};
 
 use crate::{
-    Act, AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime,
-    MAX_ACT_BYTES, Order, PartyKey, Refusal, Root, Signable, Signed, Stream, Token, encoded_len,
+    AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime,
+    MAX_TRANSACTION_BYTES, Order, PartyKey, Refusal, Root, Signable, Signed, Stream, Token,
+    Transaction, encoded_len,
 };
 
 /// A server's statement that running an order ends in the state `root`.
@@ -36,11 +37,12 @@ impl Claim {
         Lengths::of(&self.order.body.task, self.output_len)
     }
 
-    /// The acts that file this claim, each small enough for one check. They may arrive in any
-    /// order, and whichever completes the claim is answered with the receipt.
-    pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Act> {
-        let blank = Piece { claim: self.clone(), chunks: vec![] };
-        let room = MAX_ACT_BYTES - encoded_len(&Act::Claim(Box::new(blank.clone())));
+    /// The transactions that file this claim, each small enough for one check. They may arrive in
+    /// any order, and whichever completes the claim is answered with the receipt.
+    pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Transaction> {
+        let blank = ClaimPart { claim: self.clone(), chunks: vec![] };
+        let room =
+            MAX_TRANSACTION_BYTES - encoded_len(&Transaction::Claim(Box::new(blank.clone())));
         let (mut pieces, mut used) = (vec![], 0);
         let mut piece = blank.clone();
         let chunks = [Chunk::cut(Stream::Prompt, prompt), Chunk::cut(Stream::Output, output)];
@@ -53,20 +55,20 @@ impl Claim {
             piece.chunks.push(chunk);
         }
         pieces.push(piece);
-        pieces.into_iter().map(|piece| Act::Claim(Box::new(piece))).collect()
+        pieces.into_iter().map(|piece| Transaction::Claim(Box::new(piece))).collect()
     }
 }
 
 /// A claim with some of its tokens. Most claims are a single piece.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Piece {
+pub struct ClaimPart {
     /// Repeated in every piece, so that each can be checked alone.
     pub claim: Claim,
     /// In ascending order of stream and index.
     pub chunks: Vec<Chunk>,
 }
 
-impl Piece {
+impl ClaimPart {
     pub(crate) fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
         let Self { claim, chunks } = self;
         if claim.order.body.server != signer {
@@ -90,7 +92,7 @@ impl Piece {
 /// Tokens that a server streams to a user. It signs them before it claims, so it cannot stream one
 /// answer and claim another.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Excerpt {
+pub struct SignedTokens {
     /// The answer that they are part of.
     pub id: AnswerId,
     /// The place of the first of them in the output.
@@ -99,11 +101,11 @@ pub struct Excerpt {
     pub tokens: Vec<Token>,
 }
 
-impl Signable for Excerpt {
+impl Signable for SignedTokens {
     const PURPOSE: &'static str = "tollgate 1 excerpt";
 }
 
-impl Excerpt {
+impl SignedTokens {
     /// Whether the judge would take it as evidence. A user must not accept any other.
     pub fn is_well_formed(&self) -> bool {
         (1..=CHUNK_TOKENS as usize).contains(&self.tokens.len())
@@ -121,18 +123,22 @@ impl Excerpt {
 
 /// Evidence that a server streamed tokens that its claim does not hold.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Contradiction {
+pub struct Equivocation {
     /// The answer to overturn.
     pub answer: AnswerNo,
     /// What the server streamed.
-    pub excerpt: Signed<Excerpt>,
+    pub excerpt: Signed<SignedTokens>,
     /// What it claimed there; none if the excerpt runs past the claimed output.
     pub chunk: Option<Chunk>,
 }
 
-impl Contradiction {
+impl Equivocation {
     /// The evidence, if `excerpt` disagrees with the `claimed` output.
-    pub fn find(answer: AnswerNo, excerpt: &Signed<Excerpt>, claimed: &[Token]) -> Option<Self> {
+    pub fn find(
+        answer: AnswerNo,
+        excerpt: &Signed<SignedTokens>,
+        claimed: &[Token],
+    ) -> Option<Self> {
         let chunk = if excerpt.body.overruns(claimed.len() as u32) {
             None
         } else {

@@ -46,10 +46,10 @@ pub enum Event {
         /// The server's roots at the cuts.
         roots: Arc<[Root]>,
         /// Where the pick stands among the moves that are owed, for the games that are there. One
-        /// that comes later is told its own in [`Done::Arrived`](crate::Done::Arrived).
+        /// that comes later is told its own in [`Effect::Arrived`](crate::Effect::Arrived).
         sequence: SequenceNo,
     },
-    /// The first challenger has lost, or is slow. Each of its [followers](crate::Done::Following)
+    /// The first challenger has lost, or is slow. Each of its [followers](crate::Effect::Following)
     /// now owes its pick in round 0.
     Called {
         /// The answer.

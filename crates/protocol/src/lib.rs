@@ -5,18 +5,18 @@
 //! signature or a hash names a value and not one of its spellings. This crate does no I/O, reads no
 //! clock and draws no random numbers.
 
-// A new kind of act, or a new state, must not compile until every rule has said what to do with it.
+// A new kind of transaction, or a new state, must not compile until every rule has said what to do
+// with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-mod act;
 mod answers;
 mod audience;
 mod audit;
 mod batch;
+mod bisection;
 mod chain;
 mod claim;
 mod claims_hash;
-mod course;
 mod event;
 mod manifest;
 mod name;
@@ -29,9 +29,9 @@ mod signed;
 mod signed_batch;
 mod speed;
 mod tokens;
+mod transaction;
 mod units;
 
-pub use act::{Act, Lane, MAX_ACT_BYTES, Offer, Total};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{
@@ -39,27 +39,29 @@ pub use audit::{
     Permit, SeatView, Staffing,
 };
 pub use batch::Batch;
+pub use bisection::{Bisection, Interval};
 pub use chain::{Head, RowHasher, Snapshot, TERMS_PER_EPOCH};
-pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
+pub use claim::{Claim, ClaimPart, Equivocation, Receipt, SignedTokens};
 pub use claims_hash::ClaimSummary;
-pub use course::{Course, Interval};
 pub use event::{Event, Topics, Transcript};
 pub use manifest::{FloorSpeed, Lengths, Manifest, Side};
 pub use name::{AnswerId, BadName, ClusterId, PartyKey};
 pub use order::{Order, PlacedOrder, Tariff};
-pub use outcome::{By, Done, Fund, Outcome, Refusal, Status, Verdict};
+pub use outcome::{By, Effect, Fund, Outcome, Refusal, Status, Verdict};
 pub use query::{
-    AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
-    PurchaseView, Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
+    AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
+    Obligation, Overview, Page, PendingMove, PurchaseView, Query, RecentSales, Record, Reply,
+    Scope, Turn,
 };
 pub use sale::{CROWDING, Decline, Delivery, Logprob, WantedLogprobs};
-pub use settings::{Genesis, REPLICAS, Settings, Terms};
+pub use settings::{Economics, GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};
 pub use speed::Speed;
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{NodeIndex, Sampling, StepIndex, Task, Token};
+pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};
 pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};
 
 /// The one encoding of `value`.

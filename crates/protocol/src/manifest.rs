@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_vm::{Graph, Image, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, StepBound};
 
-use crate::{Course, Refusal, Root, Task, Token, Work};
+use crate::{Bisection, Refusal, Root, Task, Token, Work};
 
 /// The operator's description of a model. The judge holds orders and claims against it, so that no
 /// user can frame a server with a run that traps.
@@ -153,7 +153,7 @@ impl Manifest {
         let nodes: usize = self.graph.stages.iter().map(|stage| stage.nodes.len()).sum();
         charge(Unit::CodedByte, nodes * size_of::<StepBound>());
         // It is the same at every arity.
-        Course::new(&self.graph, 2).most_steps(lengths)
+        Bisection::new(&self.graph, 2).most_steps(lengths)
     }
 
     /// Checks that an honest run of `task` cannot trap, whatever its prompt's tokens are, so long

@@ -1,4 +1,4 @@
-//! What becomes of an act, of a game and of an answer.
+//! What becomes of a transaction, of a game and of an answer.
 
 use std::{fmt, io};
 
@@ -9,12 +9,13 @@ use crate::{
     AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed, Speed, Tariff,
 };
 
-/// What became of one act, as a party gets it.
-pub type Outcome = Result<Done<Signed<Receipt>>, Refusal>;
+/// What became of one transaction, as a party gets it.
+pub type Outcome = Result<Effect<Signed<Receipt>>, Refusal>;
 
-/// An act has taken effect. The rules make bare receipts, and a replica signs them on the way out.
+/// A transaction has taken effect. The rules make bare receipts, and a replica signs them on the
+/// way out.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Done<R: Clone = Receipt> {
+pub enum Effect<R: Clone = Receipt> {
     /// There is nothing more to say.
     Accepted,
     /// The piece is held, and others are still missing. Held pieces lapse after a minute.
@@ -38,7 +39,7 @@ pub enum Done<R: Clone = Receipt> {
         /// How many challenges came first.
         ahead: u32,
     },
-    /// What became of each part of a [`ChallengeMany`](crate::Act::ChallengeMany).
+    /// What became of each part of a [`ChallengeMany`](crate::Transaction::ChallengeMany).
     Each(
         #[borsh(bound(serialize = "", deserialize = ""), deserialize_with = "read_parts")]
         Vec<Result<Self, Refusal>>,
@@ -48,14 +49,14 @@ pub enum Done<R: Clone = Receipt> {
 /// No part has parts of its own. Otherwise whoever sent the bytes would choose how deep the stack goes.
 fn read_parts<R: Clone + BorshDeserialize>(
     reader: &mut impl io::Read,
-) -> io::Result<Vec<Result<Done<R>, Refusal>>> {
+) -> io::Result<Vec<Result<Effect<R>, Refusal>>> {
     const EACH: u8 = 6;
-    struct Part<R: Clone>(Done<R>);
+    struct Part<R: Clone>(Effect<R>);
     impl<R: Clone + BorshDeserialize> BorshDeserialize for Part<R> {
         fn deserialize_reader<T: io::Read>(reader: &mut T) -> io::Result<Self> {
             match u8::deserialize_reader(reader)? {
                 EACH => Err(io::Error::new(io::ErrorKind::InvalidData, "outcomes do not nest")),
-                variant => Done::deserialize_variant(reader, variant).map(Self),
+                variant => Effect::deserialize_variant(reader, variant).map(Self),
             }
         }
     }
@@ -67,31 +68,31 @@ fn read_parts<R: Clone + BorshDeserialize>(
     (0..count).map(read).map(|part| Ok(part?.map(|Part(done)| done))).collect()
 }
 
-impl Done {
+impl Effect {
     /// Signs the receipt, if there is one.
-    pub fn seal(self, cluster: ClusterId, replica: &Identity) -> Done<Signed<Receipt>> {
+    pub fn seal(self, cluster: ClusterId, replica: &Identity) -> Effect<Signed<Receipt>> {
         match self {
-            Self::Accepted => Done::Accepted,
-            Self::Partial => Done::Partial,
-            Self::Lodged => Done::Lodged,
-            Self::Claimed(receipt) => Done::Claimed(Box::new(replica.sign(cluster, *receipt))),
-            Self::Arrived { ahead, sequence } => Done::Arrived { ahead, sequence },
-            Self::Following { ahead } => Done::Following { ahead },
+            Self::Accepted => Effect::Accepted,
+            Self::Partial => Effect::Partial,
+            Self::Lodged => Effect::Lodged,
+            Self::Claimed(receipt) => Effect::Claimed(Box::new(replica.sign(cluster, *receipt))),
+            Self::Arrived { ahead, sequence } => Effect::Arrived { ahead, sequence },
+            Self::Following { ahead } => Effect::Following { ahead },
             Self::Each(parts) => {
                 let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, replica));
-                Done::Each(parts.into_iter().map(seal).collect())
+                Effect::Each(parts.into_iter().map(seal).collect())
             }
         }
     }
 }
 
-/// Why an act changed nothing.
+/// Why a transaction changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
     /// No state could make it acceptable.
     #[error("malformed: {0}")]
     Malformed(String),
-    /// The batch, or one of its acts, is over its limit.
+    /// The batch, or one of its transactions, is over its limit.
     #[error("an act is over 4 KiB, or the batch over 32 KiB at 64 bytes or more an act; split it")]
     Oversized,
     /// A signature is wrong, or was made for another cluster.
@@ -120,7 +121,7 @@ pub enum Refusal {
     Unfunded {
         /// Where the credits are missing.
         fund: Fund,
-        /// What the act takes.
+        /// What the transaction takes.
         needed: Credits,
         /// What is there.
         available: Credits,
@@ -198,10 +199,12 @@ pub enum Refusal {
     /// A key that has an offer or a pending answer can take no seat, and one with a seat cannot sell.
     #[error("one key cannot both sell answers and hold a seat; use another key")]
     SellerAndAuditor,
-    /// Another act has moved the total. No copy of this [raise](crate::Act::Raise) has taken effect, or ever will.
+    /// Another transaction has moved the total. No copy of this [raise](crate::Transaction::Raise)
+    /// has taken effect, or ever will.
     #[error("another act has moved the total; read it again, and raise it from there")]
     Overtaken,
-    /// The judge cannot tell whether a copy of this [raise](crate::Act::Raise) has taken effect.
+    /// The judge cannot tell whether a copy of this [raise](crate::Transaction::Raise) has taken
+    /// effect.
     #[error("the judge cannot tell whether this was done before; look at the account")]
     Forgotten,
 }
@@ -270,12 +273,12 @@ words!(Status { Self::Pending => "pending", Self::Final => "final", Self::Overtu
 
 #[test]
 fn outcomes_do_not_nest_so_none_can_overflow_the_stack_of_whoever_decodes_it() {
-    let each = |done| Done::<Receipt>::Each(vec![Ok(done), Err(Refusal::Late)]);
-    let decode = |bytes: &[u8]| borsh::from_slice::<Done>(bytes).ok();
-    let flat = each(Done::Following { ahead: 1 });
+    let each = |done| Effect::<Receipt>::Each(vec![Ok(done), Err(Refusal::Late)]);
+    let decode = |bytes: &[u8]| borsh::from_slice::<Effect>(bytes).ok();
+    let flat = each(Effect::Following { ahead: 1 });
     assert_eq!(decode(&crate::encode(&flat)), Some(flat.clone()));
 
-    let mut level = crate::encode(&Done::<Receipt>::Each(vec![Ok(Done::Accepted)]));
+    let mut level = crate::encode(&Effect::<Receipt>::Each(vec![Ok(Effect::Accepted)]));
     level.pop();
     assert_eq!(decode(&level.repeat(100_000)), None);
     assert_eq!(decode(&crate::encode(&each(flat))), None);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, AuditView, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey,
-    Permit, Receipt, Root, SeatView, SequenceNo, Settings, Speed, Staffing, Status, Terms,
-    Transcript, Verdict, Work,
+    AnswerId, AnswerNo, AuditView, Credits, Economics, GameParams, Interval, Lengths, LogTime,
+    Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView, SequenceNo, Speed, Staffing,
+    Status, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -42,7 +42,7 @@ pub enum Query {
         id: AnswerId,
     },
     /// One game, round by round.
-    Story {
+    GameHistory {
         /// The answer.
         answer: AnswerNo,
         /// Whose game.
@@ -55,7 +55,7 @@ pub enum Query {
     /// transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
     /// Where a party's open games stand, on either side, and the audits that it owes.
-    Duties {
+    PendingMoves {
         /// The party.
         party: PartyKey,
         /// On which answers.
@@ -74,10 +74,10 @@ pub enum Reply {
     Offers(Page<AccountView>),
     Answer(Option<AnswerView>),
     Purchase(PurchaseView),
-    Story(Option<Story>),
+    GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
     Overturned(Page<AnswerNo>),
-    Duties(Page<Duty>),
+    PendingMoves(Page<PendingMove>),
 }
 
 impl Query {
@@ -97,10 +97,10 @@ impl Query {
             | Self::Account(_)
             | Self::Offers { .. }
             | Self::Answer { .. }
-            | Self::Story { .. }
+            | Self::GameHistory { .. }
             | Self::Transcripts(_)
             | Self::Overturned(_)
-            | Self::Duties { .. } => Self::PAGE_WEIGHT,
+            | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,
         }
     }
 }
@@ -147,16 +147,17 @@ pub struct Overview {
     /// Log time.
     pub now: LogTime,
     /// The clocks and the arity.
-    pub settings: Settings,
+    pub settings: GameParams,
     /// The terms in force.
-    pub terms: Terms,
+    pub terms: Economics,
     /// Their version.
     pub terms_version: u64,
     /// The running totals.
     pub counts: Counts,
     /// Every answer before this one is past its window.
     pub first_open: AnswerNo,
-    /// The games and step proofs of every answer before this one have been [pruned](crate::Act::Prune).
+    /// The games and step proofs of every answer before this one have been
+    /// [pruned](crate::Transaction::Prune).
     pub pruned_before: AnswerNo,
     /// Those before this one may be. None of them is in dispute, or can ever be again.
     pub prunable_before: AnswerNo,
@@ -198,7 +199,7 @@ pub struct AccountView {
     pub key: PartyKey,
     /// Its credits.
     pub funds: Funds,
-    /// Whether it has the stake to claim and to challenge: see [`Terms::min_stake`].
+    /// Whether it has the stake to claim and to challenge: see [`Economics::min_stake`].
     pub is_bonded: bool,
     /// How it has fared.
     pub record: Record,
@@ -256,7 +257,8 @@ pub struct Obligation {
     pub last_window_closes_at: LogTime,
 }
 
-/// A party's credits. The first four hold all that it has; the rest are the totals that acts name.
+/// A party's credits. The first four hold all that it has; the rest are the totals that
+/// transactions name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Funds {
     /// Free to spend, to stake, or to refund users with. Refunds and payments come here.
@@ -319,7 +321,8 @@ pub struct AnswerView {
     pub now: LogTime,
     /// Its games.
     pub games: Page<GameView>,
-    /// Whether any games that it had have been [pruned](crate::Act::Prune). A mirror keeps them.
+    /// Whether any games that it had have been [pruned](crate::Transaction::Prune). A mirror keeps
+    /// them.
     pub is_pruned: bool,
     /// The answering replica's signature of the receipt, if the query was for [no games](Query::NO_GAMES).
     pub signature: Option<[u8; 64]>,
@@ -352,18 +355,18 @@ pub struct GameView {
 
 /// One game, from the whole run down to where it has got to.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Story {
+pub struct GameHistory {
     /// The game.
     pub game: GameView,
     /// Each interval that it has been at, the present one last.
-    pub rounds: Vec<StoryRound>,
+    pub rounds: Vec<HistoryRound>,
     /// The step proof, if the last interval is a step that has been proven.
     pub proof: Option<Arc<[u8]>>,
 }
 
 /// An interval, and what the server holds to be its two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoryRound {
+pub struct HistoryRound {
     /// The interval.
     pub interval: Interval,
     /// The state at its start, which the challenger accepts.
@@ -375,7 +378,7 @@ pub struct StoryRound {
 /// What a party must do next in an open game. With the answer's transcript, it is all that a player
 /// needs.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Duty {
+pub struct PendingMove {
     /// The answer.
     pub answer: AnswerNo,
     /// Where the game is.
@@ -392,7 +395,7 @@ pub struct Duty {
     pub grace_ms: u64,
     /// Whether it is a dissection that the server's present standby has lodged.
     pub is_lodged: bool,
-    /// Whether the party is a [follower](crate::Done::Following), which may move but need not.
+    /// Whether the party is a [follower](crate::Effect::Following), which may move but need not.
     pub is_following: bool,
 }
 

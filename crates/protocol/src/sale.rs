@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Credits, Excerpt, Receipt, Refusal, Signed, Tariff, Token};
+use crate::{Credits, Receipt, Refusal, Signed, SignedTokens, Tariff, Token};
 
 /// A server shares its time among its buyers, so a run may take this many times its work at the floor
 /// speed. An order must not expire sooner.
@@ -39,7 +39,7 @@ pub struct Logprob {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Delivery {
     /// The next tokens.
-    Excerpt(Signed<Excerpt>),
+    Excerpt(Signed<SignedTokens>),
     /// For each of the next tokens, its own and then its rivals'.
     Logprobs(Vec<Vec<Logprob>>),
     /// The judge holds the claim.

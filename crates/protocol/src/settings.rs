@@ -22,9 +22,9 @@ pub struct Genesis {
     /// Each replica's key, in the order of the cluster file. It signs receipts, heads and snapshots.
     pub replicas: [PartyKey; REPLICAS],
     /// The clocks and the arity.
-    pub settings: Settings,
+    pub settings: GameParams,
     /// The terms in force until the operator changes them.
-    pub terms: Terms,
+    pub terms: Economics,
 }
 
 impl Genesis {
@@ -41,7 +41,7 @@ impl Genesis {
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(default, deny_unknown_fields)]
-pub struct Settings {
+pub struct GameParams {
     /// The most segments in a dissection.
     pub arity: u8,
     /// How long an answer can be challenged.
@@ -59,7 +59,7 @@ pub struct Settings {
     pub horizon_ms: u64,
 }
 
-impl Default for Settings {
+impl Default for GameParams {
     fn default() -> Self {
         const HOUR_MS: u64 = 3_600_000;
         Self {
@@ -74,8 +74,8 @@ impl Default for Settings {
     }
 }
 
-impl Settings {
-    /// The widest dissection that fits in an act.
+impl GameParams {
+    /// The widest dissection that fits in a transaction.
     pub const MAX_ARITY: u8 = 120;
 
     /// A horizon that no load reaches. It is the largest number that TOML can hold.
@@ -151,7 +151,7 @@ impl Settings {
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(default, deny_unknown_fields)]
-pub struct Terms {
+pub struct Economics {
     /// The stake, free or locked, that makes a party bonded. Only bonded parties offer, claim and
     /// challenge, and each is guaranteed a share of the judge. The fees of challenges that it has
     /// not lost go on counting as stake, until it next unstakes.
@@ -192,7 +192,7 @@ pub struct Terms {
     pub audit_wait_ms: u64,
 }
 
-impl Default for Terms {
+impl Default for Economics {
     fn default() -> Self {
         Self {
             min_stake: Credits(100_000),
@@ -210,11 +210,11 @@ impl Default for Terms {
     }
 }
 
-impl Terms {
+impl Economics {
     /// With audits, finality waits for the answers that are drawn, so a flood cannot bury their lies
     /// and an hour is enough. Without, volunteers need time to get through a flood.
     pub fn usual_challenge_window_ms(&self) -> u64 {
-        if self.audit_share_ppm > 0 { 3_600_000 } else { Settings::default().challenge_window_ms }
+        if self.audit_share_ppm > 0 { 3_600_000 } else { GameParams::default().challenge_window_ms }
     }
 
     /// Checks that a loser always burns something, a winner always gets something, and a server has

@@ -1,8 +1,8 @@
 //! A batch's signature, which anyone can check and only its signer can use.
 //!
-//! The log is public, and an act that was refused once may be accepted later. So whoever reads a
-//! batch there must not be able to send it again. A batch is sent with a **secret**, its signature
-//! covers the secret's hash, and the log keeps only that hash.
+//! The log is public, and a transaction that was refused once may be accepted later. So whoever
+//! reads a batch there must not be able to send it again. A batch is sent with a **secret**, its
+//! signature covers the secret's hash, and the log keeps only that hash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,7 +10,7 @@ use crate::signed::{digest, hash, verify};
 use crate::{Batch, ClusterId, Identity, PartyKey, Refusal};
 
 const SECRET_BYTES: usize = 16;
-/// What follows the acts.
+/// What follows the transactions.
 pub(crate) const TRAILER_BYTES: usize = SECRET_BYTES + 32 + 64;
 const PURPOSE: &str = "tollgate 2 batch";
 

@@ -1,15 +1,15 @@
-//! Stakes, speeds, offers and the operator's acts.
+//! Stakes, speeds, offers and the operator's transactions.
 
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Root, Speed, Terms,
+    Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Root, Speed,
 };
 
-use crate::court::Court;
 use crate::ledger::{AccountNo, Sells};
+use crate::state::State;
 use crate::tariff::least_tariff;
 
-impl Court {
+impl State {
     pub fn stake(&mut self, signer: Option<AccountNo>, total: Credits) -> Result<(), Refusal> {
         let amount = increase(self.funds(signer).total_staked, total)?;
         let party = self.ledger.covering(signer, Fund::Balance, amount)?;
@@ -147,7 +147,12 @@ impl Court {
         Ok(())
     }
 
-    pub fn amend(&mut self, signer: PartyKey, version: u64, terms: Terms) -> Result<(), Refusal> {
+    pub fn amend(
+        &mut self,
+        signer: PartyKey,
+        version: u64,
+        terms: Economics,
+    ) -> Result<(), Refusal> {
         self.require_operator(signer)?;
         if version <= self.head.terms_version {
             return Err(Refusal::Repeated);
@@ -165,7 +170,7 @@ impl Court {
     }
 }
 
-/// What it takes to bring a running total `from` where it is `to` where an act wants it.
+/// What it takes to bring a running total `from` where it is `to` where a transaction wants it.
 fn increase(from: Credits, to: Credits) -> Result<Credits, Refusal> {
     if to > from { Ok(to - from) } else { Err(Refusal::Repeated) }
 }

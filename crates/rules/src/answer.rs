@@ -7,8 +7,8 @@ use tollgate_protocol::{
 };
 
 use crate::audit::Audit;
-use crate::court::{Court, ModelNo};
 use crate::ledger::AccountNo;
+use crate::state::{ModelNo, State};
 
 /// All that a verdict or a payment needs to know of an answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -85,7 +85,7 @@ impl Answer {
     }
 }
 
-impl Court {
+impl State {
     /// An answer as it is now, given its row.
     pub fn up_to_date(&self, row: Answer) -> Answer {
         let is_passed = row.no < self.head.payment_cursor;

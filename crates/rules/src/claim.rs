@@ -3,24 +3,28 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, CHUNK_TOKENS, ClaimSummary, Credits, Done, Fund, Manifest, Order, Piece, Refusal,
-    Side, Status, Stream, Task, Token, Work,
+    AnswerNo, CHUNK_TOKENS, ClaimPart, ClaimSummary, Credits, Effect, Fund, Manifest, Order,
+    Refusal, Side, Status, Stream, Task, Token, Work,
 };
 
 use crate::answer::Answer;
 use crate::audit::{Commission, Undrawn};
-use crate::court::Court;
 use crate::ledger::{AccountNo, Sells};
+use crate::state::State;
 use crate::{Quote, audit_price};
 
-impl Court {
-    pub fn claim(&mut self, signer: Option<AccountNo>, piece: &Piece) -> Result<Done, Refusal> {
+impl State {
+    pub fn claim(
+        &mut self,
+        signer: Option<AccountNo>,
+        piece: &ClaimPart,
+    ) -> Result<Effect, Refusal> {
         let claim = &piece.claim;
         let (order, id) = (&claim.order.body, claim.order.id(self.genesis.cluster));
         // A retry must get its receipt even if the order has expired or the funds have gone since.
         if let Some(earlier) = self.purchased(id)? {
             return if (earlier.id, Some(earlier.server), earlier.root) == (id, signer, claim.root) {
-                Ok(Done::Claimed(Box::new(earlier.receipt())))
+                Ok(Effect::Claimed(Box::new(earlier.receipt())))
             } else {
                 Err(Refusal::Superseded { by: earlier.id })
             };
@@ -79,7 +83,7 @@ impl Court {
         };
         self.check_cap(&answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
-            return Ok(Done::Partial);
+            return Ok(Effect::Partial);
         };
         self.add_to_claims_hash(&answer, order);
         self.file(&answer, tokens);
@@ -89,7 +93,7 @@ impl Court {
             let undrawn = Undrawn { commission, window_closes_at: answer.window_closes_at };
             self.head.undrawn.insert(answer.no, undrawn);
         }
-        Ok(Done::Claimed(Box::new(answer.receipt())))
+        Ok(Effect::Claimed(Box::new(answer.receipt())))
     }
 
     /// Whoever sells much must have declared much, so that no deadline of its can be far away.
@@ -133,7 +137,10 @@ impl Court {
 
 /// Checks that the order cannot trap an honest run, and that the claimed root is that of a finished
 /// run with exactly the claimed tokens. What is left for a game is whether the model made them.
-fn check_against(manifest: &Manifest, Piece { claim, chunks }: &Piece) -> Result<(), Refusal> {
+fn check_against(
+    manifest: &Manifest,
+    ClaimPart { claim, chunks }: &ClaimPart,
+) -> Result<(), Refusal> {
     let task = &claim.order.body.task;
     manifest.admits(task)?;
     if !(1..=task.max_tokens).contains(&claim.output_len) {

@@ -17,8 +17,8 @@
 //! That holds only if it takes them in the order in which they were counted, since a deadline allows
 //! for no move that came later. So each is given a sequence number, which the party is told.
 //!
-//! The clocks of a crowd are started by chores, after the feed has told it what to do. Until then,
-//! every challenger's new deadlines count that work too: see `Court::unclocked`.
+//! The clocks of a crowd are started by deferred steps, after the feed has told it what to do.
+//! Until then, every challenger's new deadlines count that work too: see `State::unclocked`.
 //!
 //! A challenger has one allowance for all its games. A server has one for each answer, since each has
 //! its own verdict: to stall on a wrong one must not cost it a right one. Answers are disputed side
@@ -29,7 +29,7 @@
 mod schedule;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{LogTime, Settings, Speed, Work};
+use tollgate_protocol::{GameParams, LogTime, Speed, Work};
 
 use self::schedule::{Lag, Schedule};
 use crate::effort::Effort;
@@ -73,7 +73,7 @@ pub(crate) struct Allowance {
 /// What one answer's server has in hand against being cut off.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
-pub(crate) struct Slack {
+pub(crate) struct AnswerAllowance {
     pub allowance: Allowance,
     lag: Lag,
 }
@@ -88,18 +88,18 @@ pub(crate) struct Debt {
 
 impl Allowance {
     /// What an answer has when a standby takes it over.
-    pub fn of_standby(settings: &Settings, now: LogTime) -> Self {
+    pub fn of_standby(settings: &GameParams, now: LogTime) -> Self {
         Self { spent_ms: settings.allowance_ms - settings.standby_allowance_ms(), spent_at: now }
     }
 
-    pub fn left_ms(self, settings: &Settings, now: LogTime) -> u64 {
+    pub fn left_ms(self, settings: &GameParams, now: LogTime) -> u64 {
         assert!(self.spent_at <= now, "log time never goes back");
         let refilled_ms = now.since(self.spent_at) / REFILL_RATIO;
         settings.allowance_ms - self.spent_ms.saturating_sub(refilled_ms)
     }
 
     /// A move that was due at `deadline` is made, or has been missed.
-    pub fn spend(&mut self, settings: &Settings, now: LogTime, deadline: LogTime) {
+    pub fn spend(&mut self, settings: &GameParams, now: LogTime, deadline: LogTime) {
         let spare_ms = deadline.since(now);
         if spare_ms < self.left_ms(settings, now) {
             *self = Self { spent_ms: settings.allowance_ms - spare_ms, spent_at: now };
@@ -109,7 +109,7 @@ impl Allowance {
 
 impl Backlog {
     /// The time that is given for its newest move, but for the allowance.
-    pub fn time_ms(&self, settings: &Settings, speed: Speed, stretch: Work) -> u64 {
+    pub fn time_ms(&self, settings: &GameParams, speed: Speed, stretch: Work) -> u64 {
         let crash_us = u128::from(self.largest.0);
         let last_us = crash_us.min(self.computing_us);
         let shared_us = (self.computing_us - last_us).div_ceil(speed.floors().into());
@@ -123,7 +123,7 @@ impl Backlog {
     }
 
     /// What [`time_ms`](Self::time_ms) gives beyond the [`total`](Self::total).
-    fn margin_ms(&self, settings: &Settings, speed: Speed, stretch: Work) -> u64 {
+    fn margin_ms(&self, settings: &GameParams, speed: Speed, stretch: Work) -> u64 {
         let last_us = self.largest.0 - self.largest.0 / speed.floors();
         let us = u128::from(stretch.0) + u128::from(last_us) + u128::from(self.largest.0);
         settings.response_window_ms.saturating_add(narrow(us).ms())
@@ -140,7 +140,7 @@ impl Clock {
     /// [longest](tollgate_protocol::Manifest::longest_stretch) of the move's model.
     pub fn owe(
         &mut self,
-        settings: &Settings,
+        settings: &GameParams,
         now: LogTime,
         effort: Effort,
         stretch: Work,
@@ -155,7 +155,7 @@ impl Clock {
     /// As [`owe`](Self::owe), for a move that no honest party owes, and that buys its dissections no time.
     pub fn owe_unscheduled(
         &mut self,
-        settings: &Settings,
+        settings: &GameParams,
         now: LogTime,
         effort: Effort,
         stretch: Work,
@@ -177,11 +177,11 @@ impl Clock {
     /// A server comes to [`owe`](Self::owe) a move on the answer that has this `slack`.
     pub fn owe_dissection(
         &mut self,
-        settings: &Settings,
+        settings: &GameParams,
         now: LogTime,
         effort: Effort,
         stretch: Work,
-        Slack { allowance, lag }: Slack,
+        AnswerAllowance { allowance, lag }: AnswerAllowance,
     ) -> Debt {
         let debt = self.owe(settings, now, effort, stretch, allowance);
         let done_at = self.schedule.done_at(allowance.left_ms(settings, now), lag);
@@ -192,10 +192,10 @@ impl Clock {
     /// A dissection that was due at `deadline` has come, on the answer that has this `slack`.
     pub fn spend_slack(
         &self,
-        settings: &Settings,
+        settings: &GameParams,
         now: LogTime,
         deadline: LogTime,
-        slack: &mut Slack,
+        slack: &mut AnswerAllowance,
         has_standby: bool,
     ) {
         let had_ms = slack.allowance.left_ms(settings, now);
@@ -209,7 +209,7 @@ impl Clock {
     }
 
     /// The party makes the move.
-    pub fn discharge(&mut self, settings: &Settings, now: LogTime, debt: Debt) {
+    pub fn discharge(&mut self, settings: &GameParams, now: LogTime, debt: Debt) {
         assert!(now <= debt.deadline, "a late move is refused");
         self.allowance.spend(settings, now, debt.deadline);
         self.waive(debt);
@@ -243,7 +243,7 @@ mod tests {
 
     #[test]
     fn more_can_be_owed_than_a_work_can_count() {
-        let (mut clock, settings, now) = (Clock::default(), Settings::default(), LogTime(0));
+        let (mut clock, settings, now) = (Clock::default(), GameParams::default(), LogTime(0));
         let effort = Effort { computing: Work(1 << 63), delivery: Work(1 << 63) };
         let debts =
             [(); 3].map(|()| clock.owe(&settings, now, effort, Work(0), Allowance::default()));
@@ -254,7 +254,7 @@ mod tests {
 
     #[test]
     fn a_move_with_exactly_the_allowance_to_spare_does_not_set_its_regrowth_back() {
-        let (mut allowance, settings) = (Allowance::default(), Settings::default());
+        let (mut allowance, settings) = (Allowance::default(), GameParams::default());
         allowance.spend(&settings, LogTime(0), LogTime(7));
         allowance.spend(&settings, LogTime(REFILL_RATIO - 1), LogTime(REFILL_RATIO - 1 + 7));
         assert_eq!(allowance.left_ms(&settings, LogTime(REFILL_RATIO)), 8);

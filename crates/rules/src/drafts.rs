@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, LogTime, Piece, Refusal, Root, Stream};
+use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, ClaimPart, LogTime, Refusal, Root, Stream};
 
 use crate::ledger::AccountNo;
 use crate::packed;
@@ -43,7 +43,7 @@ impl Drafts {
         now: LogTime,
         server: AccountNo,
         id: AnswerId,
-        piece: &Piece,
+        piece: &ClaimPart,
     ) -> Result<Option<Bytes>, Refusal> {
         let key = (server, id, piece.claim.root);
         let input_len = piece.claim.order.body.task.input_len();

@@ -1,7 +1,7 @@
 //! What moves take in time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Course, Interval, Lengths, Manifest, Root, Settings, Side, Work};
+use tollgate_protocol::{Bisection, GameParams, Interval, Lengths, Manifest, Root, Side, Work};
 use tollgate_vm::MAX_PROOF_BYTES;
 
 /// More than any move takes beside its roots or its proof.
@@ -20,7 +20,7 @@ pub(crate) struct Effort {
 impl Effort {
     /// That of `side`'s move at `interval`.
     pub fn of_move(
-        settings: &Settings,
+        settings: &GameParams,
         manifest: &Manifest,
         lengths: Lengths,
         side: Side,
@@ -32,7 +32,7 @@ impl Effort {
         };
         let payload_bytes = match side {
             Side::Server => {
-                let cuts = Course::new(&manifest.graph, settings.arity).segments(interval) - 1;
+                let cuts = Bisection::new(&manifest.graph, settings.arity).segments(interval) - 1;
                 usize::from(cuts) * size_of::<Root>()
             }
             Side::Challenger if interval.lone_step().is_some() => MAX_PROOF_BYTES,
@@ -45,7 +45,7 @@ impl Effort {
     }
 
     /// That of an auditor's replay, and of its pass or challenge.
-    pub fn of_audit(settings: &Settings, manifest: &Manifest, lengths: Lengths) -> Self {
+    pub fn of_audit(settings: &GameParams, manifest: &Manifest, lengths: Lengths) -> Self {
         Self {
             computing: manifest.floor.work(Side::Challenger, lengths, 0),
             delivery: settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>()),
@@ -53,7 +53,7 @@ impl Effort {
     }
 
     /// No move of `side`'s on an answer of these lengths takes more.
-    pub fn worst(settings: &Settings, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
+    pub fn worst(settings: &GameParams, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
         let payload_bytes = match side {
             Side::Server => usize::from(settings.arity - 1) * size_of::<Root>(),
             Side::Challenger => MAX_PROOF_BYTES,

@@ -17,10 +17,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Event, Insider, LogTime, Refusal, SequenceNo};
 
-use crate::court::Court;
 use crate::dispute::{Dispute, Game};
 use crate::effort::Effort;
 use crate::ledger::AccountNo;
+use crate::state::State;
 
 /// Followers are part of their dispute's row, so only so many challengers can be one. Later ones
 /// have games from the start.
@@ -33,7 +33,7 @@ pub(crate) struct Followers {
     lead: Lead,
 }
 
-/// It has the leader's wager.
+/// It has the leader's deposit.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Follower {
     challenger: AccountNo,
@@ -48,7 +48,8 @@ enum Lead {
     Waiting,
     /// The followers are called unless it has moved by then.
     Moving(LogTime),
-    /// Those that are left owe their picks under this number, and chores are starting their clocks.
+    /// Those that are left owe their picks under this number, and deferred steps are starting their
+    /// clocks.
     Called(SequenceNo),
 }
 
@@ -99,7 +100,7 @@ impl Followers {
     /// Keeps a new challenger as a follower if it can be one, and says whether it has.
     pub fn enrol(&mut self, game: Game) -> bool {
         let Game { challenger, is_over_cap, .. } = game;
-        let is_open = game.has_first_wager()
+        let is_open = game.has_first_deposit()
             && !game.is_backed_by_seat
             && !matches!(self.lead, Lead::Called(_));
         let Ok(earlier_games @ 1..MOST_FOLLOWERS) = game.earlier_games.try_into() else {
@@ -135,7 +136,7 @@ impl Followers {
     }
 }
 
-impl Court {
+impl State {
     /// `game` now has a move of this `effort` to make, or none. If it is the leader's, its followers
     /// wait a response window and the time for that move alone. Neither its other debts nor its
     /// allowance count, since it could choose those.

@@ -1,42 +1,43 @@
 //! The moves: challenge, dissect, pick, prove.
 //!
-//! Every spot has an agreed start and a disputed end. The first spot's are the state that the order
-//! implies and the claimed root; every other's come from its parent's and the server's dissection.
-//! No player ever supplies an end, or the length of an interval.
+//! Every subgame has an agreed start and a disputed end. The first subgame's are the state that the
+//! order implies and the claimed root; every other's come from its parent's and the server's
+//! dissection. No player ever supplies an end, or the length of an interval.
 
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, Answers, By, Credits, Done, Event, FIRST_CHALLENGERS, Fund, Interval, LogTime,
+    AnswerNo, Answers, By, Credits, Effect, Event, FIRST_CHALLENGERS, Fund, Interval, LogTime,
     NodeIndex, Refusal, Root, SequenceNo, Side, Status, StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
 use crate::answer::Answer;
 use crate::clock::{Clock, Debt};
-use crate::court::Court;
-use crate::dispute::{Dispute, Game, Standing, Wager};
+use crate::dispute::{Deposit, Dispute, Game, Standing};
 use crate::effort::Effort;
-use crate::few::Few;
+use crate::inline_vec::InlineVec;
 use crate::ledger::AccountNo;
 use crate::paging::Item;
-use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
+use crate::state::State;
+use crate::subgame::{Branch, Queue, Subgame, SubgameNo, SubgameState};
 use crate::tick::Budget;
 use crate::{Observer, Quote, Rules, Store};
 
 impl<S: Store> Rules<S> {
-    /// Makes a move in the dispute over answer `no`, and then does the first chores that it leaves.
+    /// Makes a move in the dispute over answer `no`, and then does the first deferred steps that it
+    /// leaves.
     pub(crate) fn play<T>(
         &mut self,
         no: AnswerNo,
         observer: &mut impl Observer,
-        mut make: impl FnMut(&mut Court, &mut Dispute) -> Result<T, Refusal>,
+        mut make: impl FnMut(&mut State, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        self.change(no, observer, |pager, court, dispute| {
-            pending(dispute.status(court.head.now))?;
-            let made = pager.run(court, dispute, &mut make)?;
+        self.change(no, observer, |pager, state, dispute| {
+            pending(dispute.status(state.head.now))?;
+            let made = pager.run(state, dispute, &mut make)?;
             if !dispute.is_empty() {
-                court.attend(dispute, &mut Budget::for_act(dispute), pager);
+                state.attend(dispute, &mut Budget::for_transaction(dispute), pager);
             }
             Ok(made)
         })
@@ -49,7 +50,7 @@ impl<S: Store> Rules<S> {
         answers: &Answers,
         refunds: bool,
         observer: &mut impl Observer,
-    ) -> Done {
+    ) -> Effect {
         let mut outcomes = Vec::with_capacity(answers.count());
         let mut ahead = answers.iter();
         for answer in answers.iter() {
@@ -58,10 +59,10 @@ impl<S: Store> Rules<S> {
             }
             self.prefetch_challenges(outcomes.len(), &mut ahead);
             let outcome =
-                self.play(answer, observer, |court, it| court.challenge(it, signer, refunds));
+                self.play(answer, observer, |state, it| state.challenge(it, signer, refunds));
             outcomes.push(outcome);
         }
-        Done::Each(outcomes)
+        Effect::Each(outcomes)
     }
 }
 
@@ -69,29 +70,29 @@ pub(crate) fn pending(status: Status) -> Result<(), Refusal> {
     if status == Status::Pending { Ok(()) } else { Err(Refusal::Settled(status)) }
 }
 
-impl Court {
+impl State {
     pub fn challenge(
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
         refunds: bool,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Effect, Refusal> {
         if let Some(signer) = signer
             && let Some(game) = dispute.find_game(signer)?
         {
             return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
-        let game = self.wager(dispute, signer, refunds)?;
-        self.ledger.charge_fee(game.challenger, dispute.wager(game).fee);
+        let game = self.deposit(dispute, signer, refunds)?;
+        self.ledger.charge_fee(game.challenger, dispute.deposit(game).fee);
         self.head.counts.games += 1;
         let follows = dispute.followers.enrol(game);
         if !follows || game.earlier_games < FIRST_CHALLENGERS {
             self.keep_informed(dispute, game);
         }
         if follows {
-            return Ok(Done::Following { ahead: game.earlier_games });
+            return Ok(Effect::Following { ahead: game.earlier_games });
         }
-        dispute[SpotNo::TOP].arrivals = game.earlier_games;
+        dispute[SubgameNo::TOP].arrivals = game.earlier_games;
         Ok(self.arrive(dispute, game))
     }
 
@@ -103,11 +104,11 @@ impl Court {
         signer: Option<AccountNo>,
         refunds: bool,
         at: LogTime,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Effect, Refusal> {
         let lost = dispute.game(signer.ok_or(Refusal::OutOfTurn)?)?;
-        let state = dispute[lost.spot].state;
+        let state = dispute[lost.subgame].state;
         let lost_at = lost.lost_at().ok_or(Refusal::Repeated)?;
-        if lost.is_beaten() || matches!(state, SpotState::Upheld) {
+        if lost.is_beaten() || matches!(state, SubgameState::Upheld) {
             return Err(Refusal::GameOver);
         }
         if at < lost_at {
@@ -117,20 +118,20 @@ impl Court {
             return Err(Refusal::OutOfTurn);
         }
 
-        let entered = self.wager(dispute, signer, refunds)?;
+        let entered = self.deposit(dispute, signer, refunds)?;
         let mut game = dispute.reenter(entered, lost);
         self.keep_informed(dispute, game);
         game.set_own_sequence(Some(self.next_sequence()));
         // It timed out at a dissection, or else at a step, whose queue it has never left.
-        let is_queued = matches!(state, SpotState::Unproven);
+        let is_queued = matches!(state, SubgameState::Unproven);
         game.standing = if is_queued { Standing::Queued } else { Standing::Playing };
         self.start_clock(dispute, &mut game);
         dispute.games.put(game);
-        Ok(Done::Accepted)
+        Ok(Effect::Accepted)
     }
 
     /// Takes what `signer` must put at risk to play, and gives a game at the top that is in no roll yet.
-    fn wager(
+    fn deposit(
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
@@ -144,21 +145,21 @@ impl Court {
             Some(_) | None => return Err(Refusal::Late),
         };
         let terms_version = self.head.terms_version;
-        let wager = dispute.current_wager(terms_version).unwrap_or_else(|| {
+        let deposit = dispute.current_deposit(terms_version).unwrap_or_else(|| {
             let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
             let speed = self.ledger[answer.server].clock.speed;
             let Quote { fee, reserve, bond, .. } =
                 Quote::new(settings, self.head.terms, manifest, answer.lengths, speed);
-            Wager { terms_version, bond, fee, reserve }
+            Deposit { terms_version, bond, fee, reserve }
         });
         let is_over_cap = self.is_over_cap(challenger, answer);
-        let at_risk = if audit.is_some() { Credits::ZERO } else { wager.bond + wager.reserve };
+        let at_risk = if audit.is_some() { Credits::ZERO } else { deposit.bond + deposit.reserve };
         self.ledger.covering(signer, Fund::Stake, at_risk)?;
-        dispute.spots.page_with(SpotNo::TOP.0)?;
+        dispute.subgames.page_with(SubgameNo::TOP.0)?;
 
         self.ledger.lock(challenger, at_risk);
         if !dispute.was_challenged() {
-            let whole = self.course(answer.model).whole(answer.lengths);
+            let whole = self.bisection(answer.model).whole(answer.lengths);
             let ends = (answer.start_root, answer.root);
             self.reach(dispute, None, whole, ends);
         }
@@ -176,7 +177,7 @@ impl Court {
         }
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.open_games += 1;
-        Ok(dispute.enter(challenger, wager, is_over_cap, audit.is_some()))
+        Ok(dispute.enter(challenger, deposit, is_over_cap, audit.is_some()))
     }
 
     /// The cap refuses no challenge, or a flood could shut every watcher out. One that goes past it
@@ -196,70 +197,72 @@ impl Court {
         signer: Option<AccountNo>,
         interval: Interval,
         roots: &Arc<[Root]>,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Effect, Refusal> {
         let (now, server) = (self.head.now, dispute.answer.server);
         let standby = signer.filter(|&it| self.ledger[server].standby == Some(self.ledger[it].key));
         if signer != Some(server) && standby.is_none() {
             return Err(Refusal::OutOfTurn);
         }
-        let spot = self.locate(dispute, interval)?;
-        let mut debt = match dispute[spot].state {
-            SpotState::Demanded(debt)
-                if now > debt.deadline.after(self.grace_ms(dispute, spot)) =>
+        let subgame = self.locate(dispute, interval)?;
+        let mut debt = match dispute[subgame].state {
+            SubgameState::Demanded(debt)
+                if now > debt.deadline.after(self.grace_ms(dispute, subgame)) =>
             {
                 return Err(Refusal::Late);
             }
-            SpotState::Demanded(debt) => debt,
-            SpotState::Dissected if self.roots(dispute, spot)? == *roots => {
+            SubgameState::Demanded(debt) => debt,
+            SubgameState::Dissected if self.roots(dispute, subgame)? == *roots => {
                 return Err(Refusal::Repeated);
             }
-            SpotState::Dissected | SpotState::Unproven | SpotState::Upheld => {
+            SubgameState::Dissected | SubgameState::Unproven | SubgameState::Upheld => {
                 return Err(Refusal::OutOfTurn);
             }
         };
-        if roots.len() + 1 != usize::from(self.course(dispute.answer.model).segments(interval)) {
+        if roots.len() + 1 != usize::from(self.bisection(dispute.answer.model).segments(interval)) {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
         }
         // The ticks are behind, and have yet to add its grace.
         if now > debt.deadline {
             self.ledger[server].clock.allowance.spend(&self.genesis.settings, now, debt.deadline);
-            debt = self.add_grace(dispute, spot).expect("it is not late");
+            debt = self.add_grace(dispute, subgame).expect("it is not late");
         }
         if let Some(standby) = standby.filter(|_| !dispute.cover.is_taken_over()) {
-            return self.lodge(dispute, spot, standby, roots);
+            return self.lodge(dispute, subgame, standby, roots);
         }
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
-        self.drop_lodged(dispute, spot);
-        self.post(dispute, spot, roots.clone());
-        self.count_dissection(dispute, spot, debt, roots.clone());
-        Ok(Done::Accepted)
+        self.drop_lodged(dispute, subgame);
+        self.post(dispute, subgame, roots.clone());
+        self.count_dissection(dispute, subgame, debt, roots.clone());
+        Ok(Effect::Accepted)
     }
 
-    /// Puts the roots that have been posted at `spot` in force, and has its games pick among them.
+    /// Puts the roots that have been posted at `subgame` in force, and has its games pick among
+    /// them.
     pub fn count_dissection(
         &mut self,
         dispute: &mut Dispute,
-        spot: SpotNo,
+        subgame: SubgameNo,
         debt: Debt,
         roots: Arc<[Root]>,
     ) {
-        if let Some(deadline) = dispute.spends_against(&self.genesis.settings, spot, debt.deadline)
+        if let Some(deadline) =
+            dispute.spends_against(&self.genesis.settings, subgame, debt.deadline)
         {
             let (server, settings) = (&self.ledger[dispute.answer.server], &self.genesis.settings);
             let (slack, has_standby) = (&mut dispute.slack, server.standby.is_some());
             server.clock.spend_slack(settings, self.head.now, deadline, slack, has_standby);
         }
         let sequence = self.next_sequence();
-        dispute[spot].state = SpotState::Dissected;
-        dispute[spot].sequence = sequence;
-        // Or a server's duties would be looked for on every page where it has ever had one.
-        dispute.spots.tighten(spot.0);
-        dispute.stir(spot);
+        dispute[subgame].state = SubgameState::Dissected;
+        dispute[subgame].sequence = sequence;
+        // Or a server's pending moves would be looked for on every page where it has ever had one.
+        dispute.subgames.tighten(subgame.0);
+        dispute.wake(subgame);
         self.events.push(Event::Dissected {
             answer: dispute.answer.no,
             server: self.ledger[dispute.answer.server].key,
-            interval: dispute[spot].interval,
+            interval: dispute[subgame].interval,
             roots,
             sequence,
         });
@@ -271,14 +274,14 @@ impl Court {
         signer: Option<AccountNo>,
         round: u8,
         segment: u8,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Effect, Refusal> {
         let challenger = signer.ok_or(Refusal::OutOfTurn)?;
         let mut game = dispute.game(challenger)?;
-        let from = game.spot;
+        let from = game.subgame;
         if game.lost().is_some() {
             return Err(Refusal::GameOver);
         }
-        if round != dispute[from].round || !matches!(dispute[from].state, SpotState::Dissected) {
+        if round != dispute[from].round || !matches!(dispute[from].state, SubgameState::Dissected) {
             let was_made = dispute[from].came_through(self.genesis.settings.arity, round, segment);
             return Err(if was_made { Refusal::Repeated } else { Refusal::OutOfTurn });
         }
@@ -286,7 +289,7 @@ impl Court {
             return Err(Refusal::Late);
         }
         let to = match dispute[from].child(segment) {
-            Some(to) => dispute.spots.fetch(to.0)?.no,
+            Some(to) => dispute.subgames.fetch(to.0)?.no,
             None => self.descend(dispute, &mut game, segment)?,
         };
         if let Some(debt) = dispute.leave(&mut game) {
@@ -296,7 +299,7 @@ impl Court {
             dispute.followers.remove(challenger);
             self.keep_informed(dispute, game);
         }
-        game.spot = to;
+        game.subgame = to;
         Ok(self.arrive(dispute, game))
     }
 
@@ -308,32 +311,33 @@ impl Court {
         step: StepIndex,
         proof: &Arc<[u8]>,
     ) -> Result<(), Refusal> {
-        let spot = self.locate(dispute, Interval::of_step(node, step))?;
-        if matches!(dispute[spot].state, SpotState::Upheld) {
+        let subgame = self.locate(dispute, Interval::of_step(node, step))?;
+        if matches!(dispute[subgame].state, SubgameState::Upheld) {
             return Err(Refusal::Repeated);
         }
         let image = &self.manifest(dispute.answer.model).image;
-        let after = image.check_step(dispute[spot].agreed, proof).map_err(|_| Refusal::BadProof)?;
+        let after =
+            image.check_step(dispute[subgame].agreed, proof).map_err(|_| Refusal::BadProof)?;
 
-        self.keep_proof(dispute, spot, proof);
-        if after == dispute[spot].disputed {
-            dispute[spot].state = SpotState::Upheld;
-            dispute.stir(spot);
+        self.keep_proof(dispute, subgame, proof);
+        if after == dispute[subgame].disputed {
+            dispute[subgame].state = SubgameState::Upheld;
+            dispute.wake(subgame);
         } else {
             self.defeat(dispute, By::Step);
         }
         Ok(())
     }
 
-    /// Makes the spot for a segment that no game has picked before.
+    /// Makes the subgame for a segment that no game has picked before.
     fn descend(
         &mut self,
         dispute: &mut Dispute,
         game: &mut Game,
         segment: u8,
-    ) -> Result<SpotNo, Refusal> {
-        let (from, parent) = (game.spot, &dispute[game.spot]);
-        let interval = self.course(dispute.answer.model).segment(parent.interval, segment);
+    ) -> Result<SubgameNo, Refusal> {
+        let (from, parent) = (game.subgame, &dispute[game.subgame]);
+        let interval = self.bisection(dispute.answer.model).segment(parent.interval, segment);
         let interval = interval.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
         let roots = self.roots(dispute, from)?;
         let index = usize::from(segment);
@@ -346,12 +350,12 @@ impl Court {
             }
             _ => (agreed, disputed),
         };
-        dispute.spots.page_with(dispute.spots.len())?;
+        dispute.subgames.page_with(dispute.subgames.len())?;
 
         let to = self.reach(dispute, Some((from, segment)), interval, ends);
         dispute[from].branches.push(Branch { segment, to });
         if interval.lone_step().is_none() {
-            let fee = dispute.wager(*game).fee;
+            let fee = dispute.deposit(*game).fee;
             game.fees_paid += 1;
             dispute.fees_advanced += fee;
             self.ledger.charge_fee(game.challenger, fee);
@@ -359,22 +363,22 @@ impl Court {
         Ok(to)
     }
 
-    /// Adds a spot, and demands its dissection unless it is a single step.
+    /// Adds a subgame, and demands its dissection unless it is a single step.
     fn reach(
         &mut self,
         dispute: &mut Dispute,
-        pick: Option<(SpotNo, u8)>,
+        pick: Option<(SubgameNo, u8)>,
         interval: Interval,
         (agreed, disputed): (Root, Root),
-    ) -> SpotNo {
+    ) -> SubgameNo {
         let sequence = interval.lone_step().map_or_else(|| self.next_sequence(), |_| SequenceNo(0));
-        let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
+        let (no, answer) = (SubgameNo(dispute.subgames.len()), &dispute.answer);
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         let [dissection, effort] = [Side::Server, Side::Challenger]
             .map(|side| Effort::of_move(settings, manifest, answer.lengths, side, interval));
         let grace = dispute.grace(settings, self.head.now);
         let state = if interval.lone_step().is_some() {
-            SpotState::Unproven
+            SubgameState::Unproven
         } else {
             let stretch = self.stretch(answer.model);
             let server = &mut self.ledger[answer.server];
@@ -396,12 +400,12 @@ impl Court {
                 grace_ms: grace.unused_ms(),
                 sequence,
             });
-            SpotState::Demanded(debt)
+            SubgameState::Demanded(debt)
         };
         let (round, picks) = pick.map_or_else(Default::default, |(from, segment)| {
             (dispute[from].round + 1, dispute[from].picks.then(settings.arity, segment))
         });
-        let spot = Spot {
+        let subgame = Subgame {
             no,
             interval,
             agreed,
@@ -411,22 +415,22 @@ impl Court {
             grace,
             sequence,
             parent: pick.map(|(from, _)| from),
-            branches: Few::default(),
+            branches: InlineVec::default(),
             round,
             picks,
             effort,
             arrivals: 0,
             queue: Queue::default(),
         };
-        self.add_spot(dispute, spot);
+        self.add_subgame(dispute, subgame);
         no
     }
 
-    fn arrive(&mut self, dispute: &mut Dispute, mut game: Game) -> Done {
-        let spot = &mut dispute[game.spot];
-        let ahead = spot.arrivals;
-        spot.arrivals += 1;
-        let sequence = spot.state.is_challengers_turn().then(|| self.next_sequence());
+    fn arrive(&mut self, dispute: &mut Dispute, mut game: Game) -> Effect {
+        let subgame = &mut dispute[game.subgame];
+        let ahead = subgame.arrivals;
+        subgame.arrivals += 1;
+        let sequence = subgame.state.is_challengers_turn().then(|| self.next_sequence());
         game.set_own_sequence(sequence);
         match game.standing {
             Standing::Queued => dispute.games.put(game),
@@ -434,28 +438,30 @@ impl Court {
                 self.prompt(dispute, game)
             }
         }
-        Done::Arrived { ahead, sequence }
+        Effect::Arrived { ahead, sequence }
     }
 
-    /// Brings a game that is in no queue up to date with the spot that it is at.
+    /// Brings a game that is in no queue up to date with the subgame that it is at.
     pub fn prompt(&mut self, dispute: &mut Dispute, mut game: Game) {
-        let Spot { state, effort, .. } = dispute[game.spot];
+        let Subgame { state, effort, .. } = dispute[game.subgame];
         game.standing = Standing::Playing;
         self.pace_leader(dispute, game, state.is_challengers_turn().then_some(effort));
-        if matches!(state, SpotState::Demanded(_) | SpotState::Unproven) {
+        if matches!(state, SubgameState::Demanded(_) | SubgameState::Unproven) {
             dispute.enqueue(&mut game);
         }
         match state {
-            SpotState::Demanded(_) => {}
-            SpotState::Dissected | SpotState::Unproven => self.start_clock(dispute, &mut game),
-            SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
+            SubgameState::Demanded(_) => {}
+            SubgameState::Dissected | SubgameState::Unproven => {
+                self.start_clock(dispute, &mut game)
+            }
+            SubgameState::Upheld => return self.dismiss(dispute, game, By::Step),
         }
         dispute.games.put(game);
     }
 
-    /// Has `game` owe the move at its spot.
+    /// Has `game` owe the move at its subgame.
     fn start_clock(&mut self, dispute: &Dispute, game: &mut Game) {
-        let (effort, stretch) = (dispute[game.spot].effort, self.stretch(dispute.answer.model));
+        let (effort, stretch) = (dispute[game.subgame].effort, self.stretch(dispute.answer.model));
         let clock = &mut self.ledger[game.challenger].clock;
         // A cheater that challenges its own lie wins that game, and so pays nothing for it.
         let is_own = game.challenger == dispute.answer.server;

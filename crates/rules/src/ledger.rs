@@ -13,10 +13,10 @@ use tollgate_protocol::{Credits, Fund, Funds, LogTime, Offer, PartyKey, Record, 
 use crate::audit::Auditor;
 use crate::blocks::Blocks;
 use crate::clock::Clock;
-use crate::court::ModelNo;
 use crate::obligations::Obligations;
 use crate::raises::Raises;
 use crate::recent::Recent;
+use crate::state::ModelNo;
 
 /// An account's place in the order of opening.
 #[derive(
@@ -116,9 +116,9 @@ const LOCKED: Pocket = |funds| &mut funds.locked;
 pub(crate) struct Ledger {
     accounts: Blocks<Account>,
     by_key: BTreeMap<PartyKey, AccountNo>,
-    /// A batch is hundreds of acts by one signer; this saves looking it up for each.
+    /// A batch is hundreds of transactions by one signer; this saves looking it up for each.
     last_signer: Option<(PartyKey, AccountNo)>,
-    /// A tree, since a vector would now and then have one act move a megabyte.
+    /// A tree, since a vector would now and then have one transaction move a megabyte.
     changed: BTreeSet<AccountNo>,
     changes: u64,
     /// The accounts that have changed since they were reported to a mirror's archive. A replica

@@ -4,20 +4,21 @@
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `followers` (by many), `verdict` (it is
-//! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
+//! settled), `payout` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
 //! `tariff` and `ledger` the money, `standby` what saves a server that is lost, and `audit` the
 //! replays that the judge demands.
 //! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
-//! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
-//! changes nothing. And no call does work in proportion to the number of games: what fans out is
-//! left in the dispute as chores, for later ticks.
+//! Two habits hold throughout. A transaction is checked in full before anything is changed, so a
+//! refusal changes nothing. And no call does work in proportion to the number of games: what fans
+//! out is left in the dispute as deferred steps, for later ticks.
 //!
 //! Assertions and overflow checks are on in every build. One that fails stops all five replicas at
 //! the same entry, so none may depend on what a party sends: such a condition is a refusal.
 
-// A new kind of act, or a new state, must not compile until every rule has said what to do with it.
+// A new kind of transaction, or a new state, must not compile until every rule has said what to do
+// with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod admin;
@@ -26,46 +27,46 @@ mod audit;
 mod blocks;
 mod claim;
 mod clock;
-mod court;
 mod dispute;
 mod drafts;
 mod effort;
-mod few;
+mod event_buffer;
 mod followers;
 mod game;
+mod inline_vec;
 mod ledger;
-mod news;
 mod obligations;
 mod outlook;
 mod packed;
 mod paging;
+mod payout;
 mod pruning;
 mod query;
 mod quote;
 mod raises;
 mod recent;
 mod retention;
-mod spot;
 mod standby;
+mod state;
+mod subgame;
 mod tariff;
 mod tick;
-mod unwinding;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Act, AnswerNo, ClusterId, Done, Entropy, Event, Insider, Lane, LogTime, LoggedBatch, PartyKey,
-    Refusal,
+    AnswerNo, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey, Refusal,
+    TrafficClass, Transaction,
 };
 
-use crate::court::Court;
 pub use crate::outlook::Outlook;
-use crate::paging::Shelf;
+use crate::paging::DisputeCache;
 pub use crate::paging::{
     FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, MemoryStore, Observer, PREFETCHED_CHECKS,
     ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
 };
 pub use crate::quote::{Quote, audit_price, seat_bond};
+use crate::state::State;
 pub use crate::tariff::{default_tariff, least_tariff};
 
 /// What the judge's log is made of.
@@ -76,11 +77,11 @@ pub enum Entry {
         /// How far log time moves.
         step_ms: u64,
     },
-    /// See [`Rules::act`].
-    Acts {
+    /// See [`Rules::transact`].
+    Transactions {
         /// With its signature, so that anyone can check it.
         batch: LoggedBatch,
-        /// The places of the acts that were refused before the log, in ascending order.
+        /// The places of the transactions that were refused before the log, in ascending order.
         skipped: Vec<u16>,
     },
     /// See [`Rules::draw`].
@@ -104,15 +105,18 @@ impl Entry {
         cluster: ClusterId,
         observer: &mut impl Observer,
     ) -> Result<(), Refusal> {
-        let Self::Acts { batch, skipped } = self else { return Ok(()) };
+        let Self::Transactions { batch, skipped } = self else { return Ok(()) };
         batch.body.check_size()?;
         batch.verify(cluster)?;
         observer.checked();
-        for act in batch.body.without(skipped).flatten() {
-            act.check(cluster, batch.signer)?;
+        for transaction in batch.body.without(skipped).flatten() {
+            transaction.check(cluster, batch.signer)?;
             // Moves have nothing to check here, and reading a clock would be all their cost.
-            let is_challenge = matches!(act, Act::Challenge { .. } | Act::ChallengeMany { .. });
-            if !is_challenge && act.lane() != Lane::Moves {
+            let is_challenge = matches!(
+                transaction,
+                Transaction::Challenge { .. } | Transaction::ChallengeMany { .. }
+            );
+            if !is_challenge && transaction.lane() != TrafficClass::Moves {
                 observer.checked();
             }
         }
@@ -139,25 +143,31 @@ pub enum ForeignStore {
 
 /// The whole state of the judge.
 pub struct Rules<S> {
-    court: Court,
-    shelf: Shelf,
+    state: State,
+    dispute_cache: DisputeCache,
     store: S,
 }
 
 impl<S: Store> Rules<S> {
-    /// Checks one act and does it. It must have passed [`Act::check`], and `signer`'s signature.
-    pub fn act(&mut self, signer: PartyKey, act: &Act) -> Result<Done, Refusal> {
-        self.act_observed(signer, act, &mut ())
-    }
-
-    /// As [`act`](Self::act), and tells `observer` where each check begins and ends.
-    pub fn act_observed(
+    /// Checks one transaction and does it. It must have passed [`Transaction::check`], and
+    /// `signer`'s signature.
+    pub fn transact(
         &mut self,
         signer: PartyKey,
-        act: &Act,
+        transaction: &Transaction,
+    ) -> Result<Effect, Refusal> {
+        self.transact_observed(signer, transaction, &mut ())
+    }
+
+    /// As [`transact`](Self::transact), and tells `observer` where each check begins and
+    /// ends.
+    pub fn transact_observed(
+        &mut self,
+        signer: PartyKey,
+        transaction: &Transaction,
         observer: &mut impl Observer,
-    ) -> Result<Done, Refusal> {
-        let outcome = self.dispatch(signer, act, observer);
+    ) -> Result<Effect, Refusal> {
+        let outcome = self.dispatch(signer, transaction, observer);
         observer.checked();
         outcome
     }
@@ -165,59 +175,65 @@ impl<S: Store> Rules<S> {
     fn dispatch(
         &mut self,
         signer: PartyKey,
-        act: &Act,
+        transaction: &Transaction,
         observer: &mut impl Observer,
-    ) -> Result<Done, Refusal> {
-        let party = self.court.ledger.signer(signer);
-        match act {
-            Act::Claim(piece) => return self.run(observer, |court| court.claim(party, piece)),
-            Act::Challenge { answer, refunds } => {
-                return self
-                    .play(*answer, observer, |court, d| court.challenge(d, party, *refunds));
+    ) -> Result<Effect, Refusal> {
+        let party = self.state.ledger.signer(signer);
+        match transaction {
+            Transaction::Claim(piece) => {
+                return self.run(observer, |state| state.claim(party, piece));
             }
-            Act::Resume { answer, refunds, at } => {
+            Transaction::Challenge { answer, refunds } => {
                 return self
-                    .play(*answer, observer, |court, d| court.resume(d, party, *refunds, *at));
+                    .play(*answer, observer, |state, d| state.challenge(d, party, *refunds));
             }
-            Act::ChallengeMany { answers, refunds } => {
+            Transaction::Resume { answer, refunds, at } => {
+                return self
+                    .play(*answer, observer, |state, d| state.resume(d, party, *refunds, *at));
+            }
+            Transaction::ChallengeMany { answers, refunds } => {
                 return Ok(self.challenge_many(party, answers, *refunds, observer));
             }
-            Act::Pick { answer, round, segment } => {
+            Transaction::Pick { answer, round, segment } => {
                 return self
-                    .play(*answer, observer, |court, d| court.pick(d, party, *round, *segment));
+                    .play(*answer, observer, |state, d| state.pick(d, party, *round, *segment));
             }
-            Act::Dissect { answer, interval, roots } => {
+            Transaction::Dissect { answer, interval, roots } => {
                 return self
-                    .play(*answer, observer, |court, d| court.dissect(d, party, *interval, roots));
+                    .play(*answer, observer, |state, d| state.dissect(d, party, *interval, roots));
             }
-            Act::Prove { answer, node, step, proof } => {
-                self.play(*answer, observer, |court, d| court.prove(d, *node, *step, proof))
+            Transaction::Prove { answer, node, step, proof } => {
+                self.play(*answer, observer, |state, d| state.prove(d, *node, *step, proof))
             }
-            Act::Contradict(evidence) => {
-                self.play(evidence.answer, observer, |court, d| court.contradict(d, evidence))
+            Transaction::Contradict(evidence) => {
+                self.play(evidence.answer, observer, |state, d| state.contradict(d, evidence))
             }
-            Act::Pass { answer, children } => {
-                self.play(*answer, observer, |court, d| court.pass(&mut d.answer, party, children))
+            Transaction::Pass { answer, children } => {
+                self.play(*answer, observer, |state, d| state.pass(&mut d.answer, party, children))
             }
-            Act::Seat { version, model, is_taken } => {
-                self.court.take_or_leave_seat(party, *version, *model, *is_taken)
+            Transaction::Seat { version, model, is_taken } => {
+                self.state.take_or_leave_seat(party, *version, *model, *is_taken)
             }
-            Act::Permit { to, permit } => self.court.permit(signer, *to, *permit),
-            Act::Prune { before } => self.prune(signer, *before),
-            Act::Stake { total } => self.court.stake(party, *total),
-            Act::Unstake { total } => self.court.unstake(party, *total),
-            Act::Raise { total, from, to, id } => self.court.raise(signer, *total, *from, *to, *id),
-            Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
-            Act::Confine { version, model } => self.court.confine(party, *version, *model),
-            Act::Declare { version, speed } => self.court.declare(party, *version, *speed),
-            Act::NameStandby { version, standby } => {
-                self.court.name_standby(party, *version, *standby)
+            Transaction::Permit { to, permit } => self.state.permit(signer, *to, *permit),
+            Transaction::Prune { before } => self.prune(signer, *before),
+            Transaction::Stake { total } => self.state.stake(party, *total),
+            Transaction::Unstake { total } => self.state.unstake(party, *total),
+            Transaction::Raise { total, from, to, id } => {
+                self.state.raise(signer, *total, *from, *to, *id)
             }
-            Act::Issue { to, total } => self.court.issue(signer, *to, *total),
-            Act::Register(manifest) => self.court.register(signer, manifest),
-            Act::Amend { version, terms } => self.court.amend(signer, *version, **terms),
+            Transaction::Offer { version, offer } => {
+                self.state.offer(party, *version, offer.as_deref())
+            }
+            Transaction::Confine { version, model } => self.state.confine(party, *version, *model),
+            Transaction::Declare { version, speed } => self.state.declare(party, *version, *speed),
+            Transaction::NameStandby { version, standby } => {
+                self.state.name_standby(party, *version, *standby)
+            }
+            Transaction::Issue { to, total } => self.state.issue(signer, *to, *total),
+            Transaction::Register(manifest) => self.state.register(signer, manifest),
+            Transaction::Amend { version, terms } => self.state.amend(signer, *version, **terms),
         }?;
-        Ok(Done::Accepted)
+        Ok(Effect::Accepted)
     }
 
     /// Takes what has happened since this was last called, in order.
@@ -227,42 +243,42 @@ impl<S: Store> Rules<S> {
 
     /// Takes the same, with the challengers who have come to need a dispute's events at once.
     pub fn news(&mut self) -> (Vec<Event>, Vec<Insider>) {
-        std::mem::take(&mut self.court.events).unpack(|answer, tokens| {
-            Event::Claimed(self.court.transcript(answer, packed::read(tokens)).into())
+        std::mem::take(&mut self.state.events).unpack(|answer, tokens| {
+            Event::Claimed(self.state.transcript(answer, packed::read(tokens)).into())
         })
     }
 
     /// Whether `party` is owed a share of the judge under overload: it has the least stake, or had
     /// it when it put at risk what is still locked.
     pub fn is_bonded(&self, party: PartyKey) -> bool {
-        self.court.ledger.find(party).is_some_and(|party| {
-            self.court.bonded(Some(party)).is_ok() || self.court.ledger[party].funds().locked.0 > 0
+        self.state.ledger.find(party).is_some_and(|party| {
+            self.state.bonded(Some(party)).is_ok() || self.state.ledger[party].funds().locked.0 > 0
         })
     }
 
     /// Whether the operator has ever issued `party` credits.
     pub fn has_account(&self, party: PartyKey) -> bool {
-        self.court.ledger.find(party).is_some()
+        self.state.ledger.find(party).is_some()
     }
 
     /// Every party that [has an account](Self::has_account).
     pub fn account_holders(&self) -> impl Iterator<Item = PartyKey> {
-        self.court.ledger.keys()
+        self.state.ledger.keys()
     }
 
     /// Every party that [is bonded](Self::is_bonded). It looks at every account.
     pub fn bonded_parties(&self) -> impl Iterator<Item = PartyKey> {
-        self.court.ledger.keys().filter(|&party| self.is_bonded(party))
+        self.state.ledger.keys().filter(|&party| self.is_bonded(party))
     }
 
     /// The supply of credits, and the funds of a bounded number of accounts. Successive `turn`s go
     /// round all the accounts.
     pub fn ledger_page(&self, turn: u64) -> impl BorshSerialize + use<S> {
-        self.court.ledger.page(turn)
+        self.state.ledger.page(turn)
     }
 
     /// Log time.
     pub fn now(&self) -> LogTime {
-        self.court.head.now
+        self.state.head.now
     }
 }

@@ -9,13 +9,13 @@ use tollgate_protocol::{LogTime, Obligation, Root, Side, Work};
 
 use crate::answer::Answer;
 use crate::clock::narrow;
-use crate::court::ModelNo;
-use crate::few::Few;
+use crate::inline_vec::InlineVec;
+use crate::state::ModelNo;
 
 /// One party's. It has an entry only for the models on which something is open.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Obligations {
-    entries: Few<Entry>,
+    entries: InlineVec<Entry>,
     load_us: u128,
 }
 

@@ -1,6 +1,6 @@
 //! How long a cheater can put off its verdicts.
 
-use tollgate_protocol::{Course, Lengths, Manifest, Refusal, Settings, Side, Speed, Work};
+use tollgate_protocol::{Bisection, GameParams, Lengths, Manifest, Refusal, Side, Speed, Work};
 
 use crate::clock::Backlog;
 use crate::effort::Effort;
@@ -25,7 +25,7 @@ impl Outlook {
     /// For `answers` of these lengths, which the manifest must admit, all challenged at once. With no
     /// `speed`, the server has declared the least at which the judge takes their claims.
     pub fn new(
-        settings: &Settings,
+        settings: &GameParams,
         manifest: &Manifest,
         lengths: Lengths,
         answers: u64,
@@ -45,7 +45,7 @@ impl Outlook {
             largest: computing,
         };
         let round_ms = backlog.time_ms(settings, speed, manifest.longest_stretch());
-        let rounds = Course::new(&manifest.graph, settings.arity).round_bound(lengths);
+        let rounds = Bisection::new(&manifest.graph, settings.arity).round_bound(lengths);
         // A move is missed in the first tick after its deadline.
         let once_ms = settings.allowance_ms.saturating_add(settings.max_tick_ms);
         let stalling_ms = round_ms.saturating_mul(rounds.into()).saturating_add(once_ms);

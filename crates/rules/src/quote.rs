@@ -12,12 +12,14 @@
 //! The replay follows from the model and the lengths, and pays for the work that a demand causes. The
 //! time follows from the server's declared speed, and pays for the delay that a demand buys.
 
-use tollgate_protocol::{Course, Credits, Lengths, Manifest, Settings, Side, Speed, Terms};
+use tollgate_protocol::{
+    Bisection, Credits, Economics, GameParams, Lengths, Manifest, Side, Speed,
+};
 
 use crate::effort::Effort;
 use crate::tariff::replay_price;
 
-/// The amounts at stake on one answer. Parties can work them out before they act.
+/// The amounts at stake on one answer. Parties can work them out before they transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {
     /// Burned by a challenge, and by each pick that demands a new dissection.
@@ -28,20 +30,20 @@ pub struct Quote {
     /// What a challenger loses if it is wrong. One that was past its cap loses its reserve too.
     pub bond: Credits,
     replay: Credits,
-    terms: Terms,
+    terms: Economics,
 }
 
 impl Quote {
     /// The amounts for an answer of these lengths, which the manifest must admit, from a server that
     /// has declared `speed`. That can only rise while the answer is pending, so they can only fall.
     pub fn new(
-        settings: &Settings,
-        terms: Terms,
+        settings: &GameParams,
+        terms: Economics,
         manifest: &Manifest,
         lengths: Lengths,
         speed: Speed,
     ) -> Self {
-        let rounds = Course::new(&manifest.graph, settings.arity).round_bound(lengths).into();
+        let rounds = Bisection::new(&manifest.graph, settings.arity).round_bound(lengths).into();
         let Effort { computing, delivery } =
             Effort::worst(settings, manifest, lengths, Side::Server);
         let replay = audit_price(terms, manifest, lengths);
@@ -75,12 +77,12 @@ impl Quote {
 
 /// The price of one replay of an answer of these lengths. A pass earns it: from the user if the audit was
 /// ordered, and out of the server's collateral if it was drawn.
-pub fn audit_price(terms: Terms, manifest: &Manifest, lengths: Lengths) -> Credits {
+pub fn audit_price(terms: Economics, manifest: &Manifest, lengths: Lengths) -> Credits {
     replay_price(terms, manifest.worst_move(Side::Challenger, lengths))
 }
 
 /// What a seat for this model locks, and loses with a game or a missed audit.
-pub fn seat_bond(terms: Terms, manifest: &Manifest) -> Credits {
+pub fn seat_bond(terms: Economics, manifest: &Manifest) -> Credits {
     let longest = Lengths::plain(1, manifest.context - 1);
     terms.bond + audit_price(terms, manifest, longest).times(terms.seat_bond_replays.into())
 }

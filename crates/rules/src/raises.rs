@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Credits, PartyKey, Refusal, Total};
 
-use crate::court::Court;
+use crate::state::State;
 
 /// For each total apart, so that no party can push out what the operator has issued to it.
 const REMEMBERED: usize = 64;
@@ -52,7 +52,7 @@ fn place(total: Total) -> usize {
     }
 }
 
-impl Court {
+impl State {
     pub fn raise(
         &mut self,
         signer: PartyKey,

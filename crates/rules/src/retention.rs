@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal, Status};
 
 use crate::answer::Answer;
-use crate::court::Court;
+use crate::state::State;
 
 /// A settled answer in the queue.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ pub(crate) struct Expiries {
     end: u64,
 }
 
-impl Court {
+impl State {
     /// A game or an audit has kept `answer` pending until now.
     pub fn note_pending(&self, answer: &mut Answer) {
         answer.is_late |= self.head.now > answer.window_closes_at;

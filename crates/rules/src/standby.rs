@@ -7,10 +7,11 @@
 //! For the same reason the standby then *takes over* the answer: its later dissections there count at
 //! once. An answer of a lost server waits out one deadline, and not one for each round.
 //!
-//! The missed move has spent the answer's allowance, and a standby with none could not even restart. So
-//! the takeover gives the answer the [standby's allowance](Settings::standby_allowance_ms), once. Only
-//! moves that are demanded afterwards draw on it. That is all that a cheater gains by a takeover: each
-//! game has at most one move that was demanded before it and counts after it.
+//! The missed move has spent the answer's allowance, and a standby with none could not even
+//! restart. So the takeover gives the answer the [standby's
+//! allowance](GameParams::standby_allowance_ms), once. Only moves that are demanded afterwards draw
+//! on it. That is all that a cheater gains by a takeover: each game has at most one move that was
+//! demanded before it and counts after it.
 //!
 //! A server that is late and comes back may leave an answer less than that. A move that is demanded then
 //! has the difference as its [`Grace`]. If its deadline passes before the standby has lodged it, that takes over all
@@ -20,13 +21,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Done, LogTime, PartyKey, Refusal, Root, SequenceNo, Settings};
+use tollgate_protocol::{Effect, GameParams, LogTime, PartyKey, Refusal, Root, SequenceNo};
 
 use crate::clock::{Allowance, Clock, Debt};
-use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
-use crate::spot::{SpotNo, SpotState};
+use crate::state::State;
+use crate::subgame::{SubgameNo, SubgameState};
 
 /// How far a standby has had a part in one answer's defence.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,7 +69,7 @@ impl Cover {
 
 impl Dispute {
     /// That of a move that is demanded `now`.
-    pub fn grace(&self, settings: &Settings, now: LogTime) -> Grace {
+    pub fn grace(&self, settings: &GameParams, now: LogTime) -> Grace {
         let left_ms = self.slack.allowance.left_ms(settings, now);
         match settings.standby_allowance_ms().saturating_sub(left_ms) {
             ms @ 1.. if !self.cover.is_taken_over() => Grace::Unused(ms),
@@ -76,17 +77,18 @@ impl Dispute {
         }
     }
 
-    /// The deadline by which to tell how much of the answer's allowance the move at `spot` has left, if it draws on it.
+    /// The deadline by which to tell how much of the answer's allowance the move at `subgame` has
+    /// left, if it draws on it.
     pub fn spends_against(
         &self,
-        settings: &Settings,
-        spot: SpotNo,
+        settings: &GameParams,
+        subgame: SubgameNo,
         deadline: LogTime,
     ) -> Option<LogTime> {
-        match self[spot].grace {
+        match self[subgame].grace {
             Grace::Added(ms) => Some(deadline.after(settings.standby_allowance_ms() - ms)),
             Grace::None | Grace::Unused(_) => {
-                (!self.cover.has_superseded(self[spot].sequence)).then_some(deadline)
+                (!self.cover.has_superseded(self[subgame].sequence)).then_some(deadline)
             }
         }
     }
@@ -96,7 +98,7 @@ impl Dispute {
     /// It waits for as much of the server's allowance as leaves it its own. It is then like a server that
     /// was cut off for so long, and is in time if it is as fast as the server. That must be the least allowance
     /// of any answer, since each one's deadlines take it that the schedule has been kept to within its own.
-    pub fn standby_at(&self, settings: &Settings, now: LogTime, clock: &Clock) -> LogTime {
+    pub fn standby_at(&self, settings: &GameParams, now: LogTime, clock: &Clock) -> LogTime {
         if self.cover.is_taken_over() {
             return now;
         }
@@ -105,7 +107,7 @@ impl Dispute {
     }
 }
 
-impl Court {
+impl State {
     /// It takes no stake, and holds at once in open games. What an earlier standby has lodged stays
     /// until the new one replaces it, since it can only take the place of a forfeit. It does not take that of a grace.
     pub fn name_standby(
@@ -124,64 +126,66 @@ impl Court {
         Ok(())
     }
 
-    /// Holds `roots` for the move that is demanded at `spot`. A standby lodges once for each move.
+    /// Holds `roots` for the move that is demanded at `subgame`. A standby lodges once for each
+    /// move.
     pub fn lodge(
         &mut self,
         dispute: &mut Dispute,
-        spot: SpotNo,
+        subgame: SubgameNo,
         standby: AccountNo,
         roots: &Arc<[Root]>,
-    ) -> Result<Done, Refusal> {
-        if dispute[spot].lodged_by == Some(standby) {
+    ) -> Result<Effect, Refusal> {
+        if dispute[subgame].lodged_by == Some(standby) {
             return Err(Refusal::Repeated);
         }
-        self.drop_lodged(dispute, spot);
-        self.post(dispute, spot, roots.clone());
-        dispute[spot].lodged_by = Some(standby);
+        self.drop_lodged(dispute, subgame);
+        self.post(dispute, subgame, roots.clone());
+        dispute[subgame].lodged_by = Some(standby);
         dispute.cover = Cover::Lodged;
-        Ok(Done::Lodged)
+        Ok(Effect::Lodged)
     }
 
-    /// Forgets the dissection that is lodged at `spot`, if there is one.
-    pub fn drop_lodged(&mut self, dispute: &mut Dispute, spot: SpotNo) {
-        if dispute[spot].lodged_by.is_some() {
-            dispute[spot].lodged_by = None;
-            self.discard(dispute, spot);
+    /// Forgets the dissection that is lodged at `subgame`, if there is one.
+    pub fn drop_lodged(&mut self, dispute: &mut Dispute, subgame: SubgameNo) {
+        if dispute[subgame].lodged_by.is_some() {
+            dispute[subgame].lodged_by = None;
+            self.discard(dispute, subgame);
         }
     }
 
-    /// The server has missed the deadline at `spot`, and what is lodged there counts.
-    pub fn take_over(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Result<(), Refusal> {
-        let SpotState::Demanded(debt) = dispute[spot].state else {
+    /// The server has missed the deadline at `subgame`, and what is lodged there counts.
+    pub fn take_over(&mut self, dispute: &mut Dispute, subgame: SubgameNo) -> Result<(), Refusal> {
+        let SubgameState::Demanded(debt) = dispute[subgame].state else {
             unreachable!("only a demand has a deadline");
         };
-        let roots = self.roots(dispute, spot)?;
+        let roots = self.roots(dispute, subgame)?;
         self.ledger[dispute.answer.server].clock.waive(debt);
-        dispute[spot].lodged_by = None;
-        self.count_dissection(dispute, spot, debt, roots);
-        self.hand_to_standby(dispute, dispute[spot].sequence);
+        dispute[subgame].lodged_by = None;
+        self.count_dissection(dispute, subgame, debt, roots);
+        self.hand_to_standby(dispute, dispute[subgame].sequence);
         Ok(())
     }
 
-    /// What would be added to the deadline at `spot`, if that were missed now.
-    pub fn grace_ms(&self, dispute: &Dispute, spot: SpotNo) -> u64 {
+    /// What would be added to the deadline at `subgame`, if that were missed now.
+    pub fn grace_ms(&self, dispute: &Dispute, subgame: SubgameNo) -> u64 {
         let standby = self.ledger[dispute.answer.server].standby;
-        let spot = &dispute[spot];
-        let lodged_by = spot.lodged_by.map(|it| self.ledger[it].key);
-        if standby.is_some() && standby != lodged_by { spot.grace.unused_ms() } else { 0 }
+        let subgame = &dispute[subgame];
+        let lodged_by = subgame.lodged_by.map(|it| self.ledger[it].key);
+        if standby.is_some() && standby != lodged_by { subgame.grace.unused_ms() } else { 0 }
     }
 
-    /// The server has missed the deadline at `spot`. Gives the debt anew, if its standby has longer.
-    pub fn add_grace(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Option<Debt> {
-        let (SpotState::Demanded(debt), ms @ 1..) =
-            (dispute[spot].state, self.grace_ms(dispute, spot))
+    /// The server has missed the deadline at `subgame`. Gives the debt anew, if its standby has
+    /// longer.
+    pub fn add_grace(&mut self, dispute: &mut Dispute, subgame: SubgameNo) -> Option<Debt> {
+        let (SubgameState::Demanded(debt), ms @ 1..) =
+            (dispute[subgame].state, self.grace_ms(dispute, subgame))
         else {
             return None;
         };
         let debt = Debt { deadline: debt.deadline.after(ms), ..debt };
-        dispute[spot].state = SpotState::Demanded(debt);
-        dispute[spot].grace = Grace::Added(ms);
-        dispute.spots.tighten(spot.0);
+        dispute[subgame].state = SubgameState::Demanded(debt);
+        dispute[subgame].grace = Grace::Added(ms);
+        dispute.subgames.tighten(subgame.0);
         let sequence = self.next_sequence();
         self.hand_to_standby(dispute, sequence);
         Some(debt)

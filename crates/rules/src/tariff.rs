@@ -3,7 +3,7 @@
 //! Fees follow from that cost too, and bonds and collateral from the fees. So an answer that is sold
 //! far below it would lock up a server's stake for next to nothing, and be too dear to challenge.
 
-use tollgate_protocol::{Credits, Manifest, Speed, Tariff, Terms, Work};
+use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff, Work};
 
 const NS_A_SECOND: u128 = 1_000_000_000;
 
@@ -11,18 +11,18 @@ const NS_A_SECOND: u128 = 1_000_000_000;
 const MOST_PRICES_A_MOVE: u128 = 10;
 
 /// The operator's price of a replay that is this much work.
-pub(crate) fn replay_price(terms: Terms, work: Work) -> Credits {
+pub(crate) fn replay_price(terms: Economics, work: Work) -> Credits {
     cost(u128::from(terms.replay_per_work_s.0), work.0.saturating_mul(1000))
 }
 
 /// What a server asks unless it is told otherwise: twice the price of a replay.
-pub fn default_tariff(terms: Terms, manifest: &Manifest) -> Tariff {
+pub fn default_tariff(terms: Economics, manifest: &Manifest) -> Tariff {
     at_rate(2 * u128::from(terms.replay_per_work_s.0), manifest)
 }
 
 /// The lowest tariff that the judge lists for a server of this speed. It pays for a replay, and is in
 /// proportion to the server's time, so that a slow seller is never far dearer to challenge than to buy from.
-pub fn least_tariff(terms: Terms, manifest: &Manifest, speed: Speed) -> Tariff {
+pub fn least_tariff(terms: Economics, manifest: &Manifest, speed: Speed) -> Tariff {
     let time_per_s = u128::from(terms.fee_per_work_ms.0) * 1000;
     let for_time = time_per_s / (MOST_PRICES_A_MOVE * u128::from(speed.floors()));
     at_rate(for_time.max(terms.replay_per_work_s.0.into()), manifest)

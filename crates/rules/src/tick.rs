@@ -3,44 +3,46 @@
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, By, Credits, LogTime, Refusal, Side, Status};
 
-use crate::audit::AuditChore;
-use crate::court::Court;
+use crate::audit::AuditDeferredWork;
 use crate::dispute::Dispute;
 use crate::paging::Pager;
-use crate::spot::{Spot, SpotNo};
+use crate::state::State;
+use crate::subgame::{Subgame, SubgameNo};
 use crate::{Observer, Rules, Store};
 
 /// One step of the work that a dispute has deferred.
 #[derive(Clone, Copy)]
-enum Chore {
+enum DeferredWork {
     /// Undo the next part of a dispute whose answer is settled.
     Unwind,
-    /// Tell a game that this spot has changed under it.
-    Tell(SpotNo),
+    /// Tell a game that this subgame has changed under it.
+    Tell(SubgameNo),
     /// Call the followers of a leader that is slow.
     Call,
     /// Give a follower that has been called its game.
     Start,
     /// Move its audit on.
-    Audit(AuditChore),
+    Audit(AuditDeferredWork),
     /// Pay for the answer, which has become final.
     Pay,
     /// End the game in which this side's move is longest overdue, unless a standby has lodged it.
     Forfeit(Side),
 }
 
-/// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
+/// The work left to one call, in units of what one game's deferred step takes: a few hundred
+/// nanoseconds.
 pub(crate) struct Budget {
     units: u32,
 }
 
 impl Budget {
-    /// A chore that reads or writes an answer's row.
+    /// A deferred step that reads or writes an answer's row.
     pub const ROW: u32 = 16;
 
-    /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
-    /// may have to read three pages of its own, whatever this replica happens to have in memory.
-    pub fn for_act(dispute: &Dispute) -> Self {
+    /// Enough that an ordinary dispute never leaves a deferred step for later. In a large one, each
+    /// deferred step may have to read three pages of its own, whatever this replica happens to have
+    /// in memory.
+    pub fn for_transaction(dispute: &Dispute) -> Self {
         Self { units: if dispute.pages() <= 5 { 128 } else { 1 } }
     }
 
@@ -86,55 +88,55 @@ impl<S: Store> Rules<S> {
 
     /// As [`tick`](Self::tick), and tells `observer` where each step begins and ends.
     pub fn tick_observed(&mut self, step_ms: u64, observer: &mut impl Observer) {
-        let now = self.now().after(step_ms.min(self.court.genesis.settings.max_tick_ms));
-        let undrawn = self.court.head.undrawn.first_key_value();
+        let now = self.now().after(step_ms.min(self.state.genesis.settings.max_tick_ms));
+        let undrawn = self.state.head.undrawn.first_key_value();
         let now = undrawn.map_or(now, |(_, it)| now.min(LogTime(it.window_closes_at.0 - 1)));
-        self.court.head.now = now;
+        self.state.head.now = now;
         let (budget, row) = (Budget::for_tick, Budget::ROW);
         let finished = [
             budget().finish(4, observer, |budget, observer| self.ring_next(budget, observer)),
             budget().finish(row / 2, observer, |_, observer| self.pay_next(observer)),
             budget().finish(row / 2, observer, |_, observer| {
-                self.run(observer, Court::prune_next) == Ok(true)
+                self.run(observer, State::prune_next) == Ok(true)
             }),
             budget().finish(row / 2, observer, |_, observer| {
-                self.run(observer, Court::prune_next_spared) == Ok(true)
+                self.run(observer, State::prune_next_spared) == Ok(true)
             }),
             budget().finish(4, observer, |budget, observer| self.requeue_next(budget, observer)),
-            budget().finish(row, observer, |_, _| self.court.drafts.lapse_one(now)),
+            budget().finish(row, observer, |_, _| self.state.drafts.lapse_one(now)),
         ];
-        self.court.head.is_behind = finished.contains(&false);
+        self.state.head.is_behind = finished.contains(&false);
         // Finding that nothing more is due is a check too.
         observer.checked();
     }
 
     /// Whether work is due that a tick of no length would get on with.
-    pub fn has_chores(&self) -> bool {
+    pub fn has_deferred(&self) -> bool {
         let is_due = |&(alarm, _): &(LogTime, _)| alarm <= self.now();
-        self.court.head.is_behind
-            || !self.court.head.ended_tenures.is_empty()
-            || self.court.agenda.first().is_some_and(is_due)
+        self.state.head.is_behind
+            || !self.state.head.ended_tenures.is_empty()
+            || self.state.agenda.first().is_some_and(is_due)
     }
 
     /// Attends to the dispute whose alarm is longest overdue.
     fn ring_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
-        let due = self.court.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
+        let due = self.state.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
         due.copied().is_some_and(|(_, no)| self.ring(no, budget, observer))
     }
 
     /// Attends to the dispute of an audit whose seat is gone.
     fn requeue_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
-        let Some(&tenure) = self.court.head.ended_tenures.first() else { return false };
-        match self.court.open_audits.first_held(tenure) {
+        let Some(&tenure) = self.state.head.ended_tenures.first() else { return false };
+        match self.state.open_audits.first_held(tenure) {
             Some(no) => self.ring(no, budget, observer),
-            None => self.court.head.ended_tenures.remove(&tenure),
+            None => self.state.head.ended_tenures.remove(&tenure),
         }
     }
 
     fn ring(&mut self, no: AnswerNo, budget: &mut Budget, observer: &mut impl Observer) -> bool {
-        let rung = self.change(no, observer, |pager, court, dispute| {
-            court.set_alarm(dispute, None);
-            court.attend(dispute, budget, pager);
+        let rung = self.change(no, observer, |pager, state, dispute| {
+            state.set_alarm(dispute, None);
+            state.attend(dispute, budget, pager);
             Ok(())
         });
         rung.is_ok()
@@ -143,33 +145,33 @@ impl<S: Store> Rules<S> {
     /// Windows close in log order, so payment is a cursor. An answer that it passes with a game or
     /// an audit still open is paid when the last of those is over.
     fn pay_next(&mut self, observer: &mut impl Observer) -> bool {
-        let (now, no) = (self.now(), self.court.head.payment_cursor);
-        let answer = self.run(observer, |court| court.answer(no)).ok();
+        let (now, no) = (self.now(), self.state.head.payment_cursor);
+        let answer = self.run(observer, |state| state.answer(no)).ok();
         let Some(mut answer) = answer.filter(|it| it.window_closes_at <= now) else { return false };
-        self.court.head.payment_cursor = no.next();
+        self.state.head.payment_cursor = no.next();
         if answer.settled != Status::Pending {
             return true;
         }
         if !self.is_disputed(no, observer) {
-            self.court.pay(&mut answer);
+            self.state.pay(&mut answer);
             return true;
         }
         answer.is_overdue = true;
-        let recorded = self.run(observer, |court| {
-            court.record(&answer);
+        let recorded = self.run(observer, |state| {
+            state.record(&answer);
             Ok(())
         });
-        let rung = self.change(no, observer, |_, court, dispute| {
-            court.set_alarm(dispute, Some(now));
+        let rung = self.change(no, observer, |_, state, dispute| {
+            state.set_alarm(dispute, Some(now));
             Ok(())
         });
         recorded.and(rung).is_ok()
     }
 }
 
-impl Court {
+impl State {
     /// Does what is due in a dispute, as far as `budget` goes, and sets its alarm for the rest.
-    /// Each chore is a check of its own.
+    /// Each deferred step is a check of its own.
     pub fn attend(
         &mut self,
         dispute: &mut Dispute,
@@ -177,10 +179,12 @@ impl Court {
         pager: &mut Pager<impl Store, impl Observer>,
     ) {
         while budget.units > 0
-            && let Some(chore) = self.next_chore(dispute)
+            && let Some(deferred_work) = self.next_deferred_work(dispute)
         {
             pager.next_check();
-            let done = pager.run(self, dispute, |court, dispute| court.do_chore(dispute, chore));
+            let done = pager.run(self, dispute, |state, dispute| {
+                state.do_deferred_work(dispute, deferred_work)
+            });
             let Ok(units) = done else { break };
             budget.spend(units);
         }
@@ -202,55 +206,59 @@ impl Court {
         }
     }
 
-    /// The most pressing chore, if there is one.
-    fn next_chore(&self, dispute: &Dispute) -> Option<Chore> {
+    /// The most pressing deferred step, if there is one.
+    fn next_deferred_work(&self, dispute: &Dispute) -> Option<DeferredWork> {
         let now = self.head.now;
         if dispute.is_closed() {
             None
-        } else if dispute.unwinding.is_some() {
-            Some(Chore::Unwind)
-        } else if let Some(&spot) = dispute.stirred.last() {
-            Some(Chore::Tell(spot))
+        } else if dispute.payout.is_some() {
+            Some(DeferredWork::Unwind)
+        } else if let Some(&subgame) = dispute.stirred.last() {
+            Some(DeferredWork::Tell(subgame))
         } else if dispute.followers.are_called() {
-            Some(Chore::Start)
+            Some(DeferredWork::Start)
         } else if dispute.followers.due_at().is_some_and(|due_at| due_at < now) {
-            Some(Chore::Call)
-        } else if let Some(chore) = self.audit_chore(&dispute.answer) {
-            Some(Chore::Audit(chore))
+            Some(DeferredWork::Call)
+        } else if let Some(deferred_work) = self.audit_deferred_work(&dispute.answer) {
+            Some(DeferredWork::Audit(deferred_work))
         } else if dispute.status(now) == Status::Final {
-            Some(Chore::Pay)
+            Some(DeferredWork::Pay)
         } else if dispute.earliest() < now {
-            let is_servers = dispute.earliest() == dispute.spots.earliest();
-            Some(Chore::Forfeit(if is_servers { Side::Server } else { Side::Challenger }))
+            let is_servers = dispute.earliest() == dispute.subgames.earliest();
+            Some(DeferredWork::Forfeit(if is_servers { Side::Server } else { Side::Challenger }))
         } else {
             None
         }
     }
 
-    /// Does a chore, and gives its cost.
-    fn do_chore(&mut self, dispute: &mut Dispute, chore: Chore) -> Result<u32, Refusal> {
+    /// Does a deferred step, and gives its cost.
+    fn do_deferred_work(
+        &mut self,
+        dispute: &mut Dispute,
+        deferred_work: DeferredWork,
+    ) -> Result<u32, Refusal> {
         charge(Unit::Step, 1);
-        match chore {
-            Chore::Unwind => return self.unwind_one(dispute),
-            Chore::Call => self.call_followers(dispute),
-            Chore::Start => self.start_follower(dispute)?,
-            Chore::Tell(spot) => {
-                let game = dispute.dequeue(spot)?;
+        match deferred_work {
+            DeferredWork::Unwind => return self.unwind_one(dispute),
+            DeferredWork::Call => self.call_followers(dispute),
+            DeferredWork::Start => self.start_follower(dispute)?,
+            DeferredWork::Tell(subgame) => {
+                let game = dispute.dequeue(subgame)?;
                 if game.lost().is_none() {
                     self.prompt(dispute, game);
                 }
             }
-            Chore::Audit(chore) => {
-                self.do_audit_chore(&mut dispute.answer, chore);
+            DeferredWork::Audit(deferred_work) => {
+                self.do_audit_deferred_work(&mut dispute.answer, deferred_work);
                 return Ok(4);
             }
-            Chore::Pay => {
+            DeferredWork::Pay => {
                 self.pay(&mut dispute.answer);
                 self.record(&dispute.answer);
                 self.close(dispute, Credits::ZERO, None);
                 return Ok(Budget::ROW);
             }
-            Chore::Forfeit(side) => {
+            DeferredWork::Forfeit(side) => {
                 self.forfeit(dispute, side)?;
                 return Ok(2 + (dispute.pages() / 256) as u32);
             }
@@ -262,8 +270,8 @@ impl Court {
     fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
         let deadline = dispute.earliest();
         let loser = if side == Side::Server {
-            let Some(&Spot { no, .. }) = dispute.spots.first_due()? else {
-                dispute.spots.tighten_earliest();
+            let Some(&Subgame { no, .. }) = dispute.subgames.first_due()? else {
+                dispute.subgames.tighten_earliest();
                 return Ok(());
             };
             if self.add_grace(dispute, no).is_none() {
@@ -278,7 +286,7 @@ impl Court {
                 dispute.games.tighten_earliest();
                 return Ok(());
             };
-            dispute.spots.fetch(game.spot.0)?;
+            dispute.subgames.fetch(game.subgame.0)?;
             self.dismiss(dispute, game, By::Timeout);
             game.challenger
         };

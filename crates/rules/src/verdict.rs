@@ -1,13 +1,13 @@
 //! How games end and answers are settled, and who gets what.
 
-use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Side, Status};
+use tollgate_protocol::{By, Credits, Equivocation, Event, Refusal, Side, Status};
 
 use crate::answer::Answer;
-use crate::court::Court;
-use crate::dispute::{Dispute, Game, Wager};
+use crate::dispute::{Deposit, Dispute, Game};
 use crate::ledger::AccountNo;
+use crate::state::State;
 
-impl Court {
+impl State {
     /// A challenger buys the purchase, if it is the first that can. It pays from its balance, on which
     /// no game draws, so no price can keep it from challenging.
     pub fn refund(&mut self, answer: &mut Answer, challenger: AccountNo) {
@@ -26,7 +26,7 @@ impl Court {
     pub fn contradict(
         &mut self,
         dispute: &mut Dispute,
-        evidence: &Contradiction,
+        evidence: &Equivocation,
     ) -> Result<(), Refusal> {
         let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
         let is_about_it =
@@ -55,13 +55,13 @@ impl Court {
         let (answer, server, challenger) =
             (dispute.answer.no, dispute.answer.server, game.challenger);
         assert!(game.lost().is_none(), "a bond is lost once");
-        assert!(dispute.unwinding.is_none(), "no game is lost on an answer that is settled");
+        assert!(dispute.payout.is_none(), "no game is lost on an answer that is settled");
         if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.waive(debt);
         }
         game.lose(by, self.head.now);
         dispute.games.put(game);
-        let Wager { bond, reserve, .. } = dispute.wager(game);
+        let Deposit { bond, reserve, .. } = dispute.deposit(game);
         // A game past its challenger's cap pays for the time that it added with all that it locked.
         let lost = if game.is_over_cap { bond + reserve } else { bond };
         let burned = lost.percent(self.head.terms.burn_percent);
@@ -69,7 +69,7 @@ impl Court {
         self.ledger.award(challenger, server, lost - burned);
         self.ledger.unlock(challenger, bond + reserve - lost);
         // The server is owed, once, what any other lost game would have brought it.
-        let listed = dispute.listed_wager(game).bond - bond;
+        let listed = dispute.listed_deposit(game).bond - bond;
         let mut damages = listed - listed.percent(self.head.terms.burn_percent);
         if self.auditor_of(&dispute.answer) == Some(challenger) {
             self.forfeit_seat(challenger, &dispute.answer, std::mem::take(&mut damages));

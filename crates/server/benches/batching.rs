@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::sync::mpsc;
-use tollgate_catalog::Catalog;
 use tollgate_model::Engine;
+use tollgate_model_import::Catalog;
 use tollgate_protocol::{
     AnswerId, Credits, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task,
 };

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_advocate::{Advocate, Defence, Speeds};
 use tollgate_client::Party;
-use tollgate_protocol::{Settings, Speed, Work};
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
+use tollgate_protocol::{GameParams, Speed, Work};
 
 /// How long a server that is full stays so before it asks the judge again.
 pub(crate) const FULL_FOR: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ pub enum Full {
 /// One provider's.
 pub(crate) struct Capacity {
     party: Party,
-    advocate: Advocate<Defence>,
+    player_runtime: PlayerRuntime<Defender>,
     pub speeds: Mutex<Speeds>,
     state: Mutex<State>,
     /// Held while the account is read and the speed is changed.
@@ -79,10 +79,14 @@ pub(crate) struct Reservation<'a> {
 
 impl Capacity {
     /// Declares the opening speed, unless an earlier start has declared more.
-    pub async fn open(party: Party, advocate: Advocate<Defence>, speeds: Speeds) -> Self {
+    pub async fn open(
+        party: Party,
+        player_runtime: PlayerRuntime<Defender>,
+        speeds: Speeds,
+    ) -> Self {
         let capacity = Self {
             party,
-            advocate,
+            player_runtime,
             speeds: speeds.into(),
             state: Mutex::default(),
             turn: ().into(),
@@ -145,7 +149,7 @@ impl Capacity {
             self.state.lock().declared = speed;
         }
         if speed != account.speed {
-            let is_declared = self.advocate.declare(&self.party, speed).await.is_ok();
+            let is_declared = self.player_runtime.declare(&self.party, speed).await.is_ok();
             self.state.lock().declared = if is_declared { speed } else { account.speed };
         }
         // Orders that have come meanwhile have their own turns.
@@ -167,7 +171,7 @@ impl Capacity {
 
     fn admit(&self, declared: Speed, needed: Speed) -> Result<(), Full> {
         let Speeds { most, measured, .. } = *self.speeds.lock();
-        if self.advocate.is_too_slow() {
+        if self.player_runtime.is_too_slow() {
             Err(Full::Lagging)
         } else if declared > measured {
             Err(Full::Slowed { declared, measured })
@@ -178,13 +182,13 @@ impl Capacity {
         }
     }
 
-    fn settings(&self) -> &Settings {
+    fn settings(&self) -> &GameParams {
         &self.party.client().genesis().settings
     }
 }
 
 impl State {
-    fn needed(&self, settings: &Settings) -> Speed {
+    fn needed(&self, settings: &GameParams) -> Speed {
         settings.least_speed(Work(self.pending_us.saturating_add(self.reserved_us)))
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Server`] sells one model for any number of [`Provider`]s, which share its threads and its
 //! connections. It bears all the risk until the judge holds the claim, so it starts no run that it
 //! might not be paid for. From the receipt on it keeps nothing that it needs: the judge has the
-//! transcript, from which an advocate can re-execute any state.
+//! transcript, from which a player runtime can re-execute any state.
 
 mod batcher;
 mod capacity;

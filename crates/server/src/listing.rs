@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, Act, Offer, PartyKey, Refusal};
+use tollgate_protocol::{AccountView, Offer, PartyKey, Refusal, Transaction};
 
 use crate::capacity::Capacity;
 
@@ -85,7 +85,7 @@ impl Listing {
             }
             was_displaced |= self.is_displaced(&account);
             let offer = Some(Box::new(self.offer.clone()));
-            match self.party.act(Act::Offer { version: version + 1, offer }).await {
+            match self.party.transact(Transaction::Offer { version: version + 1, offer }).await {
                 // The version was taken, by this offer or by another: look again.
                 Err(Refusal::Repeated) => is_posted = true,
                 Err(refusal) => return Err(refusal),

@@ -69,7 +69,8 @@ impl Provider {
             refused(party.stake(funds.total_staked + top_up).await)?;
         }
         let capacity =
-            Capacity::open(party.clone(), config.advocate.clone(), config.limits.speeds).await;
+            Capacity::open(party.clone(), config.player_runtime.clone(), config.limits.speeds)
+                .await;
         let (capacity, is_withdrawn) = (Arc::new(capacity), Arc::<AtomicBool>::default());
         let is_new = view.offer.as_ref() != Some(&offer);
         let mut listing = Listing {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund, Lengths,
-    Order, PurchaseView, Receipt, Refusal, Side, Signed, Token, Transcript, WantedLogprobs,
+    AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths, Order,
+    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript, WantedLogprobs,
 };
 use tollgate_rules::{Quote, audit_price};
 
@@ -26,8 +26,8 @@ pub const BUSY: Decline = Decline::Busy { retry_after_ms: 250 };
 const TOO_MUCH_PENDING: Decline = Decline::Busy { retry_after_ms: 5000 };
 /// The log time that an order must leave for its claim to reach the judge.
 const FILING_MS: u64 = 10_000;
-/// How long an order waits for the advocate to catch up.
-const ADVOCATE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long an order waits for the player runtime to catch up.
+const PLAYER_RUNTIME_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an order waits for each thing that it asks the judge.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// How much of its output a run has room for from the start. A chat's length limit is the whole
@@ -90,7 +90,9 @@ impl Sale {
         cost: &mut Cost,
     ) -> Result<Signed<Receipt>, Decline> {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
-        timeout(ADVOCATE_PATIENCE, self.shared.config.advocate.idle()).await.map_err(|_| BUSY)?;
+        timeout(PLAYER_RUNTIME_PATIENCE, self.shared.config.player_runtime.idle())
+            .await
+            .map_err(|_| BUSY)?;
         let purchase = match purchase {
             Some(purchase) => purchase,
             None => self.read_purchase(&self.shared.customer_queries).await?,
@@ -198,7 +200,7 @@ impl Sale {
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
                 (cost.price, cost.collateral) = (self.charge(lengths), self.collateral(lengths));
-                config.advocate.keep(self.transcript(receipt, output).into(), trace);
+                config.player_runtime.keep(self.transcript(receipt, output).into(), trace);
             }
             // Not the user's doing.
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
@@ -258,7 +260,8 @@ impl Sale {
                 return Err(Refusal::Expired.into());
             }
             for tokens in tokens.chunks(CHUNK_TOKENS as usize) {
-                let excerpt = Excerpt { id: self.id, start: streamed, tokens: tokens.to_vec() };
+                let excerpt =
+                    SignedTokens { id: self.id, start: streamed, tokens: tokens.to_vec() };
                 let signed =
                     self.provider().identity.sign(self.shared.config.client.cluster(), excerpt);
                 self.sender.send_modify(|deliveries| deliveries.push(Delivery::Excerpt(signed)));
@@ -280,12 +283,12 @@ impl Sale {
     /// Deadlines are set for a whole processor, and buyers choose how long their runs are. So a run
     /// shares the processors with the defence for no longer than a new order would wait.
     async fn pause_for_defence(&self, is_paused: &AtomicBool) -> Infallible {
-        let advocate = &self.shared.config.advocate;
+        let player_runtime = &self.shared.config.player_runtime;
         loop {
-            sleep(ADVOCATE_PATIENCE / 2).await;
-            if timeout(ADVOCATE_PATIENCE / 2, advocate.idle()).await.is_err() {
+            sleep(PLAYER_RUNTIME_PATIENCE / 2).await;
+            if timeout(PLAYER_RUNTIME_PATIENCE / 2, player_runtime.idle()).await.is_err() {
                 is_paused.store(true, Ordering::Relaxed);
-                advocate.idle().await;
+                player_runtime.idle().await;
                 is_paused.store(false, Ordering::Relaxed);
             }
         }

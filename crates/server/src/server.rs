@@ -10,11 +10,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
-use tollgate_advocate::{Advocate, Defence, Speeds};
 use tollgate_client::Client;
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
 use tollgate_protocol::{
-    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, PlacedOrder, Refusal, Signed,
-    Speed, Terms, Token,
+    AnswerId, Decline, Delivery, Economics, Manifest, Offer, Order, PartyKey, PlacedOrder, Refusal,
+    Signed, Speed, Token,
 };
 use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
@@ -49,7 +49,7 @@ pub struct Config {
     /// Runs orders.
     pub runner: Arc<dyn Runner>,
     /// Must be defending every provider already: deadlines do not wait for a server to open.
-    pub advocate: Advocate<Defence>,
+    pub player_runtime: PlayerRuntime<Defender>,
     /// Keeps unacknowledged claims across a restart.
     pub outbox: Arc<dyn Outbox>,
     /// How much it takes on.
@@ -105,14 +105,14 @@ impl SaleKey {
 pub(crate) struct Shared {
     pub config: Config,
     pub providers: BTreeMap<PartyKey, OpenProvider>,
-    pub terms: Mutex<Terms>,
+    pub terms: Mutex<Economics>,
     pub exposures: Mutex<Exposures>,
     /// Places for the orders that are waiting to hear from the judge what their user can pay.
     pub stranger_queries: Semaphore,
     /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.
     pub customer_queries: Semaphore,
-    /// Memory for the runs on sale, in positions. It is as much again as the advocate has for its
-    /// games, and never too little for one run alone.
+    /// Memory for the runs on sale, in positions. It is as much again as the player runtime has for
+    /// its games, and never too little for one run alone.
     pub room: Semaphore,
     /// The part of that memory which only steering takes, so that the longest run fits beside its own.
     pub spare_room: Semaphore,
@@ -134,7 +134,7 @@ impl Limits {
 /// The room that so many words of steering take until the receipt, in positions of a trace.
 pub(crate) fn steering_room(config: &Config, words: u32) -> u32 {
     let bytes = STEERING_COPIES * size_of::<Token>() * words as usize;
-    bytes.div_ceil(config.advocate.setup().position_bytes()) as u32
+    bytes.div_ceil(config.player_runtime.setup().position_bytes()) as u32
 }
 
 impl Server {
@@ -167,7 +167,7 @@ impl Server {
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
         let spare = steering_room(&config, MAX_STEERING as u32);
-        let positions = config.advocate.hand_positions().saturating_sub(spare.into());
+        let positions = config.player_runtime.hand_positions().saturating_sub(spare.into());
         let positions = positions.max(config.manifest.context.into());
         let shared = Arc::new(Shared {
             providers: providers.await?,
@@ -194,7 +194,7 @@ impl Server {
 
     /// Why a provider has just turned an order away for the judge's cap, if one has, or why all would.
     pub fn why_full(&self) -> Option<Full> {
-        let lagging = self.0.config.advocate.is_too_slow().then_some(Full::Lagging);
+        let lagging = self.0.config.player_runtime.is_too_slow().then_some(Full::Lagging);
         lagging.or_else(|| self.0.providers.values().find_map(|it| it.capacity.why_full()))
     }
 
@@ -205,7 +205,7 @@ impl Server {
             while self.why_full().is_none() {
                 tokio::time::sleep(FULL_FOR / 2).await;
             }
-            self.0.config.advocate.idle().await;
+            self.0.config.player_runtime.idle().await;
             let start = Instant::now();
             let Ok(speeds) = tokio::task::spawn_blocking(measure.clone()).await else { continue };
             self.0.providers.values().for_each(|it| *it.capacity.speeds.lock() = speeds);

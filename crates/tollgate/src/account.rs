@@ -1,7 +1,7 @@
 //! What a server or a watcher stands to lose, as metrics.
 //!
-//! They come from the judge and not from the party's own docket, so a party that has overlooked a
-//! game still raises the alarm.
+//! They come from the judge and not from the party's own game tracker, so a party that has
+//! overlooked a game still raises the alarm.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::Client;
-use tollgate_node::Probes;
-use tollgate_protocol::{AccountView, AnswerNo, Credits, LogTime, PartyKey, Scope, Settings};
+use tollgate_protocol::{AccountView, AnswerNo, Credits, GameParams, LogTime, PartyKey, Scope};
+use tollgate_service::Probes;
 
 /// An account is read no more often than this for the sake of monitors.
 const FRESH_FOR: Duration = Duration::from_secs(5);
@@ -72,7 +72,7 @@ impl Account {
     }
 
     /// The clocks that it is held to.
-    pub fn settings(&self) -> Settings {
+    pub fn settings(&self) -> GameParams {
         self.client.genesis().settings
     }
 
@@ -137,11 +137,11 @@ impl Account {
 
 async fn read(client: &Client, party: PartyKey, min_stake: Credits) -> Option<Reading> {
     let view = client.account(party).await?;
-    let duties = match view.owed_moves {
+    let pending_moves = match view.owed_moves {
         0 => vec![],
-        _ => client.duties(party, Scope::From(AnswerNo(0))).await,
+        _ => client.pending_moves(party, Scope::From(AnswerNo(0))).await,
     };
-    let deadline = duties.iter().filter_map(|duty| duty.deadline).min();
+    let deadline = pending_moves.iter().filter_map(|pending_move| pending_move.deadline).min();
     Some(Reading { view, min_stake, deadline })
 }
 

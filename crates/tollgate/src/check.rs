@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use tollgate_check::Report;
+use tollgate_history_check::Report;
 
 use crate::output::Output;
 
@@ -26,6 +26,6 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 
 pub fn check(history: &Path) -> anyhow::Result<Report> {
     let file = File::open(history).with_context(|| format!("cannot read {}", history.display()))?;
-    tollgate_check::check(BufReader::new(file))
+    tollgate_history_check::check(BufReader::new(file))
         .with_context(|| format!("cannot check {}", history.display()))
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
-use tollgate_cluster::{Ports, Role};
+use tollgate_devnet::{Ports, Role};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{AnswerId, AnswerRef, Status};
 
 use crate::buy::Place;
@@ -48,7 +48,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         }
         let (cheater, honest) = (tour.fall(cheater.id).await?, tour.stand(honest.id).await?);
 
-        let stop = tollgate_node::stop_signal()?;
+        let stop = tollgate_service::stop_signal()?;
         let welcome = Welcome { roster: &local.roster, dir: &place.dir };
         output.print(&Summary { honest, cheater, welcome })?;
         local.watch(stop).await;

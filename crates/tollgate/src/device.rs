@@ -5,11 +5,11 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tollgate_advocate::{Setup, equip};
 use tollgate_cuda::Cuda;
 use tollgate_model::{Engine, Model};
-use tollgate_node::Probes;
+use tollgate_player_runtime::{Setup, equip};
 use tollgate_protocol::Manifest;
+use tollgate_service::Probes;
 
 use crate::party::RETRY;
 
@@ -40,7 +40,7 @@ impl FromStr for Device {
 pub struct DeviceArg {
     // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With
     // older kernels, that replayed a typical 7B answer in 31 ms (docs/benchmarks.md), where a
-    // processor takes tens of core-seconds. Turn it on for a large model, once `bench/gpu.sh` has
+    // processor takes tens of core-seconds. Turn it on for a large model, once `testing/bench/gpu.sh` has
     // passed on that GPU. See journal/cuda.md and journal/bug-X6-kernels-on-no-gpu.md.
     /// What runs the model: cpu, cuda, or cuda:N for GPU number N. No result depends on it
     #[arg(long, env = "TOLLGATE_DEVICE", default_value = "cpu")]
@@ -80,19 +80,20 @@ pub struct Hardware {
 impl Hardware {
     /// An engine that has shown that it gets the reference's roots, and a setup for honest play on it.
     ///
-    /// A device that is missing, too small or wrong is an error. But a party that `has_duties` must not
-    /// stay away from its games for that, so it starts on the processor, as if the device had just failed.
+    /// A device that is missing, too small or wrong is an error. But a party that
+    /// `has_pending_moves` must not stay away from its games for that, so it starts on the
+    /// processor, as if the device had just failed.
     pub async fn open(
         &self,
         model: Arc<Model>,
         manifest: &Manifest,
-        has_duties: impl AsyncFnOnce() -> bool,
+        has_pending_moves: impl AsyncFnOnce() -> bool,
         probes: &Probes,
     ) -> anyhow::Result<(Engine, Setup)> {
         let threads = self.threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let processor = Engine::single_threaded(model).with_shared_cores(threads.get());
         let engine = match tested(self.device.device, processor.clone()).await {
-            Err(error) if self.device.device != Device::Processor && has_duties().await => {
+            Err(error) if self.device.device != Device::Processor && has_pending_moves().await => {
                 tested(Device::Processor, processor).await?.with_failed_device(format!("{error:#}"))
             }
             engine => engine?,

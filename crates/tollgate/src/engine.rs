@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::ValueEnum;
-use tollgate_catalog::{Catalog, ModelName, Tokenizer};
 use tollgate_model::{Engine, Kernels, Model, TaskError};
+use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_vm::{Sampling, Task, Token, tokens_root};
 
 use crate::device::DeviceArg;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_explorer::{Config, Explorer};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::PartyKey;
 use tonic::transport::Uri;
 
@@ -53,13 +53,13 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         watchers: args.watcher.into_iter().collect(),
         gateway: args.gateway,
     };
-    tollgate_node::run_probed(args.http, async |probes, stop| {
-        let pages = tollgate_node::listen(args.listen)?;
+    tollgate_service::run_probed(args.http, async |probes, stop| {
+        let pages = tollgate_service::listen(args.listen)?;
         let explorer = Explorer::new(config);
         let probed = explorer.clone();
         probes.ready_when(move || probed.readiness());
         tracing::info!(address = %args.listen, "serving the explorer");
-        Ok(tollgate_node::serve(pages, explorer.router(), stop).map(Ok))
+        Ok(tollgate_service::serve(pages, explorer.router(), stop).map(Ok))
     })
 }
 

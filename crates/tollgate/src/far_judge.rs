@@ -30,13 +30,13 @@ pub struct FarJudge {
     /// Every key's account. Only its seats and its speed ever change.
     pub account: Arc<Mutex<AccountView>>,
     /// When it was first asked what a party owes.
-    pub asked_for_duties_at: Arc<Mutex<Option<Instant>>>,
+    pub asked_for_pending_moves_at: Arc<Mutex<Option<Instant>>>,
     /// When it last lost its connections. Those made before then answer nothing more.
     pub cut_at: Arc<Mutex<Option<Instant>>>,
     /// The wrong answers that are open, in order. It has no other to be checked.
     pub lies: Vec<AnswerNo>,
-    /// Every act that it has been sent, and when that was sent.
-    pub acts: Arc<Mutex<Vec<(Act, Instant)>>>,
+    /// Every transaction that it has been sent, and when that was sent.
+    pub transactions: Arc<Mutex<Vec<(Transaction, Instant)>>>,
     dialled_at: Instant,
 }
 
@@ -44,9 +44,18 @@ impl FarJudge {
     pub fn new(trip: Duration) -> Self {
         let manifest = tollgate_player::manifest(&Model::tiny(), "tiny");
         let account = Arc::new(Mutex::new(account()));
-        let (asked_for_duties_at, cut_at, lies, acts) = Default::default();
+        let (asked_for_pending_moves_at, cut_at, lies, transactions) = Default::default();
         let dialled_at = Instant::now();
-        Self { trip, manifest, account, asked_for_duties_at, cut_at, lies, acts, dialled_at }
+        Self {
+            trip,
+            manifest,
+            account,
+            asked_for_pending_moves_at,
+            cut_at,
+            lies,
+            transactions,
+            dialled_at,
+        }
     }
 
     pub fn connect(trip: Duration) -> Client {
@@ -59,8 +68,8 @@ impl FarJudge {
             cluster: CLUSTER,
             operator: key,
             replicas: [key; _],
-            settings: Settings::default(),
-            terms: Terms::default(),
+            settings: GameParams::default(),
+            terms: Economics::default(),
         };
         Client::new(genesis, self.clone(), 0)
     }
@@ -75,18 +84,18 @@ impl FarJudge {
     }
 
     fn accept(&self, Submission { id, batch, .. }: Submission) -> Ack {
-        let acts = Batch::open(CLUSTER, &batch).unwrap().body.acts;
-        for act in &acts {
-            self.acts.lock().unwrap().push((act.clone(), Instant::now()));
-            if let &Act::Declare { speed, .. } = act {
+        let transactions = Batch::open(CLUSTER, &batch).unwrap().body.transactions;
+        for transaction in &transactions {
+            self.transactions.lock().unwrap().push((transaction.clone(), Instant::now()));
+            if let &Transaction::Declare { speed, .. } = transaction {
                 self.account.lock().unwrap().speed = speed;
             }
-            if let &Act::Seat { version, model, is_taken } = act {
+            if let &Transaction::Seat { version, model, is_taken } = transaction {
                 let seat = SeatView { model, version, is_taken, bond: Credits::ZERO, audits: 0 };
                 self.account.lock().unwrap().seats = vec![seat];
             }
         }
-        let response = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
+        let response = Response::Outcomes(vec![Ok(Effect::Accepted); transactions.len()]);
         Ack { id, credit: None, response, entry: None }
     }
 
@@ -106,7 +115,7 @@ impl FarJudge {
     }
 
     fn lies_from(&self, from: AnswerNo) -> Page<Transcript> {
-        let closes_at = LogTime(Settings::default().challenge_window_ms);
+        let closes_at = LogTime(GameParams::default().challenge_window_ms);
         let lies = self.lies.iter().filter(|&&it| it >= from);
         Page { items: lies.map(|&it| self.claim(it, closes_at)).collect(), next: None }
     }
@@ -170,8 +179,8 @@ fn account() -> AccountView {
 fn overview(lies: &[AnswerNo]) -> Overview {
     Overview {
         now: LogTime(0),
-        settings: Settings::default(),
-        terms: Terms::default(),
+        settings: GameParams::default(),
+        terms: Economics::default(),
         terms_version: 0,
         counts: Counts { claimed: lies.last().map_or(0, |it| it.0 + 1), ..Counts::default() },
         first_open: lies.first().copied().unwrap_or_default(),
@@ -195,11 +204,12 @@ impl Dial for FarJudge {
 }
 
 impl Judge for FarJudge {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        let period = pace.period(&Settings::default());
-        let pulse = Pulse { term: 0, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        let period = pace.period(&GameParams::default());
+        let heartbeat =
+            Heartbeat { term: 0, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
         let judge = self.clone();
-        stream::unfold(self.trip, move |wait| judge.clone().carry(wait, Some((pulse, period))))
+        stream::unfold(self.trip, move |wait| judge.clone().carry(wait, Some((heartbeat, period))))
             .boxed()
     }
 
@@ -213,9 +223,9 @@ impl Judge for FarJudge {
             Query::Answer { answer: AnswerRef::No(no), .. } => Reply::Answer(Some(self.view(no))),
             Query::Answer { .. } => Reply::Answer(Some(self.view(AnswerNo(0)))),
             Query::Account(_) => Reply::Account(Some(self.account.lock().unwrap().clone())),
-            Query::Duties { .. } => {
-                self.asked_for_duties_at.lock().unwrap().get_or_insert_with(Instant::now);
-                Reply::Duties(Page { items: vec![], next: None })
+            Query::PendingMoves { .. } => {
+                self.asked_for_pending_moves_at.lock().unwrap().get_or_insert_with(Instant::now);
+                Reply::PendingMoves(Page { items: vec![], next: None })
             }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::Overview => Reply::Overview(overview(&self.lies)),
@@ -227,9 +237,9 @@ impl Judge for FarJudge {
         self.clone().carry(self.trip, Ok(reply)).boxed()
     }
 
-    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         let cursor = Cursor::at(LAST_INDEX);
-        let bulletin = Bulletin { cursor, now: LogTime(0), gap: false, events: vec![] };
-        sleep(self.trip).map(|()| bulletin).into_stream().chain(stream::pending()).boxed()
+        let event_batch = EventBatch { cursor, now: LogTime(0), gap: false, events: vec![] };
+        sleep(self.trip).map(|()| event_batch).into_stream().chain(stream::pending()).boxed()
     }
 }

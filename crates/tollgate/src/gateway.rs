@@ -10,12 +10,12 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure};
 use tollgate_gateway::openai::{Config, Gateway, Observer};
-use tollgate_node::Probes;
-use tollgate_protocol::{Credits, Identity, Manifest, Speed, Tariff, Terms};
+use tollgate_model_import::{Catalog, ModelName};
+use tollgate_protocol::{Credits, Economics, Identity, Manifest, Speed, Tariff};
+use tollgate_service::Probes;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::{check_secret, read_key};
 
@@ -72,7 +72,7 @@ pub struct Args {
 pub type ApiKeys = BTreeMap<String, PathBuf>;
 
 /// The most that the gateway pays. By default that is about ten times a server's default tariff.
-fn ceiling(max_price: Option<u64>, terms: Terms, manifest: &Manifest) -> Tariff {
+fn ceiling(max_price: Option<u64>, terms: Economics, manifest: &Manifest) -> Tariff {
     let least = tollgate_rules::least_tariff(terms, manifest, Speed::new(u64::MAX));
     let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
     Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) }
@@ -88,11 +88,11 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     // manifest says which tokenizer is its own.
     let tokenizer = Catalog::from_env().tokenizer(&args.model)?;
     let title = args.name.clone().unwrap_or_else(|| args.model.title());
-    tollgate_node::run_probed(args.http, async |probes, stop| {
+    tollgate_service::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
-        let api = tollgate_node::listen(args.listen)?;
+        let api = tollgate_service::listen(args.listen)?;
         let manifest = client.models().await.into_iter().find(|manifest| manifest.name == title);
         let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
         ensure!(
@@ -143,7 +143,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         });
         tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
-        Ok(tollgate_node::serve(api, router, stop.map(move |()| gateway.wind_down())).map(Ok))
+        Ok(tollgate_service::serve(api, router, stop.map(move |()| gateway.wind_down())).map(Ok))
     })
 }
 

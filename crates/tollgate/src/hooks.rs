@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tollgate_advocate::{Advocate, Prosecution, Setup, Speeds};
 use tollgate_client::Client;
 use tollgate_model::Engine;
-use tollgate_node::Probes;
+use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup, Speeds};
 use tollgate_server::{Filing, Runner};
+use tollgate_service::Probes;
 use tollgate_wire::Directory;
 
 /// How a server runs orders and plays its games.
@@ -43,7 +43,7 @@ pub trait Hooks: Send + Sync + 'static {
     /// What a watcher checks, and when it accuses.
     fn adapt_checks(
         &self,
-        _advocate: &Advocate<Prosecution>,
+        _player_runtime: &PlayerRuntime<Challenger>,
         config: tollgate_watcher::Config,
     ) -> tollgate_watcher::Config {
         config

@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
-    tollgate_node::run(serve(args))
+    tollgate_service::run(serve(args))
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
@@ -48,7 +48,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let daemon = Daemon::start(setup, listeners)?;
     tokio::select! {
         why = daemon.stopped() => return Err(why.into()),
-        () = tollgate_node::stop_signal()? => give_way(daemon.replica()).await,
+        () = tollgate_service::stop_signal()? => give_way(daemon.replica()).await,
     }
     Ok(())
 }

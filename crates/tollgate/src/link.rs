@@ -11,10 +11,10 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Relay};
-use tollgate_node::{Probes, Stop};
-use tollgate_protocol::{Query, Reply, Settings};
+use tollgate_model_import::Catalog;
+use tollgate_protocol::{GameParams, Query, Reply};
+use tollgate_service::{Probes, Stop};
 use tollgate_wire::{
     Dial, Directory, FileError, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS, ReplicaId,
     mistakes_tickets,
@@ -28,7 +28,7 @@ const FIRST_REVISIT: Duration = Duration::from_secs(1);
 const SLOWEST_REVISIT: Duration = Duration::from_secs(30);
 /// Longer than an election, so that one is seldom worth a line in the log.
 const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// It gets the round trips of a connection and a first pulse too.
+/// It gets the round trips of a connection and a first heartbeat too.
 const VISIT_TRIPS: u32 = 3;
 /// Long enough for a connection and a read on a slow link.
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -65,7 +65,7 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
         tokio::select! {
             biased;
             () = stop => return,
-            _ = tokio::task::spawn_blocking(tollgate_node::flush_stderr) => {}
+            _ = tokio::task::spawn_blocking(tollgate_service::flush_stderr) => {}
         }
         // The second is this very program, even if its file has since been removed.
         for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])
@@ -73,7 +73,7 @@ pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + 
             let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
             tracing::error!(%error, "cannot run {}", program.display());
         }
-        tollgate_node::flush_stderr();
+        tollgate_service::flush_stderr();
         std::process::exit(1);
     });
 }
@@ -89,7 +89,7 @@ pub fn exit_at_other_settings(directory: &Directory) {
     tokio::spawn(async move {
         if let Err(error) = check_settings(&directory).await {
             tracing::error!("{error}");
-            tollgate_node::flush_stderr();
+            tollgate_service::flush_stderr();
             std::process::exit(1);
         }
     });
@@ -108,7 +108,7 @@ pub async fn check_settings(directory: &Directory) -> anyhow::Result<()> {
 }
 
 /// What most replicas say, as soon as they have. One or two may lie.
-async fn majority(mut answers: impl Stream<Item = Settings> + Unpin) -> Option<Settings> {
+async fn majority(mut answers: impl Stream<Item = GameParams> + Unpin) -> Option<GameParams> {
     let mut heard = vec![];
     while let Some(answer) = answers.next().await {
         heard.push(answer);
@@ -120,7 +120,7 @@ async fn majority(mut answers: impl Stream<Item = Settings> + Unpin) -> Option<S
 }
 
 /// Asks until `replica` answers.
-async fn settings_of(directory: &Directory, replica: ReplicaId) -> Settings {
+async fn settings_of(directory: &Directory, replica: ReplicaId) -> GameParams {
     let mut pause = FIRST_REVISIT;
     loop {
         let ask = async { directory.dial(replica).await?.query(Query::Overview).await };
@@ -196,8 +196,10 @@ async fn visit(client: &Client, network: &impl Dial, replica: usize) -> bool {
     let tolerated_ms = client.genesis().settings.tolerated_lag_ms();
     let keeps_up = async {
         let Ok(judge) = network.dial(replica as ReplicaId).await else { return false };
-        let pulses = judge.pulses(Pace::Resting);
-        pulses.any(async |pulse| pulse.leader.is_some() && pulse.lag_ms <= tolerated_ms).await
+        let heartbeats = judge.heartbeats(Pace::Resting);
+        heartbeats
+            .any(async |heartbeat| heartbeat.leader.is_some() && heartbeat.lag_ms <= tolerated_ms)
+            .await
     };
     client.within(VISIT_TIMEOUT, VISIT_TRIPS, keeps_up).await == Some(true)
 }
@@ -252,7 +254,7 @@ async fn a_replica_at_the_end_of_a_slow_link_counts_as_reached() {
 async fn two_replicas_do_not_speak_for_the_judges_settings() {
     use futures::stream::{iter, pending};
 
-    let (right, wrong) = (Settings::default(), Settings { arity: 9, ..Settings::default() });
+    let (right, wrong) = (GameParams::default(), GameParams { arity: 9, ..GameParams::default() });
     assert_eq!(majority(iter([wrong, wrong, right, right])).await, None);
     assert_eq!(majority(iter([wrong, wrong, right, right, right])).await, Some(right));
     assert_eq!(majority(iter([right; 3]).chain(pending())).await, Some(right));

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use tempfile::TempDir;
 use tollgate_load::{Conduct, Cores, Options, Split, Venue, Workload};
-use tollgate_protocol::Settings;
+use tollgate_protocol::GameParams;
 use tollgate_wire::{Cluster, read_key};
 
 use crate::check::check;
@@ -16,18 +16,19 @@ use crate::output::{Output, span};
 
 // Neither crate may know the other. If `load` gave a batch less time than `check` does, sound runs
 // would fail, and if it gave more, slow ones would pass.
-const _: () =
-    assert!(tollgate_load::BATCH_PATIENCE.as_micros() == tollgate_check::PATIENCE_US as u128);
+const _: () = assert!(
+    tollgate_load::BATCH_PATIENCE.as_micros() == tollgate_history_check::PATIENCE_US as u128
+);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The workload: see workloads/README.md
+    /// The workload: see testing/workloads/README.md
     workload: PathBuf,
     /// Where to write the report
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     // A history lets the run be held to each promise. The cost of recording was not measured, but
-    // the history of `flood.json` can pass 1 GB (workloads/README.md). It is off until a file is
+    // the history of `flood.json` can pass 1 GB (testing/workloads/README.md). It is off until a file is
     // named. Turn it on for any run that tests correctness. See journal/load.md.
     /// Where to write what clients sent and got back; it is then checked as by `tollgate check`
     #[arg(long, value_name = "FILE")]
@@ -36,10 +37,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     dir: Option<PathBuf>,
     /// The most segments in a dissection
-    #[arg(long, value_name = "K", default_value_t = Settings::default().arity, conflicts_with = "cluster")]
+    #[arg(long, value_name = "K", default_value_t = GameParams::default().arity, conflicts_with = "cluster")]
     arity: u8,
     /// How long an answer's tokens are kept once its window has closed and it is settled
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms), conflicts_with = "cluster")]
+    #[arg(long, value_name = "DURATION", default_value_t = span(GameParams::default().retention_ms), conflicts_with = "cluster")]
     retention: humantime::Duration,
     // Lets one machine overload the judge: on one core it took about 3,000 purchases a second. It
     // is off by default, since the benchmarks give each replica two cores. Set it to 1 for
@@ -130,10 +131,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let (dir, _temporary) = or_temporary(args.dir.clone())?;
     let options = args.options(dir)?;
-    tollgate_node::run(async {
+    tollgate_service::run(async {
         let mut report = tokio::select! {
             biased;
-            () = tollgate_node::stop_signal()? => bail!("interrupted"),
+            () = tollgate_service::stop_signal()? => bail!("interrupted"),
             report = tollgate_load::drive(workload, options) => report?,
         };
         if let Some(history) = &args.history {
@@ -180,11 +181,11 @@ impl Args {
             return Ok(Venue::Elsewhere { cluster, operator, listen });
         }
         let retention_ms = self.retention.as_millis().try_into()?;
-        let settings = Settings {
+        let settings = GameParams {
             arity: self.arity,
             retention_ms,
-            horizon_ms: Settings::NO_HORIZON_MS,
-            ..Settings::default()
+            horizon_ms: GameParams::NO_HORIZON_MS,
+            ..GameParams::default()
         };
         let cores = Cores::reserve(self.judge_cores);
         Ok(Venue::Here { dir, cores, settings, round_trip: self.round_trip.into() })

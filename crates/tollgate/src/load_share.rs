@@ -7,12 +7,12 @@ use std::sync::Arc;
 use anyhow::ensure;
 use clap::Parser;
 use rustix::process::{Signal, getpid, kill_process};
-use tollgate_advocate::{Advocate, Prosecution, Setup};
 use tollgate_client::Client;
 use tollgate_load::{Replayed, Share, ShareOptions, Solo};
 use tollgate_model::Engine;
-use tollgate_node::Probes;
+use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup};
 use tollgate_server::Filing;
+use tollgate_service::Probes;
 use tollgate_watcher::Config;
 use tollgate_wire::Directory;
 
@@ -55,7 +55,7 @@ pub fn execute(Args { shares, driver, listen, data }: Args) -> anyhow::Result<()
     };
     let options = ShareOptions { share, driver, listen, data };
     if !share.is_solo() {
-        return tollgate_node::run(tollgate_load::play(options));
+        return tollgate_service::run(tollgate_load::play(options));
     }
     let (solo, argv) = Solo::join(&options)?;
     let hooks = Arc::new(solo);
@@ -100,7 +100,7 @@ impl Hooks for Solo {
         self.adapt_games(client, engine, setup)
     }
 
-    fn adapt_checks(&self, advocate: &Advocate<Prosecution>, config: Config) -> Config {
-        self.adapt_checks(advocate, config)
+    fn adapt_checks(&self, player_runtime: &PlayerRuntime<Challenger>, config: Config) -> Config {
+        self.adapt_checks(player_runtime, config)
     }
 }

@@ -180,14 +180,14 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    if let Some(status) = tollgate_catalog::isolate_templates() {
+    if let Some(status) = tollgate_model_import::isolate_templates() {
         return status;
     }
-    tollgate_cluster::follow_supervisor();
+    tollgate_devnet::follow_supervisor();
     let execute = |cli: Cli| {
         // The simulator reports a panic as a broken promise, with the seed that led to it.
         if !matches!(cli.command, Command::Sim(_)) {
-            tollgate_node::abort_on_panic();
+            tollgate_service::abort_on_panic();
         }
         cli.command.execute(if cli.json { Output::Json } else { Output::Text })
     };
@@ -198,7 +198,7 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     };
-    tollgate_node::flush_stderr();
+    tollgate_service::flush_stderr();
     status
 }
 

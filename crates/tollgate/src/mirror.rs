@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tollgate_judge::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
-use tollgate_node::{Probes, in_bulkhead};
+use tollgate_service::{Probes, in_bulkhead};
 use tollgate_wire::{Directory, Encodings, Judge, MirrorUrl, REQUESTS};
 
 use crate::link;
@@ -56,7 +56,7 @@ pub struct Args {
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
     let status = Arc::new(OnceLock::new());
-    tollgate_node::run_probed_with(args.http, routes(status.clone()), async |probes, stop| {
+    tollgate_service::run_probed_with(args.http, routes(status.clone()), async |probes, stop| {
         let directory = link::directory(&args.cluster, Some(&args.data))?;
         let in_data = || format!("cannot use {}", args.data.display());
         link::exit_at_other_settings(&directory);
@@ -116,14 +116,14 @@ fn relay(
     mirror: Arc<dyn Judge>,
     directory: Directory,
 ) -> anyhow::Result<impl Future<Output = ()>> {
-    drop(tollgate_node::listen(address)?);
+    drop(tollgate_service::listen(address)?);
     let threads = std::thread::available_parallelism()?.get().div_ceil(2);
     Ok(async move {
         loop {
             let service =
                 tollgate_wire::service(mirror.clone(), directory.clone(), Encodings::default());
             let serving = async move {
-                let (port, never) = (tollgate_node::listen(address)?, std::future::pending());
+                let (port, never) = (tollgate_service::listen(address)?, std::future::pending());
                 tollgate_listener::http2::serve(port, service, REQUESTS, never).await;
                 Ok(())
             };

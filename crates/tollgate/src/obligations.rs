@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tollgate_client::Client;
-use tollgate_node::Stop;
 use tollgate_protocol::{LogTime, Manifest, Obligation, PartyKey, Root, Side};
+use tollgate_service::Stop;
 
 use crate::output::rough_span;
 

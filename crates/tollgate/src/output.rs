@@ -22,7 +22,7 @@ impl Output {
             Self::Text => report.to_string(),
             Self::Json => serde_json::to_string(report)?,
         };
-        tollgate_node::flush_stderr();
+        tollgate_service::flush_stderr();
         match writeln!(io::stdout(), "{text}") {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),
@@ -42,7 +42,7 @@ impl Output {
 
 /// Prints an error and its causes on stderr, as one line even if a cause quotes hostile input.
 pub fn print_error(error: &anyhow::Error) {
-    tollgate_node::say(format!("error: {error:#}").replace(char::is_control, " "));
+    tollgate_service::say(format!("error: {error:#}").replace(char::is_control, " "));
 }
 
 /// Text from strangers, with nothing left in it that could drive a terminal.

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tollgate_advocate::check_fitness;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::{Client, Party};
 use tollgate_model::Model;
-use tollgate_node::Probes;
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player::Unfit;
+use tollgate_player_runtime::check_fitness;
 use tollgate_protocol::{Credits, Manifest};
+use tollgate_service::Probes;
 
 /// How long a party that is too slow, or short of credits, waits before it looks again.
 pub const RETRY: Duration = Duration::from_secs(2);

@@ -6,7 +6,7 @@ use anyhow::Context;
 use tollgate_client::Client;
 
 /// Several elections.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 /// On a slow link, a line takes two round trips to be given up and three to be replaced. No request
 /// takes more than three, but for a second replica's word, which needs five.
 const TRIPS: u32 = 10;
@@ -16,12 +16,12 @@ const SILENCE: &str = "the judge does not answer; `tollgate operator status` sho
 
 /// The judge's reply to a `request` of `client`, or else an error that says where to look.
 pub async fn patiently<T>(client: &Client, request: impl Future<Output = T>) -> anyhow::Result<T> {
-    client.within(PATIENCE, TRIPS, request).await.context(SILENCE)
+    client.within(TIMEOUT, TRIPS, request).await.context(SILENCE)
 }
 
 /// The same for a request on the peers' port, where no link is measured.
 pub async fn patiently_as_peer<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
-    tokio::time::timeout(PATIENCE, request).await.ok().context(SILENCE)
+    tokio::time::timeout(TIMEOUT, request).await.ok().context(SILENCE)
 }
 
 /// W50. The first request of a command waits for its connection too.

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::Serialize;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_model::Shape;
-use tollgate_protocol::{Credits, Lengths, Manifest, Refusal, Settings, Speed, Tariff, Terms};
+use tollgate_model_import::{Catalog, ModelName};
+use tollgate_protocol::{
+    Credits, Economics, GameParams, Lengths, Manifest, Refusal, Speed, Tariff,
+};
 use tollgate_rules::{Outlook, Quote, audit_price, default_tariff, least_tariff, seat_bond};
 
 use crate::operator::{USUAL_SHARE, parse_share};
@@ -72,7 +74,7 @@ struct Report {
 }
 
 impl Prices {
-    pub fn tariff(&self, terms: Terms, manifest: &Manifest) -> Tariff {
+    pub fn tariff(&self, terms: Economics, manifest: &Manifest) -> Tariff {
         let usual = default_tariff(terms, manifest);
         let price =
             |asked: Option<u64>, usual: Credits| asked.map_or(usual.times(self.markup), Credits);
@@ -84,7 +86,7 @@ impl Prices {
 }
 
 pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
-    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
+    let terms = Economics { audit_share_ppm: args.audit_share, ..Economics::default() };
     let settings = args.settings(terms)?;
     let manifest = manifest(&args.model)?;
     let lengths = Lengths::plain(args.prompt_tokens.get(), args.output_tokens.get());
@@ -120,15 +122,15 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn settings(&self, terms: Terms) -> Result<Settings, Refusal> {
-        let mut settings = Settings {
+    fn settings(&self, terms: Economics) -> Result<GameParams, Refusal> {
+        let mut settings = GameParams {
             challenge_window_ms: terms.usual_challenge_window_ms(),
-            ..Settings::default()
+            ..GameParams::default()
         };
         if let Some(window) = self.challenge_window {
             settings.challenge_window_ms = window.as_millis().try_into().unwrap_or(u64::MAX);
         }
-        settings.horizon_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        settings.horizon_ms = GameParams::usual_horizon_ms(settings.challenge_window_ms);
         settings.check().map(|()| settings)
     }
 }

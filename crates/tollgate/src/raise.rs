@@ -41,8 +41,9 @@ async fn raise_by(
         total == Total::Unstaked
             && matches!(why, Refusal::Unfunded { .. } | Refusal::NotBonded { .. })
     };
-    // Where a refused act starts and ends, if another copy of it may yet be taken. At most one raise from
-    // there is ever taken, so it is safe to try again from there, and from nowhere else.
+    // Where a refused transaction starts and ends, if another copy of it may yet be taken. At most
+    // one raise from there is ever taken, so it is safe to try again from there, and from nowhere
+    // else.
     let mut doubted = None;
     let raised = async {
         loop {
@@ -104,7 +105,8 @@ mod tests {
         }
     }
 
-    /// Unstakes all but the least stake. The first act gets `first`, and the funds are then `after`. A second is taken.
+    /// Unstakes all but the least stake. The first transaction gets `first`, and the funds are then
+    /// `after`. A second is taken.
     async fn unstake_all(first: Unraised, after: Funds) -> anyhow::Result<Credits> {
         let is_sent = Cell::new(false);
         let read = async || Ok(if is_sent.get() { after } else { BEFORE });

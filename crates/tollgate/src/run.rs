@@ -4,9 +4,9 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tollgate_catalog::{Decoder, Message};
+use tollgate_constraints::Preferences;
 use tollgate_model::{Engine, Run};
-use tollgate_steering::Preferences;
+use tollgate_model_import::{Decoder, Message};
 use tollgate_vm::{Sampling, Token, tokens_root};
 
 use crate::engine::{EngineArgs, greedy_task};

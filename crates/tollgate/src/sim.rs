@@ -34,7 +34,7 @@ pub fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     if runs == 1 {
-        tollgate_node::start_logging("off")?;
+        tollgate_service::start_logging("off")?;
     }
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let (campaign, bar) =

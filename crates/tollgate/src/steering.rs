@@ -1,7 +1,7 @@
 //! The flags that become an order's steering.
 
 use serde_json::Value;
-use tollgate_steering::{Constraint, Preferences};
+use tollgate_constraints::{Constraint, Preferences};
 use tollgate_vm::Token;
 
 // All steering is off by default, so that a plain order does not pay for it. It changes what is

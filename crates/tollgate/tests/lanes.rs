@@ -11,7 +11,7 @@ use tollgate_vm::tokens_root;
 
 #[test]
 fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
-    tollgate_node::abort_on_panic();
+    tollgate_service::abort_on_panic();
     let model = Arc::new(Model::tiny());
     let manifest = tollgate_player::manifest(&model, "tiny");
     let batcher = Batcher::new(&Engine::single_threaded(model), manifest.floor, NonZeroUsize::MIN);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollgate_judge::LocalJudge;
-use tollgate_protocol::{Settings, Terms};
+use tollgate_protocol::{Economics, GameParams};
 use tollgate_wire::Founding;
 
 /// A directory for one run. Each run is a dozen processes with deadlines, so they take turns.
@@ -21,7 +21,7 @@ struct Bench {
 }
 
 fn workload(name: &str) -> Value {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name);
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/workloads").join(name);
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
@@ -274,10 +274,14 @@ fn a_running_judge_can_be_driven_with_shares_that_are_started_by_hand() {
         smoke_with(json!({ "faults": [], "rate": [[1, 20]], "challenge_window_s": 60 }));
     workload["storms"][0]["challenge_s"] = json!([0, 2]);
     let (challenge_window_ms, response_window_ms, allowance_ms) = (60_000, 2000, 3000);
-    let settings =
-        Settings { challenge_window_ms, response_window_ms, allowance_ms, ..Settings::default() };
+    let settings = GameParams {
+        challenge_window_ms,
+        response_window_ms,
+        allowance_ms,
+        ..GameParams::default()
+    };
     let keys = bench.path("judge");
-    let _judge = LocalJudge::start(&keys, settings, Terms::default()).unwrap();
+    let _judge = LocalJudge::start(&keys, settings, Economics::default()).unwrap();
 
     let mut load = bench.load(&workload);
     load.arg("--cluster").arg(Founding::cluster_path(&keys));

@@ -1,7 +1,7 @@
 //! `tollgate run` and `tollgate perplexity`, as a script would use them.
 
 #[expect(dead_code, reason = "the catalog's tests use the rest")]
-#[path = "../../catalog/tests/catalog/specimen.rs"]
+#[path = "../../model-import/tests/catalog/specimen.rs"]
 mod specimen;
 
 use std::io::Write;
@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
-use tollgate_catalog::{Catalog, Error, ModelName};
+use tollgate_model_import::{Catalog, Error, ModelName};
 
 use crate::specimen::{Q8_0, Specimen, count, text};
 

@@ -1,5 +1,5 @@
-//! The watcher's one task: it hands answers to workers, and acts on what they find. It waits for no
-//! replay and no query, so it is always reading the feed.
+//! The watcher's one task: it hands answers to workers, and transactions on what they find. It
+//! waits for no replay and no query, so it is always reading the feed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tollgate_advocate::{Advocate, Audit, Prosecution, SpareWork};
 use tollgate_client::{Client, News};
+use tollgate_player_runtime::{Audit, Challenger, PlayerRuntime, SpareWork};
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
 use crate::handful::Handful;
@@ -44,7 +44,7 @@ type Update = Box<dyn FnOnce(&mut Worklist) + Send>;
 
 pub(crate) struct Checker {
     client: Client,
-    advocate: Advocate<Prosecution>,
+    player_runtime: PlayerRuntime<Challenger>,
     config: Config,
     worklist: Worklist,
     /// Each handful that a worker has, by its oldest answer.
@@ -58,8 +58,8 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(client: Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
-        let (model, select) = (advocate.setup().manifest.root(), config.select.clone());
+    pub fn new(client: Client, player_runtime: PlayerRuntime<Challenger>, config: Config) -> Self {
+        let (model, select) = (player_runtime.setup().manifest.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
         let worklist = Worklist::new(
@@ -73,7 +73,7 @@ impl Checker {
         let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
         Self {
             client,
-            advocate,
+            player_runtime,
             config,
             worklist,
             in_hand,
@@ -102,7 +102,7 @@ impl Checker {
                 }
                 news = feed.next() => {
                     if let News::Events { events, .. } = &news {
-                        self.advocate.handle_claims(events);
+                        self.player_runtime.handle_claims(events);
                     }
                     self.worklist.handle_news(news);
                     self.progress.is_following = true;
@@ -143,7 +143,7 @@ impl Checker {
     /// An audit is taken away when its seat is lost or barred, and nobody else may replay the answer.
     fn review_audits(&mut self) {
         for answer in Vec::from_iter(self.in_audit.iter().take(AUDITS_AT_ONCE).copied()) {
-            match self.advocate.audit_of(answer) {
+            match self.player_runtime.audit_of(answer) {
                 Some(Audit::Owed) => continue,
                 Some(Audit::Done) => self.progress.checked += 1,
                 None => _ = self.unaudited.insert(answer),
@@ -168,11 +168,11 @@ impl Checker {
 
     fn has_room(&self) -> bool {
         let positions = self.in_hand.values().map(|handful| handful.positions).sum();
-        self.advocate.setup().has_room_to_check(self.in_hand.len(), positions)
+        self.player_runtime.setup().has_room_to_check(self.in_hand.len(), positions)
     }
 
     fn workers(&self) -> usize {
-        self.advocate.setup().workers.count().get()
+        self.player_runtime.setup().workers.count().get()
     }
 
     /// Waking a worker can take longer than a short replay. So it is given several, as long as that
@@ -194,8 +194,8 @@ impl Checker {
         let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
         let positions = handful.iter().map(|it| u64::from(it.lengths().positions())).sum();
         let answers = handful.len() as u64;
-        let mut handful = Handful::new(handful, self.advocate.clone(), &self.config);
-        let work = self.advocate.spare(move || {
+        let mut handful = Handful::new(handful, self.player_runtime.clone(), &self.config);
+        let work = self.player_runtime.spare(move || {
             let is_unfinished = handful.advance();
             if !is_unfinished {
                 let (liars, audited) =

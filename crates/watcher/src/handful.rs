@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tollgate_advocate::{Advocate, Check, Prosecution};
 use tollgate_player::Trace;
+use tollgate_player_runtime::{Challenger, Check, PlayerRuntime};
 use tollgate_protocol::{AnswerNo, PartyKey, Transcript};
 
 use crate::{Checked, Config};
 
 pub(crate) struct Handful {
-    advocate: Advocate<Prosecution>,
+    player_runtime: PlayerRuntime<Challenger>,
     accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
     checked: Checked,
     unchecked: VecDeque<Arc<Transcript>>,
@@ -25,18 +25,18 @@ pub(crate) struct Handful {
 impl Handful {
     pub fn new(
         answers: Vec<Arc<Transcript>>,
-        advocate: Advocate<Prosecution>,
+        player_runtime: PlayerRuntime<Challenger>,
         config: &Config,
     ) -> Self {
         let Config { accuse, checked, .. } = config.clone();
         let (trace, liars, audited) = Default::default();
-        Self { advocate, accuse, checked, unchecked: answers.into(), trace, liars, audited }
+        Self { player_runtime, accuse, checked, unchecked: answers.into(), trace, liars, audited }
     }
 
     /// Does one batch, and says whether more is left.
     pub fn advance(&mut self) -> bool {
         let Some(transcript) = self.unchecked.pop_front() else { return false };
-        match self.advocate.check(&transcript, self.trace.take()) {
+        match self.player_runtime.check(&transcript, self.trace.take()) {
             Check::Unfinished(trace) => {
                 self.trace = Some(trace);
                 self.unchecked.push_front(transcript);

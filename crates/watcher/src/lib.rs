@@ -3,7 +3,7 @@
 //! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It checks them
 //! in log order, which is also the order in which their windows close. If it falls behind it also
 //! checks by secret lot, and favours the answers of servers that have been caught. Its audits come before
-//! all that: they are moves that it owes, so its advocate makes them.
+//! all that: they are moves that it owes, so its player runtime makes them.
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
@@ -20,8 +20,8 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use tollgate_advocate::{Advocate, Prosecution};
 use tollgate_client::{Client, Relay};
+use tollgate_player_runtime::{Challenger, PlayerRuntime};
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
 pub use crate::checked::{Checked, Words};
@@ -40,7 +40,8 @@ pub struct Config {
     pub mirror: Option<Arc<Relay>>,
     /// Whether to check an answer. It may be asked again about one that it has said yes to.
     pub select: Arc<dyn Fn(&Transcript) -> bool + Send + Sync>,
-    /// Called with each wrong answer, to [challenge](Advocate::challenge) it. It must not block.
+    /// Called with each wrong answer, to [challenge](PlayerRuntime::challenge) it. It must not
+    /// block.
     pub accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
 }
 
@@ -71,11 +72,16 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    /// Starts on the current runtime. It checks the answers of the model that `advocate` plays on,
-    /// in that one's [spare](Advocate::spare) time, and leaves the traces of wrong ones with it.
-    pub fn start(client: &Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
+    /// Starts on the current runtime. It checks the answers of the model that `player_runtime`
+    /// plays on, in that one's [spare](PlayerRuntime::spare) time, and leaves the traces of wrong
+    /// ones with it.
+    pub fn start(
+        client: &Client,
+        player_runtime: PlayerRuntime<Challenger>,
+        config: Config,
+    ) -> Self {
         let (reporter, progress) = watch::channel(Progress::default());
-        let checker = Checker::new(client.clone(), advocate, config);
+        let checker = Checker::new(client.clone(), player_runtime, config);
         Self { progress, task: tokio::spawn(checker.run(reporter)).abort_handle() }
     }
 

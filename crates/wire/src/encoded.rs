@@ -1,7 +1,8 @@
 //! Encoding an event once, however many parties are sent it.
 //!
-//! Every watcher takes every claim and every dissection, at about the same moment. Protobuf lays out
-//! an embedded message just as it does bytes, so a bulletin can carry events that are encoded already.
+//! Every watcher takes every claim and every dissection, at about the same moment. Protobuf lays
+//! out an embedded message just as it does bytes, so an event batch can carry events that are
+//! encoded already.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -11,7 +12,7 @@ use prost::Message;
 use tollgate_protocol::{AnswerNo, Event, LogTime};
 
 use crate::convert::{BadMessage, Convert};
-use crate::{Bulletin, Cursor, proto};
+use crate::{Cursor, EventBatch, proto};
 
 /// Seconds of a busy market, and a tenth of one of a storm. The events themselves take a few times
 /// as much.
@@ -21,9 +22,9 @@ const ENTRY_BYTES: usize = 256;
 /// An answer in a long game has no more than its latest events kept, so finding one is quick.
 const EVENTS_PER_ANSWER: usize = 16;
 
-/// `Bulletin` in `judge.proto`.
+/// `EventBatch` in `judge.proto`.
 #[derive(Clone, PartialEq, Message)]
-pub struct EncodedBulletin {
+pub struct EncodedEventBatch {
     #[prost(uint64, tag = "1")]
     cursor: u64,
     #[prost(uint64, tag = "2")]
@@ -36,9 +37,9 @@ pub struct EncodedBulletin {
     seal: u64,
 }
 
-impl EncodedBulletin {
-    fn new(bulletin: &Bulletin, encode: impl FnMut(&Event) -> Bytes) -> Self {
-        let Bulletin { cursor, now, gap, ref events } = *bulletin;
+impl EncodedEventBatch {
+    fn new(event_batch: &EventBatch, encode: impl FnMut(&Event) -> Bytes) -> Self {
+        let EventBatch { cursor, now, gap, ref events } = *event_batch;
         let events = events.iter().map(encode).collect();
         Self { cursor: cursor.index, now: now.0, gap, events, seal: cursor.seal }
     }
@@ -48,13 +49,13 @@ fn encode(event: &Event) -> Bytes {
     Convert::<proto::Event>::to_proto(event).encode_to_vec().into()
 }
 
-impl Convert<EncodedBulletin> for Bulletin {
-    fn to_proto(&self) -> EncodedBulletin {
-        EncodedBulletin::new(self, encode)
+impl Convert<EncodedEventBatch> for EventBatch {
+    fn to_proto(&self) -> EncodedEventBatch {
+        EncodedEventBatch::new(self, encode)
     }
 
-    fn from_proto(bulletin: EncodedBulletin) -> Result<Self, BadMessage> {
-        let EncodedBulletin { cursor: index, now, gap, events, seal } = bulletin;
+    fn from_proto(event_batch: EncodedEventBatch) -> Result<Self, BadMessage> {
+        let EncodedEventBatch { cursor: index, now, gap, events, seal } = event_batch;
         let decode = |bytes| {
             let event = proto::Event::decode(bytes).map_err(|_| BadMessage("an event is garbled"));
             Event::from_proto(event?)
@@ -75,8 +76,8 @@ struct Kept {
 }
 
 impl Encodings {
-    pub(crate) fn of(&self, bulletin: &Bulletin) -> EncodedBulletin {
-        EncodedBulletin::new(bulletin, |event| {
+    pub(crate) fn of(&self, event_batch: &EventBatch) -> EncodedEventBatch {
+        EncodedEventBatch::new(event_batch, |event| {
             let found = self.lock().find(event);
             found.unwrap_or_else(|| {
                 let bytes = encode(event);
@@ -113,16 +114,16 @@ impl Kept {
 
 #[test]
 fn an_event_is_encoded_once_and_never_taken_for_another_on_its_answer() {
-    let bulletin = |servers: std::ops::Range<u8>| {
+    let event_batch = |servers: std::ops::Range<u8>| {
         let cleared = |server| Event::Cleared {
             answer: AnswerNo(7),
             server: tollgate_protocol::PartyKey([server; 32]),
         };
         let events = servers.map(cleared).collect();
-        Bulletin { cursor: Cursor { index: 1, seal: 3 }, now: LogTime(2), gap: false, events }
+        EventBatch { cursor: Cursor { index: 1, seal: 3 }, now: LogTime(2), gap: false, events }
     };
     let encodings = Encodings::default();
-    let [first, second] = [0..2, 1..20].map(|servers| encodings.of(&bulletin(servers)));
+    let [first, second] = [0..2, 1..20].map(|servers| encodings.of(&event_batch(servers)));
     assert_eq!(first.events[1].as_ptr(), second.events[0].as_ptr());
-    assert_eq!(Bulletin::from_proto(second), Ok(bulletin(1..20)));
+    assert_eq!(EventBatch::from_proto(second), Ok(event_batch(1..20)));
 }

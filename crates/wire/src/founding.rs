@@ -7,7 +7,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use tollgate_protocol::{ClusterId, Genesis, Identity, PartyKey, Settings, Terms};
+use tollgate_protocol::{ClusterId, Economics, GameParams, Genesis, Identity, PartyKey};
 
 use crate::cluster::{genesis_name, host, tls_name};
 use crate::{
@@ -61,8 +61,8 @@ impl From<rcgen::Error> for BadCluster {
 /// over its predecessor's secrets, so no sixth is ever needed, and none can be forged.
 pub fn found(
     addresses: Vec<Addresses>,
-    settings: Settings,
-    terms: Terms,
+    settings: GameParams,
+    terms: Economics,
 ) -> Result<Founding, BadCluster> {
     let id = ClusterId(random());
     let operator = new_identity();

@@ -4,7 +4,11 @@ use prost::Message as _;
 use tollgate_protocol::{Delivery, Query, Reply, Topics};
 
 use crate::convert::Convert;
-use crate::{Ack, Bulletin, LogPart, LogRequest, Pulse, Submission, proto};
+use crate::{Ack, EventBatch, Heartbeat, LogPart, LogRequest, Submission};
+
+mod proto {
+    pub use crate::proto::{Bulletin as EventBatch, Pulse as Heartbeat, *};
+}
 
 macro_rules! kinds {
     ($($tag:literal $kind:ident),*) => {
@@ -37,4 +41,4 @@ macro_rules! kinds {
     };
 }
 
-kinds!(0 Submission, 1 Query, 2 Topics, 3 Pulse, 4 Ack, 5 Reply, 6 Bulletin, 7 Delivery, 8 LogRequest, 9 LogPart);
+kinds!(0 Submission, 1 Query, 2 Topics, 3 Heartbeat, 4 Ack, 5 Reply, 6 EventBatch, 7 Delivery, 8 LogRequest, 9 LogPart);

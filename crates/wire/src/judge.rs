@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use tollgate_protocol::{Event, LogTime, Outcome, Query, Refusal, Reply, Settings, Topics};
+use tollgate_protocol::{Event, GameParams, LogTime, Outcome, Query, Refusal, Reply, Topics};
 
 use crate::{LogPart, LogRequest};
 
@@ -23,8 +23,8 @@ pub const MAX_CREDIT: u64 = 8 << 20;
 
 /// One replica, as parties see it. A stream ends when the replica or the way to it fails.
 pub trait Judge: Send + Sync + 'static {
-    /// A pulse at once, then at this `pace`, and whenever the term or the leader changes.
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse>;
+    /// A heartbeat at once, then at this `pace`, and whenever the term or the leader changes.
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat>;
 
     /// One acknowledgement for each submission, in any order.
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack>;
@@ -33,7 +33,7 @@ pub trait Judge: Send + Sync + 'static {
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>>;
 
     /// The events among `topics` that follow `after`, or from the present on.
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin>;
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch>;
 
     /// A part of the signed log. One that keeps no log ends the stream at once.
     fn log(&self, _request: LogRequest) -> BoxStream<'static, LogPart> {
@@ -66,13 +66,13 @@ pub struct Unavailable(pub String);
 pub enum Pace {
     /// Ten times a second, for a party that is waiting for something.
     Quick,
-    /// Once in each [rest](Settings::rest_ms), which thousands of parties can be afforded.
+    /// Once in each [rest](GameParams::rest_ms), which thousands of parties can be afforded.
     Resting,
 }
 
 impl Pace {
     /// The time from one message to the next.
-    pub fn period(self, settings: &Settings) -> Duration {
+    pub fn period(self, settings: &GameParams) -> Duration {
         const QUICK: Duration = Duration::from_millis(100);
         match self {
             Self::Quick => QUICK,
@@ -83,7 +83,7 @@ impl Pace {
 
 /// One replica's view of who leads and what time it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// Grows with every election.
     pub term: u64,
     /// None while it knows of no leader, cannot reach the one that it knows of, or is rejoining.
@@ -101,7 +101,8 @@ pub struct Pulse {
 pub struct Submission {
     /// Chosen by the sender, to match the [`Ack`].
     pub id: u64,
-    /// The term that the sender knows of, if it will send these acts again on hearing of a later one.
+    /// The term that the sender knows of, if it will send these transactions again on hearing of a
+    /// later one.
     pub term: Option<u64>,
     /// What should be a signed batch, in Borsh.
     pub batch: Bytes,
@@ -123,7 +124,7 @@ pub struct Ack {
 /// What a replica says of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// One for each act, in order.
+    /// One for each transaction, in order.
     Outcomes(Vec<Outcome>),
     /// The whole batch changed nothing.
     Refused(Refusal),
@@ -163,7 +164,7 @@ impl Cursor {
 
 /// A stretch of the feed. While the log moves they keep coming, even with no events.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bulletin {
+pub struct EventBatch {
     /// Where the next begins.
     pub cursor: Cursor,
     /// The log time at its end.
@@ -174,11 +175,11 @@ pub struct Bulletin {
     pub events: Vec<Event>,
 }
 
-impl Bulletin {
+impl EventBatch {
     /// The longest time from one to the next on `topics`, while the log moves.
-    pub fn heartbeat(topics: &Topics, settings: &Settings) -> Duration {
-        /// A resting server has the time from its pulses. Its heartbeats only keep its cursor fresh
-        /// enough for another replica to go on from.
+    pub fn heartbeat(topics: &Topics, settings: &GameParams) -> Duration {
+        /// A resting server has the time from its heartbeats. Its heartbeats only keep its cursor
+        /// fresh enough for another replica to go on from.
         const RESTS_PER_SERVER_HEARTBEAT: u32 = 10;
         match (topics.resting, topics.only_server()) {
             (false, _) => Pace::Quick.period(settings),

@@ -36,8 +36,8 @@ pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
 pub use history::{History, Position};
 pub use judge::{
-    Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pace, Pulse, ReplicaId, Response,
-    Submission, Unavailable,
+    Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, MAX_CREDIT, MIN_CREDIT, Pace, ReplicaId,
+    Response, Submission, Unavailable,
 };
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
@@ -52,11 +52,11 @@ pub use tollgate_protocol::REPLICAS;
 
 #[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {
-    pub use crate::encoded::EncodedBulletin as Bulletin;
+    pub use crate::encoded::EncodedEventBatch as Bulletin;
 
     tonic::include_proto!("tollgate.v1");
 }
 
 /// How much a sender may put on one stream before the reader takes any. HTTP/2's default of 64 KiB
-/// would hold a storm's feed to one bulletin for each round trip.
+/// would hold a storm's feed to one event batch for each round trip.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;

@@ -25,7 +25,7 @@ use crate::proto::judge_client::JudgeClient;
 use crate::socket::{Received, channel};
 use crate::unread::Unread;
 use crate::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, LogPart, LogRequest, Pace, Pulse,
+    Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace,
     ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
 };
 
@@ -130,9 +130,9 @@ impl Service<hyper::Request<Body>> for Line {
 pub(crate) struct Remote {
     client: JudgeClient<Line>,
     received: Received,
-    /// Hears the relocations that come with pulses.
+    /// Hears the relocations that come with heartbeats.
     directory: Option<Directory>,
-    /// Ends the pulses, so that the client dials again.
+    /// Ends the heartbeats, so that the client dials again.
     superseded: Shared<BoxFuture<'static, ()>>,
 }
 
@@ -194,14 +194,15 @@ where
 }
 
 impl Judge for Remote {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         let (mut client, directory) = (self.client.clone(), self.directory.clone());
-        let overhear = move |pulse: &proto::Pulse| {
-            directory.iter().for_each(|directory| directory.hear(&pulse.relocations));
+        let overhear = move |heartbeat: &proto::Pulse| {
+            directory.iter().for_each(|directory| directory.hear(&heartbeat.relocations));
         };
         let request = proto::PulsesRequest { resting: pace == Pace::Resting };
         let call = async move { client.pulses(request).await };
-        let call = call.map_ok(|response| response.map(|pulses| pulses.inspect_ok(overhear)));
+        let call =
+            call.map_ok(|response| response.map(|heartbeats| heartbeats.inspect_ok(overhear)));
         receive(call).take_until(self.superseded.clone()).boxed()
     }
 
@@ -221,7 +222,7 @@ impl Judge for Remote {
         ask.map_err(|status: Status| Unavailable(status.message().to_owned())).boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         let mut client = self.client.clone();
         let (after, after_seal) = (after.map(|it| it.index), after.map_or(0, |it| it.seal));
         let request = proto::FeedRequest { after, after_seal, topics: topics.to_proto() };

@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::convert::{BadMessage, Convert};
 use crate::footprint::list_bytes;
 use crate::proto::judge_server::{self, JudgeServer};
-use crate::{Cursor, Directory, Encodings, Judge, Pace, Pulse, STREAM_WINDOW_BYTES, proto};
+use crate::{Cursor, Directory, Encodings, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -70,7 +70,7 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
     server
 }
 
-/// `judge` as a service to add to a [`server`]. Its pulses pass on what `directory` knows.
+/// `judge` as a service to add to a [`server`]. Its heartbeats pass on what `directory` knows.
 pub fn service(
     judge: Arc<dyn Judge>,
     directory: Directory,
@@ -110,11 +110,11 @@ impl judge_server::Judge for Edge {
     async fn pulses(&self, request: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
         let pace = if request.get_ref().resting { Pace::Resting } else { Pace::Quick };
         let (directory, mut has_changed) = (self.directory.clone(), self.directory.changes());
-        let with_news = move |pulse: Pulse| {
+        let with_news = move |heartbeat: Heartbeat| {
             let relocations = if has_changed() { directory.tell() } else { vec![] };
-            Ok(proto::Pulse { relocations, ..pulse.to_proto() })
+            Ok(proto::Pulse { relocations, ..heartbeat.to_proto() })
         };
-        Ok(Response::new(self.judge.pulses(pace).map(with_news).boxed()))
+        Ok(Response::new(self.judge.heartbeats(pace).map(with_news).boxed()))
     }
 
     async fn submit(
@@ -141,11 +141,13 @@ impl judge_server::Judge for Edge {
         let proto::FeedRequest { after, after_seal: seal, topics } = request.into_inner();
         let topics: Topics = Convert::from_proto(topics)?;
         let is_shared = topics.only_server().is_none();
-        let bulletins = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
+        let event_batches = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
         if !is_shared {
-            return respond(bulletins);
+            return respond(event_batches);
         }
         let encodings = self.encodings.clone();
-        Ok(Response::new(bulletins.map(move |bulletin| Ok(encodings.of(&bulletin))).boxed()))
+        Ok(Response::new(
+            event_batches.map(move |event_batch| Ok(encodings.of(&event_batch))).boxed(),
+        ))
     }
 }

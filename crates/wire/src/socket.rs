@@ -37,8 +37,9 @@ const ATTEMPTS_AT_MS: [u64; 4] = [0, 200, 600, 1400];
 const WRITE_BYTES: usize = 512 << 10;
 
 /// A party's connection breaks once none of what it has sent has been acknowledged for this long. A
-/// path that loses large packets blocks it for good while pulses still arrive, and after the path has
-/// healed TCP would wait about as long again. A slow link is no such case, since some bytes get through.
+/// path that loses large packets blocks it for good while heartbeats still arrive, and after the
+/// path has healed TCP would wait about as long again. A slow link is no such case, since some
+/// bytes get through.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_MS: u32 = 5000;
 

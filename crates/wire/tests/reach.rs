@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use futures::{FutureExt, StreamExt};
 use tokio::net::{TcpListener, UnixListener};
 use tollgate_protocol::{
-    ClusterId, Credits, LogTime, Order, Root, Sampling, Settings, Tariff, Task, Terms,
+    ClusterId, Credits, Economics, GameParams, LogTime, Order, Root, Sampling, Tariff, Task,
 };
 use tollgate_wire::market::{Connections, Reach, Sellers};
 use tollgate_wire::{Addresses, Cluster, REPLICAS, found, new_identity};
@@ -14,7 +14,7 @@ fn cluster_at(host: &str) -> Cluster {
     let at = |port: usize| format!("{host}:{port}");
     let addresses = |n| Addresses { parties: at(10 + n), peers: at(20 + n), http: at(30 + n) };
     let replicas = (0..REPLICAS).map(addresses).collect();
-    found(replicas, Settings::default(), Terms::default()).unwrap().cluster
+    found(replicas, GameParams::default(), Economics::default()).unwrap().cluster
 }
 
 /// Orders from `endpoint`, and says whether that made `accept` end.

@@ -12,10 +12,10 @@ use prost::encoding::bytes::encode as put_field;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tollgate_listener::{Listener, http2};
-use tollgate_protocol::{LogTime, PartyKey, Query, Reply, Settings, Terms, Topics};
+use tollgate_protocol::{Economics, GameParams, LogTime, PartyKey, Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Addresses, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, MirrorUrl, Pace, Pulse,
-    REPLICAS, REQUESTS, Row, Submission, Unavailable, found,
+    Ack, Addresses, Cursor, Dial, EventBatch, Heartbeat, Judge, LogPart, LogRequest, MirrorUrl,
+    Pace, REPLICAS, REQUESTS, Row, Submission, Unavailable, found,
 };
 
 use self::unfinished::{unfinished_call, until};
@@ -24,7 +24,7 @@ use self::unfinished::{unfinished_call, until};
 struct Canned(Vec<LogPart>);
 
 impl Judge for Canned {
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         stream::pending().boxed()
     }
 
@@ -36,9 +36,9 @@ impl Judge for Canned {
         ready(Err(Unavailable("this is a mirror".to_owned()))).boxed()
     }
 
-    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         let heartbeat =
-            Bulletin { cursor: Cursor::at(1), now: LogTime(1), gap: false, events: vec![] };
+            EventBatch { cursor: Cursor::at(1), now: LogTime(1), gap: false, events: vec![] };
         stream::iter([heartbeat]).boxed()
     }
 
@@ -55,7 +55,7 @@ async fn relay(log: Vec<LogPart>, room_bytes: usize) -> (String, impl Fn() -> us
     let held_bytes = listener.held_bytes();
     let at = || "127.0.0.1:1".to_owned();
     let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
-    let cluster = found(addresses, Settings::default(), Terms::default()).unwrap().cluster;
+    let cluster = found(addresses, GameParams::default(), Economics::default()).unwrap().cluster;
     let service = tollgate_wire::service(Arc::new(Canned(log)), cluster.into(), <_>::default());
     tokio::spawn(http2::serve(listener, service, REQUESTS, pending()));
     (endpoint, held_bytes)

@@ -8,17 +8,18 @@ use std::time::{Duration, SystemTime};
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tollgate_protocol::{LogTime, Query, Reply, Settings, Terms, Topics};
+use tollgate_protocol::{Economics, GameParams, LogTime, Query, Reply, Topics};
 use tollgate_wire::*;
 use tonic::transport::server::TcpIncoming;
 
-/// A process that can be told from others by the term in its pulses.
+/// A process that can be told from others by the term in its heartbeats.
 struct Beacon(u64);
 
 impl Judge for Beacon {
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        let pulse = Pulse { term: self.0, leader: None, now: LogTime(0), lag_ms: 0, history: None };
-        let beat = move |()| tokio::time::sleep(Duration::from_millis(10)).map(move |()| pulse);
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
+        let heartbeat =
+            Heartbeat { term: self.0, leader: None, now: LogTime(0), lag_ms: 0, history: None };
+        let beat = move |()| tokio::time::sleep(Duration::from_millis(10)).map(move |()| heartbeat);
         stream::repeat(()).then(beat).boxed()
     }
 
@@ -30,7 +31,7 @@ impl Judge for Beacon {
         ready(Err(Unavailable("it only pulses".to_owned()))).boxed()
     }
 
-    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         stream::pending().boxed()
     }
 }
@@ -41,7 +42,7 @@ fn at(address: impl ToString) -> Addresses {
 }
 
 fn found_at(address: impl ToString) -> Founding {
-    found(vec![at(address); REPLICAS], Settings::default(), Terms::default()).unwrap()
+    found(vec![at(address); REPLICAS], GameParams::default(), Economics::default()).unwrap()
 }
 
 /// The founding's cluster file, after one move that was signed at `second`.
@@ -164,8 +165,8 @@ fn serve(founding: &Founding, incoming: TcpIncoming, beacon: Beacon, knows: Dire
     );
 }
 
-async fn pulses(party: &Directory) -> BoxStream<'static, Pulse> {
-    party.dial(0).await.unwrap().pulses(Pace::Quick)
+async fn heartbeats(party: &Directory) -> BoxStream<'static, Heartbeat> {
+    party.dial(0).await.unwrap().heartbeats(Pace::Quick)
 }
 
 #[tokio::test]
@@ -175,12 +176,12 @@ async fn a_party_leaves_a_replaced_process_as_soon_as_its_successor_answers() {
     let [party, replica] = [(); 2].map(|()| Directory::from(founding.cluster.clone()));
     serve(&founding, old, Beacon(1), replica.clone());
     serve(&founding, new, Beacon(2), replica.clone());
-    let mut from_old = pulses(&party).await;
+    let mut from_old = heartbeats(&party).await;
     assert_eq!(from_old.next().await.unwrap().term, 1);
 
     tell(&replica, &moved(&founding, 0, new_address, 10));
     from_old.count().await;
-    assert_eq!(pulses(&party).await.next().await.unwrap().term, 2);
+    assert_eq!(heartbeats(&party).await.next().await.unwrap().term, 2);
 }
 
 #[tokio::test]
@@ -191,6 +192,6 @@ async fn a_newer_address_that_is_dead_or_silent_strands_nobody() {
     for nowhere in ["127.0.0.1:1", &silent_address] {
         let party = Directory::from(founding.cluster.clone());
         tell(&party, &moved(&founding, 0, nowhere, 10));
-        assert_eq!(pulses(&party).await.take(3).count().await, 3);
+        assert_eq!(heartbeats(&party).await.take(3).count().await, 3);
     }
 }

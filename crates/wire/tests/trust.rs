@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tollgate_protocol::{Query, Reply, Settings, Terms, Topics};
+use tollgate_protocol::{Economics, GameParams, Query, Reply, Topics};
 use tollgate_wire::*;
 use tonic::transport::server::TcpIncoming;
 
@@ -15,7 +15,7 @@ use tonic::transport::server::TcpIncoming;
 struct Blank;
 
 impl Judge for Blank {
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         stream::empty().boxed()
     }
 
@@ -27,7 +27,7 @@ impl Judge for Blank {
         ready(Ok(Reply::Models(vec![]))).boxed()
     }
 
-    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         stream::empty().boxed()
     }
 }
@@ -35,7 +35,7 @@ impl Judge for Blank {
 fn founding() -> Founding {
     let at = || "127.0.0.1:1".to_owned();
     let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
-    found(addresses, Settings::default(), Terms::default()).unwrap()
+    found(addresses, GameParams::default(), Economics::default()).unwrap()
 }
 
 /// Asks replica 0 of `cluster`, as a party, when `serve` has the socket at its address.

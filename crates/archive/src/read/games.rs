@@ -1,12 +1,12 @@
 //! Games, round by round.
 
 use rusqlite::Row;
-use tollgate_protocol::{AnswerNo, Course, Interval, LogTime, Manifest, PartyKey, Root, encode};
+use tollgate_protocol::{AnswerNo, Bisection, Interval, LogTime, Manifest, PartyKey, Root, encode};
 use tollgate_vm::{entry_root, halted_root};
 
 use super::{Archive, party};
 use crate::schema::{integer, maybe_by, maybe_decoded, maybe_number, number};
-use crate::{Answer, Game, Pick, Result, Round, Story};
+use crate::{Answer, Game, GameHistory, Pick, Result, Round};
 
 const SELECT: &str = "SELECT answer, key, name, started_at, lost_by, resumptions";
 
@@ -50,7 +50,7 @@ impl Archive {
         answer: &Answer,
         manifest: &Manifest,
         challenger: PartyKey,
-    ) -> Result<Option<Story>> {
+    ) -> Result<Option<GameHistory>> {
         let no = answer.receipt.answer;
         let select = format!(
             "{SELECT} FROM accounts CROSS JOIN games ON id = challenger WHERE key = ? AND answer = ?"
@@ -58,15 +58,15 @@ impl Archive {
         let games = self.all(&select, (challenger.0, integer(no.0)), game)?;
         let Some(game) = self.with_picks(games)?.pop() else { return Ok(None) };
 
-        let course = Course::new(&manifest.graph, self.genesis.settings.arity);
+        let bisection = Bisection::new(&manifest.graph, self.genesis.settings.arity);
         let start = self.tokens(no)?.map(|it| manifest.image.start_root(&it.task));
         let (top, mut proof) =
-            self.round(no, course.whole(answer.lengths), [start, Some(answer.receipt.root)])?;
+            self.round(no, bisection.whole(answer.lengths), [start, Some(answer.receipt.root)])?;
         let mut rounds = vec![top];
         for pick in &game.picks {
             let from = &rounds[rounds.len() - 1];
-            let Some(interval) = course.segment(from.interval, pick.segment) else { break };
-            let ends = ends(from, pick.segment.into(), course.segments(from.interval).into());
+            let Some(interval) = bisection.segment(from.interval, pick.segment) else { break };
+            let ends = ends(from, pick.segment.into(), bisection.segments(from.interval).into());
             let ends = match (from.interval, interval) {
                 (Interval::Nodes { .. }, Interval::Steps { node, .. }) => {
                     [ends[0].map(|root| entry_root(node, root)), ends[1].map(halted_root)]
@@ -77,7 +77,7 @@ impl Archive {
             (round, proof) = self.round(no, interval, ends)?;
             rounds.push(round);
         }
-        Ok(Some(Story { game, rounds, proof }))
+        Ok(Some(GameHistory { game, rounds, proof }))
     }
 
     /// What is known of an interval, whose ends have been `derived` as far as they can be, and its proof.

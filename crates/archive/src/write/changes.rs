@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerView, By, Done, Event, Interval, LogTime, Manifest, PartyKey, Refusal,
-    Root, Transcript,
+    AnswerNo, AnswerView, By, Effect, Event, Interval, LogTime, Manifest, PartyKey, Refusal, Root,
+    Transaction, Transcript,
 };
 
 use crate::{Account, Gap, Head};
@@ -74,27 +74,29 @@ pub enum Fact {
 }
 
 impl Fact {
-    /// Tells `note` what `act` has done, if it was done.
-    pub fn of_act(
+    /// Tells `note` what `transaction` has done, if it was done.
+    pub fn of_transaction(
         challenger: PartyKey,
-        act: &Act,
-        outcome: &Result<Done, Refusal>,
+        transaction: &Transaction,
+        outcome: &Result<Effect, Refusal>,
         note: &mut impl FnMut(Self),
     ) {
         let Ok(done) = outcome else { return };
-        match *act {
-            Act::Challenge { answer, .. } => note(Self::Challenged { answer, challenger }),
-            Act::Resume { answer, .. } => note(Self::Resumed { answer, challenger, count: None }),
-            Act::ChallengeMany { .. } => {
-                let Done::Each(outcomes) = done else { return };
-                for (part, outcome) in act.parts().into_iter().flatten().zip(outcomes) {
-                    Self::of_act(challenger, &part, outcome, note);
+        match *transaction {
+            Transaction::Challenge { answer, .. } => note(Self::Challenged { answer, challenger }),
+            Transaction::Resume { answer, .. } => {
+                note(Self::Resumed { answer, challenger, count: None })
+            }
+            Transaction::ChallengeMany { .. } => {
+                let Effect::Each(outcomes) = done else { return };
+                for (part, outcome) in transaction.parts().into_iter().flatten().zip(outcomes) {
+                    Self::of_transaction(challenger, &part, outcome, note);
                 }
             }
-            Act::Pick { answer, round, segment } => {
+            Transaction::Pick { answer, round, segment } => {
                 note(Self::Picked { answer, challenger, round, segment });
             }
-            Act::Prove { answer, node, step, ref proof } => {
+            Transaction::Prove { answer, node, step, ref proof } => {
                 let interval = Interval::of_step(node, step);
                 note(Self::Proved { answer, interval, proof: proof.clone() });
             }

@@ -3,7 +3,7 @@
 //! The state has every answer and its verdict. It has the tokens until their retention ends, and the
 //! games and proofs until they are pruned. It has no time for any move, and no dissections to give.
 
-use tollgate_protocol::{AnswerNo, Course, GameView, Manifest, Side, Story, StoryRound};
+use tollgate_protocol::{AnswerNo, Bisection, GameHistory, GameView, HistoryRound, Manifest, Side};
 
 use super::changes::{Changes, Fact};
 use super::state::{self, State};
@@ -17,7 +17,7 @@ pub fn copy(
 ) {
     let Some(mut view) = state::answer(state, answer, 0) else { return };
     let Some(manifest) = models.iter().find(|it| it.root() == view.model) else { return };
-    let course = Course::new(&manifest.graph, arity);
+    let bisection = Bisection::new(&manifest.graph, arity);
     let mut note = |fact| changes.facts.push((None, fact));
     if let Some(transcript) = state::transcript(state, answer) {
         note(Fact::Claimed(transcript.into()));
@@ -36,7 +36,7 @@ pub fn copy(
             if rounds > 0
                 && let Some(story) = state::story(state, answer, challenger)
             {
-                copy_story(course, answer, &story, &mut note);
+                copy_story(bisection, answer, &story, &mut note);
             }
         }
         match view.games.next.and_then(|next| state::answer(state, answer, next)) {
@@ -47,14 +47,19 @@ pub fn copy(
     changes.copies.push(view);
 }
 
-fn copy_story(course: Course, answer: AnswerNo, story: &Story, note: &mut impl FnMut(Fact)) {
+fn copy_story(
+    bisection: Bisection,
+    answer: AnswerNo,
+    story: &GameHistory,
+    note: &mut impl FnMut(Fact),
+) {
     let challenger = story.game.challenger;
-    for &StoryRound { interval, agreed, disputed } in &story.rounds {
+    for &HistoryRound { interval, agreed, disputed } in &story.rounds {
         note(Fact::Reached { answer, interval, ends: Box::new([agreed, disputed]) });
     }
     for (round, [from, to]) in (0..).zip(story.rounds.array_windows()) {
-        let leads_there = |&it: &u8| course.segment(from.interval, it) == Some(to.interval);
-        if let Some(segment) = (0..course.segments(from.interval)).find(leads_there) {
+        let leads_there = |&it: &u8| bisection.segment(from.interval, it) == Some(to.interval);
+        if let Some(segment) = (0..bisection.segments(from.interval)).find(leads_there) {
             note(Fact::Picked { answer, challenger, round, segment });
         }
     }

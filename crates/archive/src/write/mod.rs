@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_protocol::{
-    Act, AnswerNo, By, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal, Status,
-    StoryRound,
+    AnswerNo, By, Effect, Event, Genesis, HistoryRound, LogTime, Manifest, PartyKey, Refusal,
+    Status, Transaction,
 };
 
 use self::changes::{Changes, Fact};
@@ -33,8 +33,8 @@ const FLUSH_COPIES: usize = 32_768;
 /// The wall clock is noted when it has moved this far against log time.
 const CLOCK_TOLERANCE_MS: u64 = 200;
 
-/// A signer's acts, and what became of each.
-pub type Batch<'a> = (PartyKey, &'a [Act], &'a [std::result::Result<Done, Refusal>]);
+/// A signer's transactions, and what became of each.
+pub type Batch<'a> = (PartyKey, &'a [Transaction], &'a [std::result::Result<Effect, Refusal>]);
 
 /// Writes an archive. Its caller waits only if the disk has fallen far behind.
 pub struct Recorder {
@@ -145,9 +145,9 @@ impl Recorder {
         // A game can time out and be resumed in one entry, and never the other way round.
         let is_timeout = |it: &&Event| matches!(it, Event::Dismissed { by: By::Timeout, .. });
         events.iter().filter(is_timeout).filter_map(Fact::of_event).for_each(&mut note);
-        for &(signer, acts, outcomes) in batches {
-            for (act, outcome) in acts.iter().zip(outcomes) {
-                Fact::of_act(signer, act, outcome, &mut note);
+        for &(signer, transactions, outcomes) in batches {
+            for (transaction, outcome) in transactions.iter().zip(outcomes) {
+                Fact::of_transaction(signer, transaction, outcome, &mut note);
             }
         }
         events.iter().filter(|it| !is_timeout(it)).filter_map(Fact::of_event).for_each(note);
@@ -162,11 +162,11 @@ impl Recorder {
 
     /// A proof can be checked only against its step's ends. Those follow from dissections, which may lie in a gap.
     fn gather_steps(&mut self, batches: &[Batch], state: &dyn State) {
-        for &(signer, acts, outcomes) in batches {
-            for (act, outcome) in acts.iter().zip(outcomes) {
-                if let (&Act::Prove { answer, .. }, Ok(_)) = (act, outcome)
+        for &(signer, transactions, outcomes) in batches {
+            for (transaction, outcome) in transactions.iter().zip(outcomes) {
+                if let (&Transaction::Prove { answer, .. }, Ok(_)) = (transaction, outcome)
                     && let Some(story) = state::story(state, answer, signer)
-                    && let Some(&StoryRound { interval, agreed, disputed }) = story.rounds.last()
+                    && let Some(&HistoryRound { interval, agreed, disputed }) = story.rounds.last()
                 {
                     let ends = Box::new([agreed, disputed]);
                     self.facts.push((None, Fact::Reached { answer, interval, ends }));

@@ -1,8 +1,8 @@
 //! What the archive reads of the rules.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, LogTime, Manifest, Overview, PartyKey, Query,
-    Reply, Scope, Staffing, Story, Transcript,
+    AccountView, AnswerNo, AnswerRef, AnswerView, GameHistory, LogTime, Manifest, Overview,
+    PartyKey, Query, Reply, Scope, Staffing, Transcript,
 };
 use tollgate_rules::{Rules, Store};
 
@@ -61,6 +61,6 @@ pub fn transcript(state: &dyn State, answer: AnswerNo) -> Option<Transcript> {
     ask!(state, Transcripts(Scope::Only(vec![answer]))).items.pop()
 }
 
-pub fn story(state: &dyn State, answer: AnswerNo, challenger: PartyKey) -> Option<Story> {
-    ask!(state, Story { answer, challenger })
+pub fn story(state: &dyn State, answer: AnswerNo, challenger: PartyKey) -> Option<GameHistory> {
+    ask!(state, GameHistory { answer, challenger })
 }

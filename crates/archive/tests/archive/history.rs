@@ -1,9 +1,11 @@
 //! What the archive keeps of a log that it has read from the start.
 
 use tollgate_archive::{Answers, Archive, Deviation, Error, Recorder, Tokens};
-use tollgate_protocol::{Act, AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status, Transaction,
+};
 
-use crate::courtroom::WATCHER;
+use crate::harness::WATCHER;
 use crate::script::{CAUGHT, Entry, Mirror, QUIET, Script, contents};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
@@ -84,12 +86,15 @@ fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
         (Status::Overturned(By::Step), Some(LogTime(0)))
     );
     let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
-    let course =
-        tollgate_protocol::Course::new(&TOY.manifest.graph, archive.genesis.settings.arity);
+    let bisection =
+        tollgate_protocol::Bisection::new(&TOY.manifest.graph, archive.genesis.settings.arity);
     let (_, dissected) = story.rounds.split_last().unwrap();
     assert!(story.proof.is_some() && !dissected.is_empty());
     for round in dissected {
-        assert_eq!(round.roots.as_deref(), Some(&*Run::lying(9, 20).roots(course, round.interval)));
+        assert_eq!(
+            round.roots.as_deref(),
+            Some(&*Run::lying(9, 20).roots(bisection, round.interval))
+        );
     }
     assert_eq!(archive.leading_game(CAUGHT).unwrap(), Some(story.game));
 }
@@ -154,7 +159,8 @@ fn a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap() {
 fn a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_written() {
     let script = Script::with_pruning();
     let end = script.entries.len();
-    let is_challenge = |it: &Entry| matches!(it, Entry::Act(_, Act::Challenge { .. }));
+    let is_challenge =
+        |it: &Entry| matches!(it, Entry::Transaction(_, Transaction::Challenge { .. }));
     let mut mirror = Mirror::new(&script);
     mirror.run_to(script.entries.iter().position(is_challenge).unwrap() + 1);
     let mut later = Mirror::open(&script, tempfile::tempdir().unwrap(), end);

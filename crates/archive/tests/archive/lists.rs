@@ -3,7 +3,7 @@
 use tollgate_archive::{Answers, Archive, Parties};
 use tollgate_protocol::{AnswerNo, AnswerRef};
 
-use crate::courtroom::{RIVAL, SERVER, STRANGER, USER, WATCHER};
+use crate::harness::{RIVAL, SERVER, STRANGER, USER, WATCHER};
 use crate::script::{CAUGHT, FOLLOWER, Mirror, NAME, OPEN, QUIET, Script, UPHELD};
 
 /// A whole list, read one item at a time.

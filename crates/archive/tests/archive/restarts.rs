@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tollgate_archive::Archive;
 use tollgate_protocol::{AnswerRef, LogTime, Status, encode};
 
-use crate::courtroom::WATCHER;
+use crate::harness::WATCHER;
 use crate::script::{CAUGHT, Mirror, OPEN, QUIET, Script, contents};
 use crate::toy::TOY;
 

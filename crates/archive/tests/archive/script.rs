@@ -3,12 +3,12 @@
 use tempfile::TempDir;
 use tollgate_archive::{Answers, Archive, Parties, Recorder};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, Genesis, MILLION, Offer, Order, Query,
-    Reply, Settings, Tariff,
+    AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, GameParams, Genesis, MILLION, Offer, Order,
+    Query, Reply, Tariff, Transaction,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
-use crate::courtroom::{Courtroom, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
+use crate::harness::{Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
@@ -24,7 +24,7 @@ pub const OPEN: AnswerNo = AnswerNo(3);
 
 #[derive(Clone)]
 pub enum Entry {
-    Act(Party, Act),
+    Transaction(Party, Transaction),
     Tick,
     Draw,
 }
@@ -34,32 +34,32 @@ pub struct Script {
     /// The state before the first entry: a model, and funded parties.
     pub start: MemoryStore,
     pub entries: Vec<Entry>,
-    room: Courtroom,
+    room: Harness,
 }
 
 impl Script {
-    fn empty(mut room: Courtroom) -> Self {
+    fn empty(mut room: Harness) -> Self {
         Self { genesis: room.genesis.clone(), start: room.rows(), entries: Vec::new(), room }
     }
 
     pub fn new() -> Self {
-        let mut script = Self::empty(Courtroom::with(SETTINGS, 6));
+        let mut script = Self::empty(Harness::with(SETTINGS, 6));
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         let tariff = Tariff { prompt_token: Credits(50), output_token: Credits(50) };
         let model = TOY.manifest.root();
         let offer = Offer { name: NAME.into(), endpoint: String::new(), model, tariff };
-        script.act(SERVER, Act::Offer { version: 1, offer: Some(offer.into()) });
+        script.transact(SERVER, Transaction::Offer { version: 1, offer: Some(offer.into()) });
         [&honest, &lie, &honest].into_iter().for_each(|run| script.sell(run));
-        script.act(WATCHER, Act::Challenge { answer: CAUGHT, refunds: true });
+        script.transact(WATCHER, Transaction::Challenge { answer: CAUGHT, refunds: true });
         let answers = tollgate_protocol::Answers::pack([CAUGHT, AnswerNo(99)]).remove(0);
-        script.act(FOLLOWER, Act::ChallengeMany { answers, refunds: false });
-        script.act(WATCHER, Act::challenge(CAUGHT));
-        script.act(RIVAL, Act::challenge(UPHELD));
+        script.transact(FOLLOWER, Transaction::ChallengeMany { answers, refunds: false });
+        script.transact(WATCHER, Transaction::challenge(CAUGHT));
+        script.transact(RIVAL, Transaction::challenge(UPHELD));
         while script.round(CAUGHT, &lie, (WATCHER, &honest)) {}
         while script.round(UPHELD, &honest, (RIVAL, &lie)) {}
         script.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms + 1000);
         script.sell(&lie);
-        script.act(WATCHER, Act::challenge(OPEN));
+        script.transact(WATCHER, Transaction::challenge(OPEN));
         script.round(OPEN, &lie, (WATCHER, &honest));
         script
     }
@@ -67,25 +67,31 @@ impl Script {
     /// The same, and then the operator prunes all but the last answer.
     pub fn with_pruning() -> Self {
         let mut script = Self::new();
-        script.act(OPERATOR, Act::Prune { before: OPEN });
+        script.transact(OPERATOR, Transaction::Prune { before: OPEN });
         assert!(script.room.answer(CAUGHT).is_pruned);
         script
     }
 
     /// Five answers, whose audits lapse, pass, fail, are not drawn, and are still owed.
     pub fn with_audits() -> Self {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         room.amend(|terms| (terms.audit_share_ppm, terms.audit_wait_ms) = (1, 1000));
         let mut script = Self::empty(room);
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         let [passed, failed] = [1, 2].map(AnswerNo);
         script.sell_and_draw(&honest, true);
         script.wait(SETTINGS.challenge_window_ms);
-        script.act(WATCHER, Act::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
+        script.transact(
+            WATCHER,
+            Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true },
+        );
         script.sell_and_draw(&honest, true);
-        script.act(WATCHER, Act::Pass { answer: passed, children: honest.cache_children() });
+        script.transact(
+            WATCHER,
+            Transaction::Pass { answer: passed, children: honest.cache_children() },
+        );
         script.sell_and_draw(&lie, true);
-        script.act(WATCHER, Act::challenge(failed));
+        script.transact(WATCHER, Transaction::challenge(failed));
         while script.round(failed, &lie, (WATCHER, &honest)) {}
         script.sell_and_draw(&honest, false);
         script.sell_and_draw(&honest, true);
@@ -94,67 +100,82 @@ impl Script {
 
     /// One answer, whose audit is drawn and passed.
     pub fn with_a_drawn_audit() -> Self {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         room.amend(|terms| terms.audit_share_ppm = MILLION);
         let (mut script, honest) = (Self::empty(room), Run::honest());
-        script.act(WATCHER, Act::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
+        script.transact(
+            WATCHER,
+            Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true },
+        );
         script.sell_and_draw(&honest, false);
-        script.act(WATCHER, Act::Pass { answer: AnswerNo(0), children: honest.cache_children() });
+        script.transact(
+            WATCHER,
+            Transaction::Pass { answer: AnswerNo(0), children: honest.cache_children() },
+        );
         script
     }
 
     /// One lie, whose challenger times out, resumes and wins.
     pub fn with_a_resumption() -> Self {
-        let settings = Settings { challenge_window_ms: 1_000_000, ..SETTINGS };
-        let mut script = Self::empty(Courtroom::with(settings, 5));
+        let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
+        let mut script = Self::empty(Harness::with(settings, 5));
         let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
         script.sell(&lie);
-        script.act(WATCHER, Act::challenge(answer));
+        script.transact(WATCHER, Transaction::challenge(answer));
         script.round(answer, &lie, (RIVAL, &honest));
         while script.room.verdict(WATCHER, answer).is_none() {
             script.wait(1);
         }
-        script.act(WATCHER, Act::Resume { answer, refunds: true, at: script.room.rules.now() });
+        script.transact(
+            WATCHER,
+            Transaction::Resume { answer, refunds: true, at: script.room.rules.now() },
+        );
         while script.round(answer, &lie, (WATCHER, &honest)) {}
         script
     }
 
     /// One right answer, whose challenger times out, resumes and loses by a step.
     pub fn with_a_vain_resumption() -> Self {
-        let settings = Settings { challenge_window_ms: 1_000_000, ..SETTINGS };
-        let mut script = Self::empty(Courtroom::with(settings, 5));
+        let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
+        let mut script = Self::empty(Harness::with(settings, 5));
         let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
         script.sell(&honest);
-        script.act(RIVAL, Act::challenge(answer));
+        script.transact(RIVAL, Transaction::challenge(answer));
         script.round(answer, &honest, (WATCHER, &lie));
         while script.room.verdict(RIVAL, answer).is_none() {
             script.wait(1);
         }
-        script.act(RIVAL, Act::Resume { answer, refunds: true, at: script.room.rules.now() });
+        script.transact(
+            RIVAL,
+            Transaction::Resume { answer, refunds: true, at: script.room.rules.now() },
+        );
         while script.round(answer, &honest, (RIVAL, &lie)) {}
         script
     }
 
     /// The place of the entry that resumes a game.
     pub fn resumption(&self) -> usize {
-        self.entries.iter().position(|it| matches!(it, Entry::Act(_, Act::Resume { .. }))).unwrap()
+        self.entries
+            .iter()
+            .position(|it| matches!(it, Entry::Transaction(_, Transaction::Resume { .. })))
+            .unwrap()
     }
 
     fn sell_and_draw(&mut self, run: &Run, audit: bool) {
         let order = Order { audit, ..self.room.order(task()) };
-        self.act(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
+        self.transact(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
         apply(&mut self.room.rules, &Entry::Draw);
         self.entries.push(Entry::Draw);
     }
 
-    pub fn act(&mut self, party: Party, act: Act) {
-        _ = self.room.act(party, &act);
-        self.entries.push(Entry::Act(party, act));
+    pub fn transact(&mut self, party: Party, transaction: Transaction) {
+        _ = self.room.transact(party, &transaction);
+        self.entries.push(Entry::Transaction(party, transaction));
     }
 
     pub fn sell(&mut self, run: &Run) {
         let piece = claim(self.room.order(task()), &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0);
-        self.act(SERVER, piece);
+        self.transact(SERVER, piece);
     }
 
     /// At least `ms`, in entries of many ticks each.
@@ -168,8 +189,8 @@ impl Script {
     fn round(&mut self, answer: AnswerNo, server: &Run, challenger: (Party, &Run)) -> bool {
         let before = self.entries.len();
         for (party, run) in [(SERVER, server), challenger] {
-            if let Some(act) = self.room.next_move(party, answer, run) {
-                self.act(party, act);
+            if let Some(transaction) = self.room.next_move(party, answer, run) {
+                self.transact(party, transaction);
             }
         }
         self.entries.len() > before
@@ -183,7 +204,7 @@ const TICKS_MS: u64 = 20_000;
 /// the entry also does all the work that is due.
 fn tick(rules: &mut Rules<MemoryStore>) {
     (0..TICKS_MS / SETTINGS.max_tick_ms).for_each(|_| rules.tick(SETTINGS.max_tick_ms));
-    while rules.has_chores() {
+    while rules.has_deferred() {
         rules.tick(0);
     }
 }
@@ -224,8 +245,8 @@ impl<'a> Mirror<'a> {
             self.applied += 1;
             let outcomes = Vec::from_iter(apply(&mut self.rules, entry));
             let batch = match entry {
-                Entry::Act(party, act) => {
-                    Some((party.key(), std::slice::from_ref(act), &*outcomes))
+                Entry::Transaction(party, transaction) => {
+                    Some((party.key(), std::slice::from_ref(transaction), &*outcomes))
                 }
                 Entry::Tick | Entry::Draw => None,
             };
@@ -239,8 +260,8 @@ impl<'a> Mirror<'a> {
         let entries = &self.script.entries[self.applied..end];
         let outcomes = Vec::from_iter(entries.iter().map(|entry| apply(&mut self.rules, entry)));
         let batches = Vec::from_iter(entries.iter().zip(&outcomes).filter_map(|it| match it {
-            (Entry::Act(party, act), outcome) => {
-                Some((party.key(), std::slice::from_ref(act), outcome.as_slice()))
+            (Entry::Transaction(party, transaction), outcome) => {
+                Some((party.key(), std::slice::from_ref(transaction), outcome.as_slice()))
             }
             (Entry::Tick | Entry::Draw, _) => None,
         }));
@@ -293,8 +314,8 @@ impl<'a> Mirror<'a> {
                 (view.games.items.len() as u64, open as u64)
             );
             for game in view.games.items {
-                let query = Query::Story { answer: no, challenger: game.challenger };
-                let Reply::Story(Some(told)) = self.rules.query(&query) else { panic!() };
+                let query = Query::GameHistory { answer: no, challenger: game.challenger };
+                let Reply::GameHistory(Some(told)) = self.rules.query(&query) else { panic!() };
                 let story =
                     archive.story(&answer, &TOY.manifest, game.challenger).unwrap().unwrap();
                 assert_eq!(story.game.verdict(&answer), game.verdict);
@@ -315,11 +336,11 @@ impl<'a> Mirror<'a> {
     }
 }
 
-type Outcome = Result<tollgate_protocol::Done, tollgate_protocol::Refusal>;
+type Outcome = Result<tollgate_protocol::Effect, tollgate_protocol::Refusal>;
 
 fn apply(rules: &mut Rules<MemoryStore>, entry: &Entry) -> Option<Outcome> {
     match entry {
-        Entry::Act(party, act) => Some(rules.act(party.key(), act)),
+        Entry::Transaction(party, transaction) => Some(rules.transact(party.key(), transaction)),
         Entry::Tick => {
             tick(rules);
             None

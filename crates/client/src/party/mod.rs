@@ -1,33 +1,35 @@
-//! One identity's acts, from being asked for until they have an outcome.
+//! One identity's transactions, from being asked for until they have an outcome.
 
-mod courier;
-mod errands;
+mod requests;
+mod sender;
 
 use std::sync::{Arc, Mutex};
 
-use tollgate_protocol::{Act, Batch, Identity, Outcome, PartyKey};
+use tollgate_protocol::{Batch, Identity, Outcome, PartyKey, Transaction};
 
-pub use self::errands::Unraised;
+pub use self::requests::Unraised;
 use crate::queues::{Queued, Queues};
 use crate::{Client, lock};
 
-/// Hears what becomes of acts that were sent in bulk. Both methods are called on the client's
-/// runtime, with no lock held, and must not block.
+/// Hears what becomes of transactions that were sent in bulk. Both methods are called on the
+/// client's runtime, with no lock held, and must not block.
 pub trait Listener: Send + Sync + 'static {
-    /// Whether `act` still matters. It is asked each time that the act is about to be sent, and one
-    /// that does not is dropped unheard.
-    fn wants(&self, _act: &Act) -> bool {
+    /// Whether `transaction` still matters. It is asked each time that the transaction is about to
+    /// be sent, and one that does not is dropped unheard.
+    fn wants(&self, _transaction: &Transaction) -> bool {
         true
     }
 
-    /// The outcomes of one batch's acts. None is [`Busy`](tollgate_protocol::Refusal::Busy), but an
-    /// act that had to be sent twice may come back [`Repeated`](tollgate_protocol::Refusal::Repeated).
-    fn hear(&self, answered: Vec<(Act, Outcome)>);
+    /// The outcomes of one batch's transactions. None is
+    /// [`Busy`](tollgate_protocol::Refusal::Busy), but an transaction that had to be sent twice may
+    /// come back [`Repeated`](tollgate_protocol::Refusal::Repeated).
+    fn hear(&self, answered: Vec<(Transaction, Outcome)>);
 }
 
-/// An identity that acts through a [`Client`]. While idle it has no task and no connection.
+/// An identity that transactions through a [`Client`]. While idle it has no task and no connection.
 ///
-/// Make one for each identity and clone it: only clones share batches. Acts that are outstanding together may take effect in any order.
+/// Make one for each identity and clone it: only clones share batches. Transactions that are
+/// outstanding together may take effect in any order.
 #[derive(Clone)]
 pub struct Party(Arc<Shared>);
 
@@ -37,7 +39,7 @@ struct Shared {
     queues: Mutex<Queues<Letter>>,
 }
 
-type Letter = (Act, Arc<dyn Listener>);
+type Letter = (Transaction, Arc<dyn Listener>);
 
 impl Client {
     /// A party that signs as `identity`.
@@ -62,11 +64,18 @@ impl Party {
         &self.0.client
     }
 
-    /// Queues `acts` and returns at once, on any thread. Each is sent until it has an outcome for
-    /// `listener`, or `listener` no longer wants it.
-    pub fn send(&self, acts: impl IntoIterator<Item = Act>, listener: &Arc<dyn Listener>) {
+    /// Queues `transactions` and returns at once, on any thread. Each is sent until it has an
+    /// outcome for `listener`, or `listener` no longer wants it.
+    pub fn send(
+        &self,
+        transactions: impl IntoIterator<Item = Transaction>,
+        listener: &Arc<dyn Listener>,
+    ) {
         // The caller's iterator may be slow, or take locks of its own.
-        let letters: Vec<_> = acts.into_iter().map(|act| queued((act, listener.clone()))).collect();
+        let letters: Vec<_> = transactions
+            .into_iter()
+            .map(|transaction| queued((transaction, listener.clone())))
+            .collect();
         self.update(|queues| {
             letters.into_iter().for_each(|letter| queues.push(letter.item.0.lane(), letter));
         });

@@ -12,15 +12,15 @@ fn picks_per_batch() -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_act_on_an_idle_lane_waits_for_nothing_and_those_behind_it_share_a_batch() {
+async fn a_transaction_on_an_idle_lane_waits_for_nothing_and_those_behind_it_share_a_batch() {
     let (stage, party) = Stage::open().await;
     let started = Instant::now();
-    let first = async { party.act(pick(0)).await.map(|_| started.elapsed()) };
+    let first = async { party.transact(pick(0)).await.map(|_| started.elapsed()) };
     let later = |answer| {
         let party = &party;
         async move {
             sleep(ROUND_TRIP / 10 * answer as u32).await;
-            party.act(pick(answer)).await.unwrap()
+            party.transact(pick(answer)).await.unwrap()
         }
     };
     assert_eq!(tokio::join!(first, later(2), later(5)).0, Ok(ROUND_TRIP));
@@ -39,55 +39,57 @@ async fn a_flood_goes_in_full_batches_with_many_in_flight() {
 
 #[tokio::test(start_paused = true)]
 async fn the_least_credit_is_kept_to_and_still_carries_every_move_once_in_its_delivery_time() {
-    let dissection = |answer| Act::Dissect {
+    let dissection = |answer| Transaction::Dissect {
         answer: AnswerNo(answer),
         interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
         roots: [Root::from([0; 32]); 31].into(),
     };
-    for acts in [pick, dissection].map(|act| Vec::from_iter((0..20_000).map(act))) {
+    for transactions in
+        [pick, dissection].map(|transaction| Vec::from_iter((0..20_000).map(transaction)))
+    {
         let (stage, party) = Stage::open().await;
         stage.edit(|script| script.credit = Some(MIN_CREDIT));
         let started = Instant::now();
-        let mut heard = send_all(&party, acts.clone()).await;
-        heard.sort_by_key(Act::answer);
-        assert_eq!(heard, acts);
+        let mut heard = send_all(&party, transactions.clone()).await;
+        heard.sort_by_key(Transaction::answer);
+        assert_eq!(heard, transactions);
         assert!(stage.seen.lock().unwrap().most_unanswered < MIN_CREDIT);
         // An overloaded judge lets two ticks pass in a round trip.
         let settings =
-            Settings { max_tick_ms: ROUND_TRIP.as_millis() as u64 / 2, ..Settings::default() };
-        let delivery = Duration::from_micros(settings.delivery(encoded_len(&acts[0])).0);
-        assert!(started.elapsed() <= ROUND_TRIP + delivery * acts.len() as u32);
+            GameParams { max_tick_ms: ROUND_TRIP.as_millis() as u64 / 2, ..GameParams::default() };
+        let delivery = Duration::from_micros(settings.delivery(encoded_len(&transactions[0])).0);
+        assert!(started.elapsed() <= ROUND_TRIP + delivery * transactions.len() as u32);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_act_that_the_rules_have_no_room_for_is_sent_again() {
+async fn a_transaction_that_the_rules_have_no_room_for_is_sent_again() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.is_busy = true);
     let relief = async {
         sleep(Duration::from_secs(1)).await;
         stage.edit(|script| script.is_busy = false);
     };
-    assert_eq!(tokio::join!(party.act(piece(&party)), relief).0, Ok(Done::Accepted));
-    assert!(party.client().stats().busy(Lane::Claims) > 0);
+    assert_eq!(tokio::join!(party.transact(piece(&party)), relief).0, Ok(Effect::Accepted));
+    assert!(party.client().stats().busy(TrafficClass::Claims) > 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_challenge_is_not_starved_by_its_partys_moves() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.credit = Some(MIN_CREDIT));
-    let challenge = Act::challenge(AnswerNo(0));
+    let challenge = Transaction::challenge(AnswerNo(0));
     let heard = send_all(&party, (0..20_000).map(pick).chain([challenge.clone()])).await;
     assert!(heard[..5_000].contains(&challenge));
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_act_that_nobody_waits_for_is_not_sent_again() {
+async fn a_transaction_that_nobody_waits_for_is_not_sent_again() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.is_busy = true);
-    assert!(timeout(2 * ROUND_TRIP, party.act(pick(0))).await.is_err());
+    assert!(timeout(2 * ROUND_TRIP, party.transact(pick(0))).await.is_err());
     stage.edit(|script| script.is_busy = false);
-    party.act(pick(1)).await.unwrap();
+    party.transact(pick(1)).await.unwrap();
     assert_eq!(stage.seen.lock().unwrap().batches, [(0, vec![pick(0)]), (0, vec![pick(1)])]);
 }
 
@@ -104,10 +106,10 @@ async fn a_change_of_leader_repeats_only_a_megabyte_of_a_surge_of_claims_and_hol
         sleep(delay / 2).await;
         stage.edit(|script| (script.term, script.leader) = (1, 1));
         sleep(delay / 2).await;
-        timeout(delay + 2 * ROUND_TRIP, servers[0].act(pick(0))).await
+        timeout(delay + 2 * ROUND_TRIP, servers[0].transact(pick(0))).await
     };
     let (heard, picked) = tokio::join!(surge, meanwhile);
-    assert!(heard.iter().all(|acts| acts.len() == EACH) && picked.is_ok());
+    assert!(heard.iter().all(|transactions| transactions.len() == EACH) && picked.is_ok());
 
     let sent: usize = stage.seen.lock().unwrap().batches.iter().map(|it| it.1.len()).sum();
     let repeated_bytes = (sent - 1 - servers.len() * EACH) * encoded_len(&piece(&party));

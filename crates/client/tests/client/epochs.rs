@@ -26,7 +26,7 @@ async fn after_a_restore_the_clock_goes_back_and_the_feed_tells_of_a_gap() {
     let gap = async { while !matches!(feed.next().await, News::Gap { .. }) {} };
     timeout(WINDOW, gap).await.unwrap();
     assert!(party.client().now() <= stage.now());
-    timeout(WINDOW, party.act(pick(0))).await.unwrap().unwrap();
+    timeout(WINDOW, party.transact(pick(0))).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -36,7 +36,7 @@ async fn a_client_that_keeps_to_its_epoch_is_told_and_sends_nothing_to_the_next(
     sleep(MINUTE).await;
     stage.restore();
     timeout(WINDOW, restored).await.unwrap();
-    assert!(timeout(MINUTE, party.act(pick(0))).await.is_err());
+    assert!(timeout(MINUTE, party.transact(pick(0))).await.is_err());
     assert!(stage.replicas_sent_to().is_empty() && !party.client().is_ready());
 }
 
@@ -46,7 +46,7 @@ async fn one_replica_that_tells_of_a_new_epoch_is_only_left() {
     let restored = party.client().keep_to_epoch();
     stage.edit(|script| script.in_next_epoch = vec![1]);
     sleep(2 * MINUTE).await;
-    timeout(WINDOW, party.act(pick(0))).await.unwrap().unwrap();
+    timeout(WINDOW, party.transact(pick(0))).await.unwrap().unwrap();
     assert!(restored.now_or_never().is_none() && !stage.replicas_sent_to().contains(&1));
 }
 

@@ -12,8 +12,9 @@ async fn moves_keep_to_one_follower_until_the_new_leader_is_heard_from() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| (script.term, script.leader, script.frozen) = (1, 4, vec![4]));
     sleep(ROUND_TRIP).await;
-    let acts = futures::future::join_all((0..5000).map(|answer| party.act(pick(answer))));
-    assert!(tokio::time::timeout(10 * ROUND_TRIP, acts).await.is_err());
+    let transactions =
+        futures::future::join_all((0..5000).map(|answer| party.transact(pick(answer))));
+    assert!(tokio::time::timeout(10 * ROUND_TRIP, transactions).await.is_err());
     assert_eq!(stage.replicas_sent_to(), [0]);
 }
 
@@ -26,8 +27,8 @@ async fn a_move_stuck_at_a_paused_leader_goes_to_the_next_as_soon_as_it_is_elect
         stage.edit(|script| (script.term, script.leader) = (1, 1));
         Instant::now()
     };
-    let (outcome, elected) = tokio::join!(party.act(pick(0)), election);
-    assert_eq!((outcome, elected.elapsed()), (Ok(Done::Accepted), ROUND_TRIP));
+    let (outcome, elected) = tokio::join!(party.transact(pick(0)), election);
+    assert_eq!((outcome, elected.elapsed()), (Ok(Effect::Accepted), ROUND_TRIP));
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +48,7 @@ async fn nothing_is_sent_twice_when_the_whole_judge_is_slow() {
         sleep(Duration::from_millis(1500)).await;
         stage.edit(|script| script.frozen.clear());
     };
-    tokio::join!(party.act(pick(0)), thaw).0.unwrap();
+    tokio::join!(party.transact(pick(0)), thaw).0.unwrap();
     assert_eq!(stage.replicas_sent_to(), [0]);
 }
 
@@ -70,16 +71,16 @@ async fn nothing_is_sent_twice_to_a_replica_that_works_through_a_queue_longer_th
     stage.edit(|script| script.is_serial = true);
     let parties = (0..250).map(|key| party.client().party(Identity::from_secret([key; 32])));
     let parties: Vec<_> = parties.collect();
-    let acts = parties
-        .iter()
-        .flat_map(|party| [party.act(pick(0)), party.act(Act::challenge(AnswerNo(0)))]);
-    let all = futures::future::join_all(acts);
+    let transactions = parties.iter().flat_map(|party| {
+        [party.transact(pick(0)), party.transact(Transaction::challenge(AnswerNo(0)))]
+    });
+    let all = futures::future::join_all(transactions);
     tokio::time::timeout(Duration::from_secs(60), all).await.unwrap();
     assert!(stage.replicas_sent_to().len() <= 500);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_act_gets_its_outcome_from_replicas_that_each_take_longer_than_a_window() {
+async fn a_lone_transaction_gets_its_outcome_from_replicas_that_each_take_longer_than_a_window() {
     for delay_s in [3, 5, 20] {
         let (stage, party) = Stage::open().await;
         let delay = Duration::from_secs(delay_s);
@@ -129,9 +130,9 @@ async fn a_line_that_speaks_again_is_used_again_if_no_other_can_be_made() {
             sleep(Duration::from_secs(pause_s)).await;
             while feed.try_next().is_some() {}
             stage.edit(|script| script.frozen.clear());
-            let served = async { tokio::join!(party.act(pick(0)), feed.next()).0 };
+            let served = async { tokio::join!(party.transact(pick(0)), feed.next()).0 };
             let outcome = tokio::time::timeout(Duration::from_secs(3), served).await;
-            assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+            assert_eq!(outcome, Ok(Ok(Effect::Accepted)));
         }
     }
 }
@@ -143,8 +144,8 @@ async fn a_party_on_a_slow_link_connects() {
         let stage = Stage::default();
         stage.edit(|script| script.slow_trip = trip);
         let (stage, party) = tokio::time::timeout(8 * trip, stage.begin()).await.unwrap();
-        let outcome = tokio::time::timeout(8 * trip, party.act(pick(0))).await;
-        assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+        let outcome = tokio::time::timeout(8 * trip, party.transact(pick(0))).await;
+        assert_eq!(outcome, Ok(Ok(Effect::Accepted)));
         assert!(!stage.open_lines().is_empty());
     }
 }
@@ -155,8 +156,8 @@ async fn a_party_takes_up_its_old_line_again_though_its_link_has_become_slow() {
     stage.edit(|script| (script.refuses_calls, script.frozen) = (Some(false), (0..5).collect()));
     sleep(2 * trip).await;
     stage.edit(|script| (script.slow_trip, script.frozen) = (trip, vec![]));
-    let outcome = tokio::time::timeout(8 * trip, party.act(pick(0))).await;
-    assert_eq!(outcome, Ok(Ok(Done::Accepted)));
+    let outcome = tokio::time::timeout(8 * trip, party.transact(pick(0))).await;
+    assert_eq!(outcome, Ok(Ok(Effect::Accepted)));
 }
 
 /// W50. A buyer needs that before it delivers an answer.
@@ -185,12 +186,13 @@ async fn open_on_a_slow_link(trip: Duration) -> (Stage, Party) {
     (stage, party)
 }
 
-/// W55. Quick pulses take a round trip to begin, and resting ones are a second apart.
+/// W55. Quick heartbeats take a round trip to begin, and resting ones are a second apart.
 #[tokio::test(start_paused = true)]
 async fn a_sound_line_on_a_slow_link_keeps_its_work() {
     for trip in [1100, 2500, 4000].map(Duration::from_millis) {
         let (stage, party) = open_on_a_slow_link(trip).await;
-        // The lines' resting pulses come at different moments, so each has the later time in its turn.
+        // The lines' resting heartbeats come at different moments, so each has the later time in
+        // its turn.
         for replica in 0..5 {
             stage.edit(|script| script.frozen = Vec::from_iter(replica + 1..5));
             let asking = party.client().agreed_answer(AnswerRef::No(AnswerNo(0)));
@@ -223,7 +225,7 @@ async fn a_line_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_t
     assert_eq!(party.client().standings()[home.unwrap()], Standing::Unreachable);
 }
 
-/// W55. Pulses that TCP has held back come late, and tell an old time.
+/// W55. Heartbeats that TCP has held back come late, and tell an old time.
 #[tokio::test(start_paused = true)]
 async fn a_line_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_trip_late() {
     let trip = Duration::from_millis(2500);
@@ -281,18 +283,19 @@ async fn a_feed_on_a_slow_link_still_leaves_a_replica_that_never_sends_it() {
     assert_eq!(stage.seen.lock().unwrap().feeds, [1, 2]);
 }
 
-/// W55. News of a move and the move itself take one round trip together, as an act and its outcome do.
+/// W55. News of a move and the move itself take one round trip together, as a transaction and its
+/// outcome do.
 #[tokio::test(start_paused = true)]
 async fn a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before() {
     let trip = Duration::from_millis(1700);
-    for act in [pick, |answer| Act::challenge(AnswerNo(answer))] {
+    for transaction in [pick, |answer| Transaction::challenge(AnswerNo(answer))] {
         let (_stage, party) = open_with_a_short_window(trip).await;
         // Its outcome brings the line's credit.
-        party.act(act(0)).await.unwrap();
+        party.transact(transaction(0)).await.unwrap();
         let timed = async |answer| {
             sleep(Duration::from_millis(50) * answer as u32).await;
             let began = Instant::now();
-            party.act(act(answer)).await.unwrap();
+            party.transact(transaction(answer)).await.unwrap();
             began.elapsed()
         };
         let longest = futures::future::join_all((0..200).map(timed)).await.into_iter().max();
@@ -300,8 +303,8 @@ async fn a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before()
     }
 }
 
-/// W55. TCP can hold a line back for a round trip, as BBR does every 10 to 20 s. The stage's bulletins take
-/// no time, so a move would be made one round trip after they come.
+/// W55. TCP can hold a line back for a round trip, as BBR does every 10 to 20 s. The stage's event
+/// batches take no time, so a move would be made one round trip after they come.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a move would spend the allowance")]
 async fn news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move() {
@@ -351,7 +354,7 @@ async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {
 async fn a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect() {
     let repeated = Err(Refusal::Repeated);
     for (first, is_sent_twice, next_version, versions_sent, expected) in [
-        (Ok(Done::Accepted), false, 3, &[1][..], Ok(())),
+        (Ok(Effect::Accepted), false, 3, &[1][..], Ok(())),
         (repeated.clone(), true, 3, &[1], Err(Refusal::Repeated)),
         (repeated.clone(), true, 2, &[1, 2], Ok(())),
         (repeated, false, 3, &[1, 3], Ok(())),
@@ -365,7 +368,7 @@ async fn a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect() {
             sleep(Duration::from_millis(700)).await;
             stage.edit(|script| (script.term, script.leader) = (1, 4));
         };
-        let amendment = |version| Act::Amend { version, terms: Box::default() };
+        let amendment = |version| Transaction::Amend { version, terms: Box::default() };
         let versions = std::cell::RefCell::new([1, next_version].into_iter());
         let next = || async {
             let version = versions.borrow_mut().next()?;

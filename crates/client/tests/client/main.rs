@@ -1,10 +1,10 @@
 //! The client against five scripted replicas, on a paused clock.
 
 mod batching;
-mod detours;
 mod epochs;
 mod failover;
-mod owed;
+mod hedging;
 mod patience;
+mod priority_reads;
 mod resting;
 mod stage;

@@ -36,7 +36,7 @@ async fn a_party_that_is_idle_or_promptly_served_keeps_one_resting_line() {
 async fn a_first_move_waits_for_no_connection_and_later_ones_go_to_the_leader() {
     let (stage, party) = rested().await;
     for answer in 0..3 {
-        party.act(pick(answer)).await.unwrap();
+        party.transact(pick(answer)).await.unwrap();
     }
     party.stake(Credits(1)).await.unwrap();
     assert_eq!(stage.replicas_sent_to(), [1, 0, 0, 1]);
@@ -97,17 +97,17 @@ async fn an_election_costs_no_connection_but_to_those_whose_home_wins_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pulses_are_quick_only_while_somebody_follows_the_clock() {
+async fn heartbeats_are_quick_only_while_somebody_follows_the_clock() {
     let (stage, party) = rested().await;
     let mut clock = party.client().clock();
     sleep(ROUND_TRIP).await;
     clock.changed().await.unwrap();
     drop(clock);
     sleep(MINUTE / 60).await;
-    stage.seen.lock().unwrap().pulses = 0;
+    stage.seen.lock().unwrap().heartbeats = 0;
     sleep(MINUTE).await;
     let seen = stage.seen.lock().unwrap();
-    assert_eq!((&seen.paces[2..], seen.pulses), (&[Pace::Quick][..], 300));
+    assert_eq!((&seen.paces[2..], seen.heartbeats), (&[Pace::Quick][..], 300));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Replicas that pulse, accept and number the ticks in their feed, and freeze when told to.
+//! Replicas that heartbeat, accept and number the ticks in their feed, and freeze when told to.
 
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub struct Script {
     pub frozen: Vec<ReplicaId>,
     /// What each acknowledgement grants, if not the most.
     pub credit: Option<u64>,
-    /// Every act is refused as busy.
+    /// Every transaction is refused as busy.
     pub is_busy: bool,
     /// Batches are answered one after another.
     pub is_serial: bool,
@@ -32,11 +32,11 @@ pub struct Script {
     pub oldest_cursor: u64,
     /// They are five seconds behind, and say so.
     pub lagging: Vec<ReplicaId>,
-    /// Streams of pulses that were opened before this last changed fall silent.
+    /// Streams of heartbeats that were opened before this last changed fall silent.
     pub boots: u64,
-    /// They pulse, and answer nothing else.
+    /// They heartbeat, and answer nothing else.
     pub stuck: Vec<ReplicaId>,
-    /// They pulse, and turn every batch and query away.
+    /// They heartbeat, and turn every batch and query away.
     pub refusing: Vec<ReplicaId>,
     /// A line to one of them falls silent once it is asked for the feed.
     pub narrow: Vec<ReplicaId>,
@@ -44,39 +44,39 @@ pub struct Script {
     pub stopped: Option<(ReplicaId, LogTime)>,
     /// They say that they are an epoch further on.
     pub in_next_epoch: Vec<ReplicaId>,
-    /// They refuse every act as repeated, with no delay.
+    /// They refuse every transaction as repeated, with no delay.
     pub repeating: Vec<ReplicaId>,
     /// What they say in place of that.
     pub repeat: Option<Outcome>,
     /// No new connection can be made: calls are refused at once if this is true, and otherwise never answered.
     pub refuses_calls: Option<bool>,
-    /// A new connection takes this twice, and a new stream of pulses once.
+    /// A new connection takes this twice, and a new stream of heartbeats once.
     pub slow_trip: Duration,
-    /// In place of the usual 2 s, which make resting pulses frequent.
+    /// In place of the usual 2 s, which make resting heartbeats frequent.
     pub response_window_ms: Option<u64>,
     pub challenge_window_ms: Option<u64>,
     pub query_delay: Duration,
-    /// A new feed's first bulletin takes this long.
+    /// A new feed's first event batch takes this long.
     pub feed_delay: Duration,
-    /// A reply's bytes arrive all through its delay, and no pulse passes them.
+    /// A reply's bytes arrive all through its delay, and no heartbeat passes them.
     pub replies_block: bool,
     /// The one claim in the log. The feed tells of it at every tick.
     pub claim: Option<Transcript>,
     /// They reply that there is no such claim.
     pub denying: Vec<ReplicaId>,
-    settings: Settings,
+    settings: GameParams,
     ticks: u64,
 }
 
 #[derive(Default)]
 pub struct Seen {
-    pub batches: Vec<(ReplicaId, Vec<Act>)>,
+    pub batches: Vec<(ReplicaId, Vec<Transaction>)>,
     pub feeds: Vec<ReplicaId>,
     pub queries: usize,
     /// The replica of each connection that has been made, and whether that is still open.
     lines: Vec<(ReplicaId, Weak<Replica>)>,
     pub paces: Vec<Pace>,
-    pub pulses: usize,
+    pub heartbeats: usize,
     pub most_in_flight: usize,
     /// By lane, as the judge counts them.
     in_flight: [usize; 4],
@@ -110,11 +110,11 @@ impl Stage {
         });
         let identity = Identity::from_secret([2; 32]);
         let response_window_ms = stage.script.borrow().response_window_ms.unwrap_or(2000);
-        let mut settings = Settings { response_window_ms, ..Settings::default() };
+        let mut settings = GameParams { response_window_ms, ..GameParams::default() };
         settings.challenge_window_ms =
             stage.script.borrow().challenge_window_ms.unwrap_or(settings.challenge_window_ms);
         stage.edit(|script| script.settings = settings);
-        let (key, terms) = (identity.key(), Terms::default());
+        let (key, terms) = (identity.key(), Economics::default());
         let genesis =
             Genesis { cluster: CLUSTER, operator: key, replicas: [key; _], settings, terms };
         let client = Client::new(genesis, stage.clone(), 0);
@@ -175,7 +175,8 @@ impl Dial for Stage {
 struct Replica {
     id: ReplicaId,
     stage: Stage,
-    /// Since when the line has carried no pulses, and whether it carries a reply in their place.
+    /// Since when the line has carried no heartbeats, and whether it carries a reply in their
+    /// place.
     blocked: Arc<Mutex<Option<(Instant, bool)>>>,
 }
 
@@ -202,13 +203,13 @@ impl Replica {
         let (lane, cost) = (batch.lane() as usize, batch.cost());
         let Script { credit, is_busy, .. } = *self.stage.script.borrow();
         let outcome =
-            if is_busy { Err(Refusal::Busy { retry_after_ms: 100 }) } else { Ok(Done::Accepted) };
+            if is_busy { Err(Refusal::Busy { retry_after_ms: 100 }) } else { Ok(Effect::Accepted) };
         let repeat = self.stage.script.borrow().repeat.clone().unwrap_or(Err(Refusal::Repeated));
         let outcome = if self.is_among(|it| &it.repeating) { repeat } else { outcome };
-        let response = Response::Outcomes(vec![outcome; batch.acts.len()]);
+        let response = Response::Outcomes(vec![outcome; batch.transactions.len()]);
         {
             let mut seen = self.stage.seen.lock().unwrap();
-            seen.batches.push((self.id, batch.acts));
+            seen.batches.push((self.id, batch.transactions));
             seen.most_unanswered = seen.most_unanswered.max(seen.unanswered[lane]);
             seen.unanswered[lane] += cost;
             seen.in_flight[lane] += 1;
@@ -224,11 +225,11 @@ impl Replica {
 }
 
 impl Judge for Replica {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         self.stage.seen.lock().unwrap().paces.push(pace);
         let period = pace.period(&self.stage.script.borrow().settings);
         let Script { boots, slow_trip, .. } = *self.stage.script.borrow();
-        let pulse = move |(replica, told): (Self, Option<Pulse>)| async move {
+        let heartbeat = move |(replica, told): (Self, Option<Heartbeat>)| async move {
             if told.is_none() && !slow_trip.is_zero() {
                 sleep(slow_trip).await;
             }
@@ -237,15 +238,15 @@ impl Judge for Replica {
             let Script { term, leader, ticks, lagging, stopped, .. } = replica
                 .when(|it| it.boots == boots && replica.blocked.lock().unwrap().is_none())
                 .await;
-            replica.stage.seen.lock().unwrap().pulses += 1;
+            replica.stage.seen.lock().unwrap().heartbeats += 1;
             let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
             let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
             let now = stopped.filter(|it| it.0 == replica.id).map_or(now, |it| it.1);
-            let pulse = Pulse { term, leader: Some(leader), now, lag_ms, history: None };
+            let heartbeat = Heartbeat { term, leader: Some(leader), now, lag_ms, history: None };
             let term = term + TERMS_PER_EPOCH * u64::from(replica.is_among(|it| &it.in_next_epoch));
-            Some((Pulse { term, ..pulse }, (replica, Some(pulse))))
+            Some((Heartbeat { term, ..heartbeat }, (replica, Some(heartbeat))))
         };
-        stream::unfold((self.clone(), None), pulse).boxed()
+        stream::unfold((self.clone(), None), heartbeat).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -295,7 +296,7 @@ impl Judge for Replica {
         replying.map_or(0, |(since, _)| 16 * since.elapsed().as_millis() as u64)
     }
 
-    fn feed(&self, after: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         self.stage.seen.lock().unwrap().feeds.push(self.id);
         if self.is_among(|it| &it.narrow) {
             *self.blocked.lock().unwrap() = Some((Instant::now(), false));
@@ -303,20 +304,20 @@ impl Judge for Replica {
         if self.is_among(|it| &it.narrow) || self.is_among(|it| &it.stuck) {
             return stream::pending().boxed();
         }
-        let bulletin = |(replica, after): (Self, Option<Cursor>)| async move {
+        let event_batch = |(replica, after): (Self, Option<Cursor>)| async move {
             let script = replica.when(|it| Some(Cursor::at(it.ticks)) > after).await;
             let next =
                 after.filter(|after| after.index >= script.oldest_cursor).map(|at| at.index + 1);
             let tick = next.unwrap_or(script.ticks);
             let (cursor, now) = (Cursor::at(tick), LogTime(tick * TICK_MS));
             let events = Vec::from_iter(script.claim.map(|it| Event::Claimed(it.into())));
-            let bulletin = Bulletin { cursor, now, gap: next.is_none(), events };
-            Some((bulletin, (replica, Some(cursor))))
+            let event_batch = EventBatch { cursor, now, gap: next.is_none(), events };
+            Some((event_batch, (replica, Some(cursor))))
         };
-        let bulletins = stream::unfold((self.clone(), after), bulletin);
+        let event_batches = stream::unfold((self.clone(), after), event_batch);
         match self.stage.script.borrow().feed_delay {
-            Duration::ZERO => bulletins.boxed(),
-            delay => sleep(delay).map(|()| bulletins).flatten_stream().boxed(),
+            Duration::ZERO => event_batches.boxed(),
+            delay => sleep(delay).map(|()| event_batches).flatten_stream().boxed(),
         }
     }
 }
@@ -348,7 +349,7 @@ fn overview(script: &Script) -> Overview {
     Overview {
         now: LogTime(script.ticks * TICK_MS),
         settings: script.settings,
-        terms: Terms::default(),
+        terms: Economics::default(),
         terms_version: 0,
         counts: Counts::default(),
         first_open: AnswerNo(0),
@@ -389,12 +390,12 @@ fn view(claim: Transcript) -> AnswerView {
     }
 }
 
-pub fn pick(answer: u64) -> Act {
-    Act::Pick { answer: AnswerNo(answer), round: 0, segment: 0 }
+pub fn pick(answer: u64) -> Transaction {
+    Transaction::Pick { answer: AnswerNo(answer), round: 0, segment: 0 }
 }
 
 /// The stage does not look inside it.
-pub fn piece(server: &Party) -> Act {
+pub fn piece(server: &Party) -> Transaction {
     let root = Root::from([0; 32]);
     let sampling = Sampling { temperature_q16: 0, top_p_q16: 0, seed: 0 };
     let order = Order {
@@ -415,23 +416,26 @@ pub fn piece(server: &Party) -> Act {
     };
     let order = server.identity().sign(CLUSTER, order);
     let claim = Claim { order, output_len: 1, output_root: root, cache_root: root, root };
-    Act::Claim(Box::new(Piece { claim, chunks: vec![] }))
+    Transaction::Claim(Box::new(ClaimPart { claim, chunks: vec![] }))
 }
 
-struct Collector(mpsc::UnboundedSender<Act>);
+struct Collector(mpsc::UnboundedSender<Transaction>);
 
 impl Listener for Collector {
-    fn hear(&self, answered: Vec<(Act, Outcome)>) {
-        for (act, outcome) in answered {
-            assert_eq!(outcome, Ok(Done::Accepted));
-            self.0.send(act).unwrap();
+    fn hear(&self, answered: Vec<(Transaction, Outcome)>) {
+        for (transaction, outcome) in answered {
+            assert_eq!(outcome, Ok(Effect::Accepted));
+            self.0.send(transaction).unwrap();
         }
     }
 }
 
-/// Sends `acts` in bulk, and returns them in the order in which they were accepted.
-pub async fn send_all(party: &Party, acts: impl IntoIterator<Item = Act>) -> Vec<Act> {
+/// Sends `transactions` in bulk, and returns them in the order in which they were accepted.
+pub async fn send_all(
+    party: &Party,
+    transactions: impl IntoIterator<Item = Transaction>,
+) -> Vec<Transaction> {
     let (sender, mut heard) = mpsc::unbounded_channel();
-    party.send(acts, &(Arc::new(Collector(sender)) as _));
+    party.send(transactions, &(Arc::new(Collector(sender)) as _));
     stream::poll_fn(|context| heard.poll_recv(context)).collect().await
 }

@@ -20,7 +20,7 @@ pub enum Emulated {
 
 // `TOLLGATE_TEST_GPU` runs these tests on a real GPU, with many more cases; what that finds beyond
 // the emulator was not measured. It is off by default because CI has no GPU. Turn it on, by
-// `bench/gpu.sh`, after any change to the kernels. See journal/cuda.md.
+// `testing/bench/gpu.sh`, after any change to the kernels. See journal/cuda.md.
 pub fn is_real() -> bool {
     std::env::var_os("TOLLGATE_TEST_GPU").is_some()
 }
@@ -56,7 +56,7 @@ pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
     Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
 }
 
-/// X6. Note the digest here once these tests have passed on a real GPU, as `bench/gpu.sh` runs them.
+/// X6. Note the digest here once these tests have passed on a real GPU, as `testing/bench/gpu.sh` runs them.
 #[test]
 fn the_kernels_are_those_that_last_passed_on_a_real_gpu() {
     const LAST_PASSED: u64 = 0xc095_66f6_365c_3525;

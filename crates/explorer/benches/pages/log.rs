@@ -31,11 +31,16 @@ impl Log {
         Self { market, recorder, index: 0 }
     }
 
-    fn entry(&mut self, ms: u64, batch: Option<(u64, Vec<Act>)>, events: &[Event]) {
+    fn entry(&mut self, ms: u64, batch: Option<(u64, Vec<Transaction>)>, events: &[Event]) {
         self.index += 1;
         self.market.now = self.market.now.after(ms);
-        let outcomes = vec![Ok(Done::Accepted); batch.as_ref().map_or(0, |(_, acts)| acts.len())];
-        let batch = batch.as_ref().map(|(party, acts)| (key(*party), &acts[..], &outcomes[..]));
+        let outcomes = vec![
+            Ok(Effect::Accepted);
+            batch.as_ref().map_or(0, |(_, transactions)| transactions.len())
+        ];
+        let batch = batch
+            .as_ref()
+            .map(|(party, transactions)| (key(*party), &transactions[..], &outcomes[..]));
         self.recorder.record(self.index, batch.as_slice(), events, &mut self.market).unwrap();
     }
 
@@ -56,7 +61,7 @@ impl Log {
         }
     }
 
-    /// The peak of `workloads/market.json` in real time, with as many payments as claims.
+    /// The peak of `testing/workloads/market.json` in real time, with as many payments as claims.
     pub fn trade(&mut self, seconds: u64) {
         let started = Instant::now();
         for tick in 1..=seconds * 1000 / TICK_MS {
@@ -77,37 +82,42 @@ impl Log {
         for watcher in SERVERS..SERVERS + WATCHERS {
             self.entry(
                 5,
-                Some((watcher, answers.iter().copied().map(Act::challenge).collect())),
+                Some((watcher, answers.iter().copied().map(Transaction::challenge).collect())),
                 &[],
             );
         }
         let manifest = self.market.manifest.clone();
-        let course = Course::new(&manifest.graph, self.market.genesis.settings.arity);
+        let bisection = Bisection::new(&manifest.graph, self.market.genesis.settings.arity);
         let whole =
-            |answer: &AnswerNo| (*answer, course.whole(self.market.answer(answer.0).lengths));
+            |answer: &AnswerNo| (*answer, bisection.whole(self.market.answer(answer.0).lengths));
         let mut games = Vec::from_iter(answers.iter().map(whole));
         let mut moves = 0;
         for round in 0.. {
-            let (mut acts, mut events) = (Vec::new(), Vec::new());
+            let (mut transactions, mut events) = (Vec::new(), Vec::new());
             games.retain_mut(|&mut (answer, ref mut at)| {
                 if let Some((node, step)) = at.lone_step() {
-                    acts.push(Act::Prove { answer, node, step, proof: [7; 2000].into() });
+                    transactions.push(Transaction::Prove {
+                        answer,
+                        node,
+                        step,
+                        proof: [7; 2000].into(),
+                    });
                     events.push(self.market.settle(answer.0, Status::Overturned(By::Step)));
                     return false;
                 }
-                let roots = course.cuts(*at).map(|cut| Root::from([cut as u8; 32])).collect();
+                let roots = bisection.cuts(*at).map(|cut| Root::from([cut as u8; 32])).collect();
                 let (server, sequence) = (key(0), SequenceNo(0));
                 events.push(Event::Dissected { answer, server, interval: *at, roots, sequence });
-                let segment = answer.0 as u8 % course.segments(*at);
-                acts.push(Act::Pick { answer, round, segment });
-                *at = course.segment(*at, segment).unwrap();
+                let segment = answer.0 as u8 % bisection.segments(*at);
+                transactions.push(Transaction::Pick { answer, round, segment });
+                *at = bisection.segment(*at, segment).unwrap();
                 moves += 2;
                 true
             });
-            if acts.is_empty() {
+            if transactions.is_empty() {
                 break;
             }
-            self.entry(100, Some((SERVERS, acts)), &events);
+            self.entry(100, Some((SERVERS, transactions)), &events);
         }
         moves + STORM_ANSWERS as usize
     }
@@ -115,7 +125,7 @@ impl Log {
     /// Every user challenges one answer.
     pub fn mob(&mut self, answer: u64) {
         for user in SERVERS + WATCHERS..SERVERS + WATCHERS + USERS {
-            self.entry(0, Some((user, vec![Act::challenge(AnswerNo(answer))])), &[]);
+            self.entry(0, Some((user, vec![Transaction::challenge(AnswerNo(answer))])), &[]);
         }
     }
 }

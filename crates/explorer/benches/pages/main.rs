@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
-use tollgate_catalog::Catalog;
 use tollgate_explorer::{Config, Explorer};
+use tollgate_model_import::Catalog;
 
 use crate::log::{Log, STORM_ANSWERS};
 use crate::market::{Market, SERVERS, USERS, WATCHERS, id, key};

@@ -1,5 +1,5 @@
 //! A made-up market, which stands in for the rules' state. Its servers and users are as uneven as
-//! those of `workloads/market.json`, and each answer follows from its number.
+//! those of `testing/workloads/market.json`, and each answer follows from its number.
 
 use std::collections::BTreeSet;
 
@@ -62,8 +62,8 @@ impl Market {
             cluster: ClusterId([1; 32]),
             operator: key(0),
             replicas: [key(0); _],
-            settings: Settings::default(),
-            terms: Terms::default(),
+            settings: GameParams::default(),
+            terms: Economics::default(),
         };
         Self {
             genesis,

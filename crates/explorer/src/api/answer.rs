@@ -5,8 +5,8 @@ use axum::extract::{Path, Query};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_archive::{Answer, Audit, Game};
-use tollgate_protocol::{Course, LogTime, PartyKey, Status};
-use tollgate_story::{Legend, settlement};
+use tollgate_evidence::{Legend, settlement};
+use tollgate_protocol::{Bisection, LogTime, PartyKey, Status};
 
 use super::{PAGE_ROWS, Reply, Result, State, View, cut_page, read};
 
@@ -95,10 +95,11 @@ impl View {
 
     pub(super) fn game(&self, answer: &Answer, game: &Game) -> Result<Value> {
         let manifest = self.manifest(answer)?;
-        let course = Course::new(&manifest.graph, self.archive.genesis.settings.arity);
+        let bisection = Bisection::new(&manifest.graph, self.archive.genesis.settings.arity);
         let mut picks = game.picks.iter();
-        let interval = picks
-            .try_fold(course.whole(answer.lengths), |at, pick| course.segment(at, pick.segment));
+        let interval = picks.try_fold(bisection.whole(answer.lengths), |at, pick| {
+            bisection.segment(at, pick.segment)
+        });
         let verdict = game.verdict(answer);
         Ok(json!({
             "challenger": self.party(&game.challenger),

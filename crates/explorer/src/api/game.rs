@@ -5,9 +5,9 @@ use axum::extract::Path;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use tollgate_archive::{Answer, Pick, Round, Story};
-use tollgate_protocol::{Course, Interval, Manifest, Root, StoryRound};
-use tollgate_story::{Legend, SavedStep, Scale};
+use tollgate_archive::{Answer, GameHistory, Pick, Round};
+use tollgate_evidence::{Legend, SavedStep, Scale};
+use tollgate_protocol::{Bisection, HistoryRound, Interval, Manifest, Root};
 
 use super::{Failure, Reply, Result, State, View, read};
 
@@ -17,15 +17,16 @@ pub async fn story(explorer: State, names: Names) -> Reply {
     read(explorer, move |view| {
         let (answer, story) = view.story(&names)?;
         let manifest = view.manifest(&answer)?;
-        let course = Course::new(&manifest.graph, view.archive.genesis.settings.arity);
+        let bisection = Bisection::new(&manifest.graph, view.archive.genesis.settings.arity);
         let picks = story.game.picks.iter().map(Some).chain([None]);
         let rounds = story.rounds.iter().zip(picks);
-        let rounds = rounds.map(|(at, pick)| view.round(at, pick, course, Legend::new(manifest)));
+        let rounds =
+            rounds.map(|(at, pick)| view.round(at, pick, bisection, Legend::new(manifest)));
 
         let mut body = view.game(&answer, &story.game)?;
         body["answer"] = view.details(&answer)?;
         body["nodes"] = (answer.lengths.positions() * manifest.graph.nodes_per_position()).into();
-        body["round_bound"] = course.round_bound(answer.lengths).into();
+        body["round_bound"] = bisection.round_bound(answer.lengths).into();
         body["story"] = rounds.collect::<Result<_>>()?;
         body["ruling"] = json!(step(&answer, manifest, &story).and_then(|step| step.check().ok()));
         Ok(Json(body))
@@ -46,14 +47,14 @@ pub async fn proof(explorer: State, names: Names) -> Result<impl IntoResponse> {
     .await
 }
 
-fn step(answer: &Answer, manifest: &Manifest, story: &Story) -> Option<SavedStep> {
+fn step(answer: &Answer, manifest: &Manifest, story: &GameHistory) -> Option<SavedStep> {
     let &Round { interval, agreed, disputed, .. } = story.rounds.last()?;
-    let last = StoryRound { interval, agreed: agreed?, disputed: disputed? };
+    let last = HistoryRound { interval, agreed: agreed?, disputed: disputed? };
     Some(SavedStep::new(answer.receipt.id, manifest, last, story.proof.as_deref()?.into()))
 }
 
 impl View {
-    fn story(&self, (answer, challenger): &(String, String)) -> Result<(Answer, Story)> {
+    fn story(&self, (answer, challenger): &(String, String)) -> Result<(Answer, GameHistory)> {
         let missing = || Failure::missing("The mirror has no game of this party's on this answer.");
         let challenger = challenger.parse().map_err(|_| missing())?;
         let answer = self.answer(answer)?;
@@ -66,13 +67,13 @@ impl View {
         &self,
         at: &Round,
         pick: Option<&Pick>,
-        course: Course,
+        bisection: Bisection,
         legend: Legend,
     ) -> Result<Value> {
         let (scale, range) = legend.measure(at.interval);
         let count =
-            if at.interval.lone_step().is_some() { 0 } else { course.segments(at.interval) };
-        let segments = (0..count).filter_map(|nth| course.segment(at.interval, nth));
+            if at.interval.lone_step().is_some() { 0 } else { bisection.segments(at.interval) };
+        let segments = (0..count).filter_map(|nth| bisection.segment(at.interval, nth));
         let label = |segment: Interval| match segment {
             Interval::Steps { node, .. } if scale != Scale::Step => legend.name(node),
             _ => legend.span(segment),

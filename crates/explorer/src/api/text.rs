@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::Path;
 use serde_json::json;
 use tollgate_archive::{Answer, Tokens};
-use tollgate_catalog::{Decoder, Tokenizer};
+use tollgate_model_import::{Decoder, Tokenizer};
 use tollgate_protocol::{Status, Token};
 
 use super::{Failure, Reply, Result, State, View, read};

@@ -11,8 +11,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerRef, AnswerView, Contradiction, Excerpt, Identity, LogTime, Outcome,
-    PartyKey, Refusal, Signed, Status, Token, Transcript,
+    AnswerId, AnswerRef, AnswerView, Equivocation, Identity, LogTime, Outcome, PartyKey, Refusal,
+    Signed, SignedTokens, Status, Token, Transaction, Transcript,
 };
 
 use super::Failure;
@@ -25,7 +25,7 @@ const LOOKS_AT_ONCE: usize = 64;
 const LEAST_GRACE: Duration = Duration::from_secs(2);
 
 /// It only grows, and all its clones are the same list.
-pub type Excerpts = watch::Sender<Vec<Signed<Excerpt>>>;
+pub type Excerpts = watch::Sender<Vec<Signed<SignedTokens>>>;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -41,7 +41,7 @@ impl Evidence {
         self.excerpts.borrow().len()
     }
 
-    pub fn add(&self, excerpt: Signed<Excerpt>) {
+    pub fn add(&self, excerpt: Signed<SignedTokens>) {
         self.excerpts.send_modify(|excerpts| excerpts.push(excerpt));
     }
 
@@ -78,11 +78,14 @@ impl Evidence {
         Some((view, transcript))
     }
 
-    async fn submit(&self, contradiction: Contradiction) -> Outcome {
-        self.client.party(self.user.clone()).act(Act::Contradict(Box::new(contradiction))).await
+    async fn submit(&self, contradiction: Equivocation) -> Outcome {
+        self.client
+            .party(self.user.clone())
+            .transact(Transaction::Contradict(Box::new(contradiction)))
+            .await
     }
 
-    async fn file(&self, contradiction: Contradiction) -> Failure {
+    async fn file(&self, contradiction: Equivocation) -> Failure {
         match self.submit(contradiction).await {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(Status::Overturned(_))) => {
                 // That is one replica's word, and the purchase may go on to pay for another answer.
@@ -125,12 +128,12 @@ impl Evidence {
 
 /// The first of `excerpts` in which the claim's own server signed other tokens than its `output`.
 fn contradiction(
-    excerpts: &[Signed<Excerpt>],
+    excerpts: &[Signed<SignedTokens>],
     view: &AnswerView,
     output: &[Token],
-) -> Option<Contradiction> {
+) -> Option<Equivocation> {
     let mut own = excerpts.iter().filter(|excerpt| excerpt.signer == view.server);
-    own.find_map(|excerpt| Contradiction::find(view.receipt.answer, excerpt, output))
+    own.find_map(|excerpt| Equivocation::find(view.receipt.answer, excerpt, output))
 }
 
 /// Looks for a claim beside a purchase, which servers could keep waiting until the window had closed.

@@ -1,7 +1,8 @@
 //! Checking what one server sends for one order.
 
 use tollgate_protocol::{
-    AnswerId, Excerpt, Genesis, Logprob, Manifest, Order, Receipt, Signed, Token, WantedLogprobs,
+    AnswerId, Genesis, Logprob, Manifest, Order, Receipt, Signed, SignedTokens, Token,
+    WantedLogprobs,
 };
 use tollgate_vm::tokens_root;
 
@@ -27,7 +28,7 @@ impl<'a> Received<'a> {
 
     /// Takes the tokens if they come next and the judge would hold them against this server. A
     /// token that could not serve as evidence must never reach the user.
-    pub fn accept(&mut self, signed: &Signed<Excerpt>) -> bool {
+    pub fn accept(&mut self, signed: &Signed<SignedTokens>) -> bool {
         let excerpt = &signed.body;
         let is_sound = excerpt.id == self.id
             && excerpt.is_well_formed()

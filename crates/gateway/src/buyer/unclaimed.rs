@@ -15,7 +15,7 @@ use std::{fs, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tollgate_protocol::{AnswerId, ClusterId, Excerpt, LogTime, PartyKey, Signed, encode};
+use tollgate_protocol::{AnswerId, ClusterId, LogTime, PartyKey, Signed, SignedTokens, encode};
 
 use super::evidence::Excerpts;
 use crate::disk;
@@ -182,13 +182,14 @@ impl OrderFile {
 
 impl Inherited {
     /// The expiry, and the excerpts that are whole. There is none of a file that is still being made.
-    pub async fn read(&self, cluster: ClusterId) -> Option<(LogTime, Vec<Signed<Excerpt>>)> {
+    pub async fn read(&self, cluster: ClusterId) -> Option<(LogTime, Vec<Signed<SignedTokens>>)> {
         let path = self.path.clone();
         let read = move || {
             let bytes = fs::read(path).ok()?;
             let mut rest = &bytes[..];
             let expiry = LogTime::deserialize(&mut rest).ok()?;
-            let excerpts = std::iter::from_fn(|| Signed::<Excerpt>::deserialize(&mut rest).ok());
+            let excerpts =
+                std::iter::from_fn(|| Signed::<SignedTokens>::deserialize(&mut rest).ok());
             Some((expiry, excerpts.filter(|it| it.verify(cluster).is_ok()).collect()))
         };
         spawn_blocking(read).await.ok()?

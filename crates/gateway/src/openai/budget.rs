@@ -13,7 +13,7 @@ use tollgate_protocol::{Credits, PartyKey};
 /// How long a balance is believed. It can be spent elsewhere at any time.
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// A judge that is slow to answer queries may still take claims, so a purchase waits no longer for a reading.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Unless nothing suggests that its user can pay.
 const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
 
@@ -41,7 +41,7 @@ impl Budgets {
                 last.left -= most;
                 return None;
             }
-            Some(last) if last.balance >= least => PATIENCE,
+            Some(last) if last.balance >= least => TIMEOUT,
             _ => PATIENCE_IN_DOUBT,
         };
         let balance = timeout(patience, balance).await.ok()?;
@@ -67,7 +67,7 @@ mod tests {
     async fn a_slow_judge_is_waited_for_unless_the_user_could_pay_when_last_seen() {
         let (budgets, balance) = (Budgets::default(), Credits(10));
         let limit = |least| {
-            let slowly = sleep(2 * PATIENCE).map(|()| balance);
+            let slowly = sleep(2 * TIMEOUT).map(|()| balance);
             budgets.limit(PartyKey([1; 32]), Credits(least), Credits(100), slowly)
         };
         assert_eq!(limit(10).await, Some(balance));

@@ -12,15 +12,15 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_catalog::{Decoder, TextError, Tokenizer};
+use tollgate_model_import::{Decoder, TextError, Tokenizer};
 use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
+use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::logprobs::Echo;
-use super::places::Place;
-use super::prospect::UnderWay;
+use super::payment_state::UnderWay;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::Stops;
@@ -74,7 +74,7 @@ struct Shortage {
 
 impl Shortage {
     async fn may_be_over(&self, gateway: &Gateway) -> bool {
-        let account = timeout(budget::PATIENCE, gateway.client.account(self.user)).await;
+        let account = timeout(budget::TIMEOUT, gateway.client.account(self.user)).await;
         !account.is_ok_and(|it| it.is_none_or(|it| it.funds.balance <= self.balance))
     }
 }
@@ -267,7 +267,7 @@ impl Completion {
         let pieces = bought.output.iter().filter(|token| !self.stop_tokens.contains(token));
         let text =
             pieces.flat_map(|&token| self.gateway.tokenizer.piece(token).unwrap_or_default());
-        let fits = tollgate_steering::fits(&self.steering, text.copied());
+        let fits = tollgate_constraints::fits(&self.steering, text.copied());
         let finish_reason = if has_stopped && fits { "stop" } else { "length" };
         let provider = self.gateway.directory.name(bought.server);
         let (tokenizer, scored) = (&self.gateway.tokenizer, &bought.logprobs);
@@ -291,7 +291,7 @@ async fn route(
     let servers = directory.route(request.only.as_deref(), lengths)?;
     let mut audit = Credits::ZERO;
     if request.audit
-        && let Ok(overview) = timeout(budget::PATIENCE, client.overview()).await
+        && let Ok(overview) = timeout(budget::TIMEOUT, client.overview()).await
     {
         audit = tollgate_rules::audit_price(overview.terms, buyer.manifest(), lengths);
     }

@@ -11,10 +11,10 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 use futures::TryStreamExt;
-use tollgate_listener::Tab;
+use tollgate_listener::Usage;
 
 use super::Gateway;
-use super::nonces::Ticket;
+use super::idempotency::Ticket;
 use super::turns::Turn;
 
 /// A request's ticket, which its completion and every unsent piece of its response share.
@@ -22,7 +22,7 @@ pub struct Dispatch {
     pub ticket: Ticket,
     /// Dropped after the ticket, so that a retry which waits for it finds the purchase.
     turn: Option<Turn>,
-    tab: Option<Tab>,
+    tab: Option<Usage>,
     gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
 }
@@ -38,7 +38,7 @@ impl Dispatch {
         gateway: Arc<Gateway>,
         ticket: Ticket,
         turn: Option<Turn>,
-        tab: Option<Tab>,
+        tab: Option<Usage>,
     ) -> Arc<Self> {
         Arc::new(Self { ticket, turn, tab, gateway, is_last_word: AtomicBool::new(false) })
     }

@@ -3,7 +3,7 @@
 //! Each token's part is written out at once. As a tree of values, a long answer's took 200 MiB.
 
 use serde_json::{Map, Value, json};
-use tollgate_catalog::{Decoder, Tokenizer};
+use tollgate_model_import::{Decoder, Tokenizer};
 use tollgate_protocol::{Logprob, Token};
 
 /// How far ahead a token is looked for in a prompt, if it is not where the last one ended.

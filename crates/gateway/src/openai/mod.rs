@@ -3,12 +3,12 @@
 mod account;
 mod budget;
 mod completion;
+mod concurrency_limit;
 mod dispatch;
 mod error;
+mod idempotency;
 mod logprobs;
-mod nonces;
-mod places;
-mod prospect;
+mod payment_state;
 mod reply;
 mod request;
 mod saved;
@@ -31,18 +31,18 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
-use tollgate_listener::{FairSemaphore, Owner, Tab};
+use tollgate_listener::{FairSemaphore, Owner, Usage};
+use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{Identity, PartyKey, Tariff};
 
 use self::budget::Budgets;
 use self::completion::{Completion, Input};
+use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};
-use self::nonces::Nonces;
-pub use self::nonces::keyed_nonce;
-use self::places::{Place, Places};
+use self::idempotency::Nonces;
+pub use self::idempotency::keyed_nonce;
 use self::request::{Endpoint, Request};
 use self::turns::Turns;
 use crate::buyer::{Bought, Buyer, Failure};
@@ -87,7 +87,7 @@ pub struct Gateway {
     turns: Turns,
     budgets: Budgets,
     audit_timeout: Duration,
-    places: Places,
+    places: ConcurrencyLimit,
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
     is_stopping: AtomicBool,
@@ -103,7 +103,7 @@ impl Gateway {
         let nonces = Nonces::new(seed);
         tokio::spawn(nonces.count_seconds());
         Arc::new(Self {
-            places: Places::new(users.values().map(Identity::key)),
+            places: ConcurrencyLimit::new(users.values().map(Identity::key)),
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces,
             turns: Turns::default(),
@@ -203,7 +203,7 @@ impl Gateway {
 async fn complete(
     State(gateway): State<Arc<Gateway>>,
     endpoint: Endpoint,
-    tab: Option<Extension<Tab>>,
+    tab: Option<Extension<Usage>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -235,7 +235,7 @@ async fn complete(
     let mut turn = None;
     if let (None, Some(tab)) = (key, &tab) {
         let left = || ApiError::unavailable("unserved", "the client has closed its connection");
-        let taken = gateway.turns.take(nonces::fingerprint(&user, &body), tab).await;
+        let taken = gateway.turns.take(idempotency::fingerprint(&user, &body), tab).await;
         turn = Some(taken.ok_or_else(left)?);
     }
     if key.is_none() {

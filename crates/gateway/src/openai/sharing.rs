@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 
-use super::nonces::Fingerprint;
+use super::idempotency::Fingerprint;
 use super::saved::{self, Record};
 use crate::disk;
 
@@ -148,7 +148,7 @@ pub enum Outcome {
 
 /// One purchase's file. All its tries at this gateway share this.
 #[derive(Debug, Default)]
-pub struct Custody {
+pub struct FileLock {
     /// Where it was seen, if that was in another gateway's folder.
     pub found_at: Option<PathBuf>,
     /// It is held across the disk's work, so a retry never meets the lock of a try that was given up in that work.
@@ -164,7 +164,7 @@ enum Place {
     Elsewhere,
 }
 
-impl Custody {
+impl FileLock {
     pub fn of_file(found_at: Option<PathBuf>) -> Self {
         let place = if found_at.is_some() { Place::Elsewhere } else { Place::Here };
         Self { found_at, last_seen: place.into() }
@@ -290,11 +290,11 @@ fn is_missing(error: &io::Error) -> bool {
     error.kind() == ErrorKind::NotFound
 }
 
-/// [Removes](Custody::remove) a file when it is dropped, and keeps it locked until then.
-pub struct Removal(Option<(Arc<Custody>, PathBuf, Arc<Hold>)>);
+/// [Removes](FileLock::remove) a file when it is dropped, and keeps it locked until then.
+pub struct Removal(Option<(Arc<FileLock>, PathBuf, Arc<Hold>)>);
 
 impl Removal {
-    pub fn new(custody: Arc<Custody>, path: PathBuf, hold: Arc<Hold>) -> Self {
+    pub fn new(custody: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>) -> Self {
         Self(Some((custody, path, hold)))
     }
 

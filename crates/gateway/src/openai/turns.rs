@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tollgate_listener::Tab;
+use tollgate_listener::Usage;
 
-use super::nonces::Fingerprint;
+use super::idempotency::Fingerprint;
 
 /// A request's fingerprint, and its place in the order of arrival.
 type Key = (Fingerprint, u64);
@@ -24,7 +24,7 @@ pub struct Turns(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     /// Each channel closes when its [`Turn`] is dropped.
-    open: BTreeMap<Key, (Tab, watch::Receiver<()>)>,
+    open: BTreeMap<Key, (Usage, watch::Receiver<()>)>,
     arrivals: u64,
 }
 
@@ -37,7 +37,7 @@ pub struct Turn {
 
 impl Turns {
     /// None if the client at `tab` has hung up.
-    pub async fn take(&self, fingerprint: Fingerprint, tab: &Tab) -> Option<Turn> {
+    pub async fn take(&self, fingerprint: Fingerprint, tab: &Usage) -> Option<Turn> {
         let (turn, earlier) = self.enter(fingerprint, tab);
         // This comes after entering. So a retry either finds this request, or was sent after a close that shows here.
         if tab.has_hung_up() {
@@ -54,8 +54,8 @@ impl Turns {
     fn enter(
         &self,
         fingerprint: Fingerprint,
-        tab: &Tab,
-    ) -> (Turn, Vec<(Tab, watch::Receiver<()>)>) {
+        tab: &Usage,
+    ) -> (Turn, Vec<(Usage, watch::Receiver<()>)>) {
         let (sender, receiver) = watch::channel(());
         let mut state = self.0.lock();
         state.arrivals += 1;
@@ -79,7 +79,7 @@ mod tests {
 
     use futures::FutureExt;
     use tokio::net::TcpListener;
-    use tollgate_listener::{Connection, Owner, Room};
+    use tollgate_listener::{Connection, MemoryBudget, Owner};
 
     use super::*;
 
@@ -90,7 +90,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (stream, from) = listener.accept().await.unwrap();
-        (client, Room::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip())))
+        (client, MemoryBudget::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip())))
     }
 
     async fn hang_up(client: TcpStream, connection: &Connection) {

@@ -6,8 +6,8 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use serde_json::{Value, json};
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_gateway::openai::{Config, Gateway};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{Credits, Delivery, Identity, Lengths};
 use tower::ServiceExt;
 

@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Listing, Purchase};
 use tollgate_protocol::{
-    By, Delivery, LogTime, PlacedOrder, Query, Reply, Settings, Status, Token, Topics,
+    By, Delivery, GameParams, LogTime, PlacedOrder, Query, Reply, Status, Token, Topics,
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
-    new_identity,
+    Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
+    Unavailable, new_identity,
 };
 
 use crate::square::{OUTPUT_LEN, PLENTY, Square, eventually, purchase};
@@ -52,8 +52,8 @@ impl Dial for Slow<Cluster> {
 }
 
 impl Judge for Slow<Arc<dyn Judge>> {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.0.pulses(pace)
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.0.heartbeats(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -65,7 +65,7 @@ impl Judge for Slow<Arc<dyn Judge>> {
         (self.1)().then(move |()| judge.query(query)).boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.0.feed(after, topics)
     }
 }
@@ -73,7 +73,7 @@ impl Judge for Slow<Arc<dyn Judge>> {
 /// W32. The line takes 8 s, and a contradiction needs four reads in a row.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
-    let settings = Settings { challenge_window_ms: 28_000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 28_000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
     let liar = square.rogue("liar", async |deal| {
@@ -119,7 +119,7 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the streamed lie has become final")]
 async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
-    let settings = Settings { challenge_window_ms: 8000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
     let liar = square.rogue("liar", async |deal| {
@@ -142,7 +142,7 @@ async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
 /// W32. A purchase that gives up frees its place, and goes on reading. So places do not bound the line.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_buyer_that_is_behind_with_its_evidence_orders_nothing_until_it_has_caught_up() {
-    let settings = Settings { challenge_window_ms: 8000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let (user, orders) = (square.party(PLENTY).await, Arc::new(AtomicUsize::new(0)));
     let counted = orders.clone();
@@ -267,7 +267,7 @@ async fn buyer_in_line(square: &Square) -> (Buyer, Arc<AtomicUsize>) {
 
 /// What becomes of the claim of a [`dripping_liar`], while all the other places hold retries.
 async fn drip_to_a_full_gateway(place: u32, count: usize) -> Option<Status> {
-    let settings = Settings { challenge_window_ms: 28_000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 28_000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
     let liar = dripping_liar(&square, place, count).await;
@@ -303,7 +303,7 @@ async fn a_server_that_hangs_up_does_not_restart_the_look_for_its_claim() {
 /// W33. The judge answers no read until the window has closed, and the false token comes after a look was due.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_token_is_streamed_while_a_look_is_overdue_and_the_user_gets_the_claim() {
-    let settings = Settings { challenge_window_ms: 8000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
     let liar = dripping_liar(&square, 1, OUTPUT_LEN as usize).await;
@@ -331,7 +331,7 @@ async fn no_token_is_streamed_while_a_look_is_overdue_and_the_user_gets_the_clai
 /// W33. An honest server's tokens are held back only for a time.
 #[tokio::test(flavor = "multi_thread")]
 async fn tokens_that_were_held_back_are_streamed_with_the_receipt() {
-    let settings = Settings { challenge_window_ms: 8000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
     let honest = square.server("honest", |_| {}).await;

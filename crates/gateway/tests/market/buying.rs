@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_protocol::{
-    Act, By, Credits, Decline, Delivery, Done, Receipt, Refusal, Status, Stream, Token,
+    By, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status, Stream, Token, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
@@ -165,9 +165,9 @@ async fn nobody_pays_for_a_ground_seed_a_wrong_length_or_a_withheld_prompt() {
         assert!(matches!(deal.claim(&long).await, Err(Refusal::Malformed(_))));
 
         let mut piece = deal.claim_of(&deal.truth).pieces(&deal.prompt, &deal.truth).remove(0);
-        let Act::Claim(contents) = &mut piece else { unreachable!() };
+        let Transaction::Claim(contents) = &mut piece else { unreachable!() };
         contents.chunks.retain(|chunk| chunk.stream == Stream::Output);
-        assert_eq!(deal.party.act(piece).await, Ok(Done::Partial));
+        assert_eq!(deal.party.transact(piece).await, Ok(Effect::Partial));
 
         let sent = vec![deal.says(&deal.truth)];
         deal.order.body.task.sampling.seed += 1;

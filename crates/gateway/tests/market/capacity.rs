@@ -1,9 +1,9 @@
 //! A server under the judge's cap.
 
 use futures::future::join_all;
-use tollgate_advocate::Speeds;
 use tollgate_gateway::buyer::{Failure, Listing};
-use tollgate_protocol::{Decline, Lengths, Settings, Side, Speed};
+use tollgate_player_runtime::Speeds;
+use tollgate_protocol::{Decline, GameParams, Lengths, Side, Speed};
 use tollgate_server::{Config, Full, Server};
 
 use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, purchase};
@@ -15,7 +15,7 @@ fn up_to(floors: u64) -> Speeds {
 }
 
 async fn capped_square() -> Square {
-    Square::open_with(Settings { horizon_ms: HORIZON_MS, ..Settings::default() }).await
+    Square::open_with(GameParams { horizon_ms: HORIZON_MS, ..GameParams::default() }).await
 }
 
 /// Buys until the server is full. Says how many answers that took, and why it is full.

@@ -11,12 +11,12 @@ use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    Delivery, Excerpt, Identity, LogTime, PlacedOrder, Query, Reply, Settings, Token, Topics,
+    Delivery, GameParams, Identity, LogTime, PlacedOrder, Query, Reply, SignedTokens, Token, Topics,
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
-    new_identity,
+    Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
+    Unavailable, new_identity,
 };
 
 use crate::square::{OUTPUT_LEN, PLENTY, Square, purchase};
@@ -34,8 +34,11 @@ impl Dial for Hasty<Cluster> {
 }
 
 impl Judge for Hasty<Arc<dyn Judge>> {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.0.pulses(pace).map(|pulse| Pulse { now: LogTime(10 * pulse.now.0), ..pulse }).boxed()
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.0
+            .heartbeats(pace)
+            .map(|heartbeat| Heartbeat { now: LogTime(10 * heartbeat.now.0), ..heartbeat })
+            .boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -46,7 +49,7 @@ impl Judge for Hasty<Arc<dyn Judge>> {
         self.0.query(query)
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.0.feed(after, topics)
     }
 }
@@ -62,7 +65,7 @@ impl Seller for Dawdler {
     ) -> BoxStream<'static, Delivery> {
         let (identity, client) = (self.0.clone(), self.1.clone());
         let drip = move |start| {
-            let excerpt = Excerpt { id: order.id(client.cluster()), start, tokens: vec![1] };
+            let excerpt = SignedTokens { id: order.id(client.cluster()), start, tokens: vec![1] };
             let signed = identity.sign(client.cluster(), excerpt);
             let (mut clock, due) = (client.clock(), client.now().after(5000));
             async move {
@@ -121,7 +124,7 @@ impl Seller for Drip {
 /// W33. It claims at once, and would still be streaming when the window closes.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_cannot_outlast_its_claims_window_by_dripping_its_tokens() {
-    let settings = Settings { challenge_window_ms: 30_000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: 30_000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let buy_with_lie_at = async |place: usize| {
         let user = square.party(PLENTY).await;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tollgate_advocate::{Advocate, Setup};
 use tollgate_gateway::buyer::Listing;
+use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{Decline, Delivery, Identity, Token};
 use tollgate_server::{Config, Job, Progress};
 use tollgate_vm::tokens_root;
@@ -36,7 +36,7 @@ impl Stall {
         let context = square.manifest.context;
         let shrink = |config: &mut Config| {
             let setup = Setup { hand_bytes: 0, ..square.setup() };
-            config.advocate = Advocate::defend(&square.client, vec![], setup);
+            config.player_runtime = PlayerRuntime::defend(&square.client, vec![], setup);
             config.limits.unclaimed_tokens = 3 * u64::from(context) / 2;
             runs = Some(Runs::hold(config));
         };

@@ -1,18 +1,25 @@
-//! A client sends an act again if its outcome is late, as it can be on a busy machine.
+//! A client sends a transaction again if its outcome is late, as it can be on a busy machine.
 
 use tollgate_client::Party;
-use tollgate_protocol::{Act, Done, Receipt, Refusal, Signed};
+use tollgate_protocol::{Effect, Receipt, Refusal, Signed, Transaction};
 
-pub trait ActOnce {
-    /// Like [`Party::act`], but gives `None` if the act was sent again and an earlier copy had taken effect.
-    async fn act_once(&self, act: Act) -> Result<Option<Done<Signed<Receipt>>>, Refusal>;
+pub trait TransactOnce {
+    /// Like [`Party::transact`], but gives `None` if the transaction was sent again and an
+    /// earlier copy had taken effect.
+    async fn transact_once(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Option<Effect<Signed<Receipt>>>, Refusal>;
 }
 
-impl ActOnce for Party {
-    async fn act_once(&self, act: Act) -> Result<Option<Done<Signed<Receipt>>>, Refusal> {
+impl TransactOnce for Party {
+    async fn transact_once(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Option<Effect<Signed<Receipt>>>, Refusal> {
         let batches = || self.client().stats().batches;
         let batches_before = batches();
-        match self.act(act).await {
+        match self.transact(transaction).await {
             Err(Refusal::Repeated) if batches() - batches_before > 1 => Ok(None),
             outcome => outcome.map(Some),
         }

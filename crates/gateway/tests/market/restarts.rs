@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
-use tollgate_protocol::{AnswerNo, By, Credits, Delivery, PlacedOrder, Settings, Status, Token};
+use tollgate_protocol::{AnswerNo, By, Credits, Delivery, GameParams, PlacedOrder, Status, Token};
 use tollgate_wire::market::Seller;
 
 use crate::hostile::{free_locks_as_a_kill_does, gateway, observed_gateway, post};
@@ -466,7 +466,8 @@ async fn a_gateway_that_is_stopping_makes_no_purchase_that_the_next_would_not_kn
 /// X22. Two responses are never sent, and the next gateway starts once the judge has dropped their tokens.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
-    let settings = Settings { challenge_window_ms: 8000, retention_ms: 0, ..Settings::default() };
+    let settings =
+        GameParams { challenge_window_ms: 8000, retention_ms: 0, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     square.plain_server("server").await;
     let (user, folder) = (square.party(PLENTY).await, square.dir.path().join("gateway"));

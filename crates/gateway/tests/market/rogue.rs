@@ -8,8 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    Claim, Decline, Delivery, Excerpt, LogTime, Offer, Order, PlacedOrder, Receipt, Refusal,
-    Signed, Token,
+    Claim, Decline, Delivery, LogTime, Offer, Order, PlacedOrder, Receipt, Refusal, Signed,
+    SignedTokens, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -93,9 +93,9 @@ impl Deal {
         tokens
     }
 
-    pub fn excerpt(&self, start: u32, tokens: &[Token]) -> Signed<Excerpt> {
+    pub fn excerpt(&self, start: u32, tokens: &[Token]) -> Signed<SignedTokens> {
         let cluster = self.party.client().cluster();
-        let excerpt = Excerpt { id: self.order.id(cluster), start, tokens: tokens.to_vec() };
+        let excerpt = SignedTokens { id: self.order.id(cluster), start, tokens: tokens.to_vec() };
         self.party.identity().sign(cluster, excerpt)
     }
 

@@ -9,11 +9,12 @@ use futures::stream::{self, BoxStream};
 use tollgate_gateway::buyer::{Bought, Failure, Listing, Purchase, Route, Service};
 use tollgate_gateway::directory::Directory;
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Identity, Lengths, Offer, PartyKey, PlacedOrder, Tariff, Token,
+    Credits, Decline, Delivery, Identity, Lengths, Offer, PartyKey, PlacedOrder, Tariff, Token,
+    Transaction,
 };
 use tollgate_wire::market::Seller;
 
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase};
 
 const LENGTHS: Lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
@@ -135,7 +136,7 @@ async fn a_server_loses_its_share_when_it_is_challenged_and_its_place_when_it_is
     let answer = square.buyer.buy(purchase(&user, &[&liar])).await.unwrap().receipt.answer;
     let watcher = square.client.party(square.party(PLENTY).await);
     watcher.stake(PLENTY).await.unwrap();
-    watcher.act_once(Act::challenge(answer)).await.unwrap();
+    watcher.transact_once(Transaction::challenge(answer)).await.unwrap();
 
     let directory = square.directory(2).await;
     let first_choice = |_| {

@@ -10,18 +10,18 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
+use tollgate_player_runtime::{PlayerRuntime, Setup, Workers};
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Fund, Offer, Order, PlacedOrder, Refusal, Root, Terms, Token,
-    WantedLogprobs,
+    Credits, Decline, Delivery, Economics, Fund, Offer, Order, PlacedOrder, Refusal, Root, Token,
+    Transaction, WantedLogprobs,
 };
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 use tollgate_vm::{MAX_STEERING, tokens_root};
 use tollgate_wire::market::Seller;
 use tollgate_wire::new_identity;
 
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase, run};
 
 /// Hands each job to the test, which decides when it runs.
@@ -188,7 +188,7 @@ async fn a_server_sells_no_more_than_its_stake_can_back() {
     let square = Square::open().await;
     let user = square.party(PLENTY).await;
     let provider =
-        Provider { stake: Terms::default().min_stake, ..square.provider("server").await };
+        Provider { stake: Economics::default().min_stake, ..square.provider("server").await };
     let server = Server::open(square.config(&provider), vec![provider.clone()]).await.unwrap();
     let listing = square.list("server", &provider.identity, server);
 
@@ -237,12 +237,12 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
     let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
     let (sender, mut work) = mpsc::unbounded_channel();
     let setup = Setup { workers: Arc::new(Held(sender)), ..square.setup() };
-    let advocate = Advocate::defend(
+    let player_runtime = PlayerRuntime::defend(
         &square.client,
         vec![square.client.party(provider.identity.clone())],
         setup,
     );
-    let config = Config { advocate, ..square.config(&provider) };
+    let config = Config { player_runtime, ..square.config(&provider) };
     let listing = square.list(
         "server",
         &provider.identity,
@@ -253,7 +253,7 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
     let answer = buy().await.unwrap().receipt.answer;
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act_once(Act::challenge(answer)).await.unwrap();
+    challenger.transact_once(Transaction::challenge(answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     assert!(matches!(buy().await, Err(Failure::Declined(Decline::Busy { .. }))));
 
@@ -268,8 +268,8 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     let (sender, mut work) = mpsc::unbounded_channel();
     let setup = Setup { workers: Arc::new(Held(sender)), ..square.setup() };
     let party = square.client.party(provider.identity.clone());
-    let advocate = Advocate::defend(&square.client, vec![party], setup);
-    let mut config = Config { advocate, ..square.config(&provider) };
+    let player_runtime = PlayerRuntime::defend(&square.client, vec![party], setup);
+    let mut config = Config { player_runtime, ..square.config(&provider) };
     let mut runs = Runs::hold(&mut config);
     let server = Server::open(config, vec![provider.clone()]).await.unwrap();
     let listing = square.list("server", &provider.identity, server.clone());
@@ -284,7 +284,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     let (second, job) = (sell(), runs.next().await);
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act_once(Act::challenge(receipt.body.answer)).await.unwrap();
+    challenger.transact_once(Transaction::challenge(receipt.body.answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     eventually("the run is paused", async || job.is_paused.load(Ordering::Relaxed)).await;
     // The lanes go on with other work, and leave alone whatever is paused.
@@ -360,9 +360,9 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
 #[tokio::test(flavor = "multi_thread")]
 async fn an_offer_is_renewed_while_its_server_lives_and_lapses_when_it_is_gone() {
     let square = Square::open().await;
-    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let terms = Box::new(Economics { offer_lifetime_ms: 1000, ..Economics::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.transact_once(Transaction::Amend { version: 1, terms }).await.unwrap();
     let provider = square.provider("server").await;
     let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
 
@@ -391,9 +391,9 @@ async fn a_server_takes_its_listing_back_from_a_stand_in_that_has_gone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_does_not_undo_its_keys_change_of_model() {
     let square = Square::open().await;
-    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let terms = Box::new(Economics { offer_lifetime_ms: 1000, ..Economics::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.transact_once(Transaction::Amend { version: 1, terms }).await.unwrap();
     let (provider, witness) = (square.provider("first").await, square.provider("witness").await);
     let (party, key) = (square.client.party(provider.identity.clone()), provider.identity.key());
     let witness_key = witness.identity.key();
@@ -420,9 +420,9 @@ async fn a_server_does_not_undo_its_keys_change_of_model() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_is_stopping_renews_no_offer() {
     let square = Square::open().await;
-    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let terms = Box::new(Economics { offer_lifetime_ms: 1000, ..Economics::default() });
     let operator = square.client.party(square.judge.operator().clone());
-    operator.act_once(Act::Amend { version: 1, terms }).await.unwrap();
+    operator.transact_once(Transaction::Amend { version: 1, terms }).await.unwrap();
     let provider = square.provider("server").await;
     let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
     server.stop_renewing();

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::sync::OnceCell;
-use tollgate_advocate::{Advocate, Setup};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Kernels, Model, Run};
 use tollgate_player::Honest;
+use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, PlacedOrder,
-    Refusal, Sampling, Settings, Status, Tariff, Task, Terms, Token,
+    AnswerId, AnswerNo, AnswerRef, Credits, Economics, Funds, GameParams, Identity, Manifest,
+    Order, PlacedOrder, Refusal, Sampling, Status, Tariff, Task, Token, Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -51,14 +51,17 @@ impl Sellers for Endpoints {
 
 impl Square {
     pub async fn open() -> Self {
-        Self::open_with(Settings { challenge_window_ms: 20_000, ..Settings::default() }).await
+        Self::open_with(GameParams { challenge_window_ms: 20_000, ..GameParams::default() }).await
     }
 
-    pub async fn open_with(settings: Settings) -> Self {
+    pub async fn open_with(settings: GameParams) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let judge =
-            LocalJudge::start(dir.path(), settings, Terms { seat_ration: 64, ..Terms::default() })
-                .unwrap();
+        let judge = LocalJudge::start(
+            dir.path(),
+            settings,
+            Economics { seat_ration: 64, ..Economics::default() },
+        )
+        .unwrap();
         judge.ready().await;
         let (client, model) = (Client::connect(judge.cluster()), Arc::new(Model::tiny()));
         let manifest = tollgate_player::manifest(&model, "tiny");
@@ -76,14 +79,14 @@ impl Square {
     /// The operator puts no price on work, so that answers may be given away.
     pub async fn allow_free_offers(&self) {
         let (replay_per_work_s, fee_per_work_ms) = (Credits::ZERO, Credits::ZERO);
-        let terms = Box::new(Terms {
+        let terms = Box::new(Economics {
             replay_per_work_s,
             fee_per_work_ms,
             seat_ration: 64,
-            ..Terms::default()
+            ..Economics::default()
         });
         let operator = self.client.party(self.judge.operator().clone());
-        let outcome = operator.act(Act::Amend { version: 1, terms }).await;
+        let outcome = operator.transact(Transaction::Amend { version: 1, terms }).await;
         assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)));
     }
 
@@ -112,7 +115,7 @@ impl Square {
     pub fn config(&self, provider: &Provider) -> Config {
         let client = Client::connect(self.judge.cluster());
         Config {
-            advocate: Advocate::defend(
+            player_runtime: PlayerRuntime::defend(
                 &client,
                 vec![client.party(provider.identity.clone())],
                 self.setup(),

@@ -9,14 +9,15 @@ use futures::{FutureExt, TryFutureExt};
 use tollgate_client::{Client, Party};
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Credits, Delivery, LogTime, Query,
-    Receipt, Reply, Settings, Status, Topics,
+    AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Credits, Delivery, GameParams, LogTime,
+    Query, Receipt, Reply, Status, Topics, Transaction,
 };
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
+    Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
+    Unavailable,
 };
 
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 use crate::square::{PLENTY, PRICE, Square, eventually, purchase};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -94,7 +95,7 @@ impl Square {
 
     /// One whose only auditor is played by the test.
     async fn with_auditor() -> (Self, Party) {
-        let settings = Settings { response_window_ms: 600_000, ..Settings::default() };
+        let settings = GameParams { response_window_ms: 600_000, ..GameParams::default() };
         let square = Self::open_with(settings).await;
         let auditor = square.client.party(square.party(PLENTY).await);
         auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
@@ -118,8 +119,8 @@ impl Dial for Diverted {
 struct Liar(Arc<dyn Judge>, Lie);
 
 impl Judge for Liar {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.0.pulses(pace)
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.0.heartbeats(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -135,7 +136,7 @@ impl Judge for Liar {
         self.0.query(query).map_ok(alter).boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.0.feed(after, topics)
     }
 }
@@ -264,7 +265,10 @@ async fn another_answers_pass_under_the_same_number_delivers_nothing() {
     let retry = Purchase { audit: Some(Duration::from_secs(120)), stream: Some(sender), ..hasty };
     let restore = async {
         tokens.recv().await.unwrap();
-        auditor.act_once(Act::Challenge { answer: AnswerNo(0), refunds: false }).await.unwrap();
+        auditor
+            .transact_once(Transaction::Challenge { answer: AnswerNo(0), refunds: false })
+            .await
+            .unwrap();
     };
     assert_eq!(tokio::join!(buyer.buy_again(retry), restore).0, Err(Failure::Unserved));
 }

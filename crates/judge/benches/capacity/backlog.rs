@@ -18,7 +18,7 @@ const PARTS: u64 = 14;
 const SAMPLE: u64 = 5000;
 const PEAK_PER_SECOND: u32 = 2300;
 const OUTAGES: usize = 3;
-/// No token of the booth's vocabulary fits in less.
+/// No token of the test market's vocabulary fits in less.
 const TOKEN_BYTES: f64 = 2.0;
 const MIB: f64 = (1 << 20) as f64;
 

@@ -13,8 +13,8 @@ use tollgate_client::{Client, Party};
 use tollgate_protocol::Topics;
 use tollgate_wire::REPLICAS;
 
-use crate::booth::{OUTPUT, PROMPT, identity};
 use crate::replicas::Replicas;
+use crate::test_market::{OUTPUT, PROMPT, identity};
 use crate::{Market, Times, beside};
 
 /// Clear of the other scenarios' numbers.
@@ -103,7 +103,7 @@ impl Crowd {
         allow_all_files();
         let join = async |number| {
             let client = Client::connect_as(&replicas.founding.cluster, &identity(number));
-            market.booth.party(&client, number).await
+            market.test_market.party(&client, number).await
         };
         let numbers = FIRST_PARTY..FIRST_PARTY + servers + servers / SERVERS_PER_WATCHER;
         let mut parties: Vec<_> = stream::iter(numbers).map(join).buffered(32).collect().await;
@@ -128,7 +128,7 @@ impl Crowd {
     async fn sell(self: Arc<Self>) -> Duration {
         let nonce = self.market.nonces.fetch_add(1, Ordering::Relaxed);
         let server = &self.servers[nonce as usize % self.servers.len()];
-        let (client, claim) = (server.client(), self.market.booth.claim(server.key(), nonce));
+        let (client, claim) = (server.client(), self.market.test_market.claim(server.key(), nonce));
         let ordered = Instant::now();
         client.purchase(claim.order.signer, claim.order.id(client.cluster())).await;
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();

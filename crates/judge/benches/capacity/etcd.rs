@@ -18,7 +18,7 @@ use tonic_prost::ProstCodec;
 use crate::replicas::{found, on_cores_of};
 
 const SPAN: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Puts in a transaction, and transactions in flight. Which is best changes from run to run.
 const DRIVES: [(usize, usize); 3] = [(512, 16), (2048, 16), (8192, 4)];
@@ -92,7 +92,7 @@ impl Etcd {
     async fn start() -> Self {
         let (founding, directory) = (found(), TempDir::new().unwrap());
         let members = (0..REPLICAS).map(|id| spawn(&founding, id, &directory)).collect();
-        let leader = tokio::time::timeout(PATIENCE, leader(&founding)).await;
+        let leader = tokio::time::timeout(TIMEOUT, leader(&founding)).await;
         Self {
             leader: leader.expect("etcd elects a leader"),
             _members: members,

@@ -20,7 +20,7 @@ async fn bond(market: &Market, parties: u32) -> Vec<Identity> {
     allow_all_files();
     let client = market.servers[0].client();
     let numbers = stream::iter(FIRST_PARTY..FIRST_PARTY + parties);
-    let bond = async |number| market.booth.party(client, number).await.identity().clone();
+    let bond = async |number| market.test_market.party(client, number).await.identity().clone();
     numbers.map(bond).buffered(256).collect().await
 }
 
@@ -59,14 +59,16 @@ pub async fn too_many(replicas: &Replicas, market: &Arc<Market>, parties: u32) {
     println!("the first three quarters leave; the rest are served after {:.1?}", left.elapsed());
 }
 
-/// Each opens streams of pulses at the leader, as fast as they are answered.
+/// Each opens streams of heartbeats at the leader, as fast as they are answered.
 pub async fn hogs(replicas: &Replicas, market: &Arc<Market>, parties: u32) {
     let leader = replicas.leader().await as u64;
     observe(replicas, market, "calm").await;
     for party in bond(market, parties).await {
         let judge = replicas.founding.cluster.as_party(&party).dial(leader).await.unwrap();
         for judge in std::iter::repeat_n(judge, CALLS_PER_HOG) {
-            tokio::spawn(async move { while judge.pulses(Pace::Quick).next().await.is_some() {} });
+            tokio::spawn(
+                async move { while judge.heartbeats(Pace::Quick).next().await.is_some() {} },
+            );
         }
     }
     observe(replicas, market, "flooded").await;

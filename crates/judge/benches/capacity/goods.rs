@@ -1,5 +1,5 @@
 //! Claims that cost the store what real ones would: many users, tokens that do not compress, and
-//! the lengths of `workloads/market.json`.
+//! the lengths of `testing/workloads/market.json`.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use tollgate_protocol::{Identity, Receipt, Sampling, Task, Token};
 use tollgate_vm::tokens_root;
 
 use crate::Market;
-use crate::booth::{VOCABULARY, identity};
+use crate::test_market::{VOCABULARY, identity};
 
 const USERS: u32 = 30_000;
 /// Clear of the servers' and the watchers' numbers.
@@ -34,7 +34,9 @@ pub struct Sale {
 impl Goods {
     pub async fn fund(market: &Market) -> Self {
         let users = Vec::from_iter((FIRST_USER..FIRST_USER + USERS).map(identity));
-        stream::iter(&users).for_each_concurrent(2000, |user| market.booth.fund(user.key())).await;
+        stream::iter(&users)
+            .for_each_concurrent(2000, |user| market.test_market.fund(user.key()))
+            .await;
         Self { seed: u64::from_le_bytes(tollgate_wire::random()), users }
     }
 
@@ -62,7 +64,7 @@ impl Goods {
         let Sale { nonce, user, task, prompt, output } = sale;
         let server = &market.servers[*nonce as usize % market.servers.len()];
         let (user, nonce) = (&self.users[*user], self.seed ^ nonce);
-        let claim = market.booth.claim_of(user, server.key(), nonce, task, output);
+        let claim = market.test_market.claim_of(user, server.key(), nonce, task, output);
         let ready = Instant::now();
         (server.claim(&claim, prompt, output).await.unwrap().body, ready.elapsed())
     }

@@ -22,8 +22,6 @@
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
 mod backlog;
-#[path = "../../tests/judge/booth.rs"]
-mod booth;
 mod crowd;
 mod etcd;
 mod excess;
@@ -33,6 +31,8 @@ mod pending;
 mod refusals;
 mod replicas;
 mod storm;
+#[path = "../../tests/judge/test_market.rs"]
+mod test_market;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -45,8 +45,8 @@ use rustix::process::Signal;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 
-use crate::booth::{Booth, OUTPUT, PROMPT};
 use crate::replicas::Replicas;
+use crate::test_market::{OUTPUT, PROMPT, TestMarket};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -93,27 +93,28 @@ fn main() {
 }
 
 struct Market {
-    booth: Booth,
+    test_market: TestMarket,
     servers: Vec<Party>,
     nonces: AtomicU64,
 }
 
 impl Market {
     async fn open(replicas: &Replicas) -> Arc<Self> {
-        let connect = |n| Client::connect_as(&replicas.founding.cluster, &booth::identity(n));
+        let connect = |n| Client::connect_as(&replicas.founding.cluster, &test_market::identity(n));
         let clients = Vec::from_iter((0..8).map(connect));
-        let booth = Booth::open(&clients[0], &replicas.founding.operator).await;
-        let servers =
-            (0..SERVERS).zip(clients.iter().cycle()).map(|(n, client)| booth.party(client, n));
+        let test_market = TestMarket::open(&clients[0], &replicas.founding.operator).await;
+        let servers = (0..SERVERS)
+            .zip(clients.iter().cycle())
+            .map(|(n, client)| test_market.party(client, n));
         let servers = futures::future::join_all(servers).await;
-        Arc::new(Self { booth, servers, nonces: AtomicU64::new(0) })
+        Arc::new(Self { test_market, servers, nonces: AtomicU64::new(0) })
     }
 
     /// Files one claim, as the next server in turn, and gives the time to its receipt.
     async fn sell(self: Arc<Self>) -> Duration {
         let nonce = self.nonces.fetch_add(1, Ordering::Relaxed);
         let server = &self.servers[nonce as usize % self.servers.len()];
-        let claim = self.booth.claim(server.key(), nonce);
+        let claim = self.test_market.claim(server.key(), nonce);
         let ready = Instant::now();
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
         ready.elapsed()

@@ -10,12 +10,12 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Listener, Party};
-use tollgate_protocol::{Act, AnswerNo, AnswerRef, Answers, By, Refusal, Status, encode};
+use tollgate_protocol::{AnswerNo, AnswerRef, Answers, By, Refusal, Status, Transaction, encode};
 use tollgate_wire::REPLICAS;
 
-use crate::booth::{Booth, OUTPUT, PROMPT};
 use crate::replicas::Replicas;
 use crate::storm::Ear;
+use crate::test_market::{OUTPUT, PROMPT, TestMarket};
 use crate::{Market, SERVERS, etcd};
 
 const WATCHERS: usize = 50;
@@ -38,10 +38,13 @@ pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
     let picks = picks(&replicas, market, &tables).await;
     let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
     let games = games(&replicas, market, &tables).await;
-    read_back(&tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
+    read_back(&tables, Status::Overturned(By::Step), 1, market.test_market.path.len() as u8 - 1)
+        .await;
     drop(replicas);
 
-    let game: Vec<_> = game(&market.booth, AnswerNo(0)).map(|act| encode(&act).len()).collect();
+    let game: Vec<_> = game(&market.test_market, AnswerNo(0))
+        .map(|transaction| encode(&transaction).len())
+        .collect();
     let pick = encode(&pick(AnswerNo(0), 0)).len();
     for (what, sizes, moves) in [("picks", &[pick][..], picks), ("whole games", &game, games)] {
         let bytes = sizes.iter().sum::<usize>() / sizes.len();
@@ -62,7 +65,8 @@ pub async fn whole_games(replicas: &mut Replicas, market: &Market, count: u64) {
     println!("playing {count} games");
     println!("whole games: {:.0} moves a second", games(replicas, market, &tables).await);
     restart_follower(replicas, &tables[0]).await;
-    read_back(&tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
+    read_back(&tables, Status::Overturned(By::Step), 1, market.test_market.path.len() as u8 - 1)
+        .await;
 }
 
 /// Kills a follower, and says how long it takes to answer again.
@@ -80,18 +84,19 @@ async fn restart_follower(replicas: &mut Replicas, table: &Table) {
 /// play, on a tenth of the answers at a time.
 pub async fn followed_games(replicas: &mut Replicas, market: &Market, count: u64) {
     let tables = seat(market, &watchers(replicas, market).await, 0..count).await;
-    let (booth, before) = (&market.booth, replicas.cpu());
-    let openings = tables.iter().map(|table| script(booth, table, &table.answers, 2)).collect();
+    let (test_market, before) = (&market.test_market, replicas.cpu());
+    let openings =
+        tables.iter().map(|table| script(test_market, table, &table.answers, 2)).collect();
     let follow = |own: &Table| {
         let others = tables.iter().filter(|table| table.watcher.key() != own.watcher.key());
         let mut answers = Vec::from_iter(others.flat_map(|table| table.answers.clone()));
         answers.sort();
-        let challenge = |answers| Act::ChallengeMany { answers, refunds: false };
+        let challenge = |answers| Transaction::ChallengeMany { answers, refunds: false };
         vec![(own.watcher.clone(), Answers::pack(answers).into_iter().map(challenge).collect())]
     };
     let finish = |table: &Table| {
         let lots = table.answers.chunks(table.answers.len().div_ceil(10));
-        lots.flat_map(|lot| script(booth, table, lot, usize::MAX).split_off(2)).collect()
+        lots.flat_map(|lot| script(test_market, table, lot, usize::MAX).split_off(2)).collect()
     };
     let stages = [
         ("opened", openings),
@@ -112,17 +117,18 @@ pub async fn followed_games(replicas: &mut Replicas, market: &Market, count: u64
 }
 
 async fn watchers(replicas: &Replicas, market: &Market) -> Vec<Party> {
-    let connect = |n| Client::connect_as(&replicas.founding.cluster, &crate::booth::identity(n));
+    let connect =
+        |n| Client::connect_as(&replicas.founding.cluster, &crate::test_market::identity(n));
     let clients = Vec::from_iter((SERVERS..).take(8).map(connect));
     let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
-    join_all(watchers.map(|(n, client)| market.booth.party(client, n))).await
+    join_all(watchers.map(|(n, client)| market.test_market.party(client, n))).await
 }
 
 /// Sells an answer for each of `nonces`, in equal shares.
 async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>) -> Vec<Table> {
     let table = async |(index, (server, watcher)): (u64, (&Party, &Party))| {
         let sell = async |nonce| {
-            let claim = market.booth.claim(server.key(), nonce);
+            let claim = market.test_market.claim(server.key(), nonce);
             server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
         };
         let share = stream::iter((nonces.start + index..nonces.end).step_by(WATCHERS));
@@ -132,35 +138,38 @@ async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>)
     join_all((0..).zip(market.servers.iter().zip(watchers)).map(table)).await
 }
 
-fn pick(answer: AnswerNo, round: u8) -> Act {
-    Act::Pick { answer, round, segment: 0 }
+fn pick(answer: AnswerNo, round: u8) -> Transaction {
+    Transaction::Pick { answer, round, segment: 0 }
 }
 
-/// Every act of one game, in order.
-fn game(booth: &Booth, answer: AnswerNo) -> impl Iterator<Item = Act> {
-    let rounds = (0..).zip(&booth.path).filter(|(_, interval)| interval.lone_step().is_none());
+/// Every transaction of one game, in order.
+fn game(test_market: &TestMarket, answer: AnswerNo) -> impl Iterator<Item = Transaction> {
     let rounds =
-        rounds.flat_map(move |(round, &at)| [booth.dissection(answer, at), pick(answer, round)]);
-    [Act::challenge(answer)].into_iter().chain(rounds).chain([booth.proof(answer)])
+        (0..).zip(&test_market.path).filter(|(_, interval)| interval.lone_step().is_none());
+    let rounds = rounds
+        .flat_map(move |(round, &at)| [test_market.dissection(answer, at), pick(answer, round)]);
+    [Transaction::challenge(answer)].into_iter().chain(rounds).chain([test_market.proof(answer)])
 }
 
 /// The cheapest moves: picks that follow another game to intervals that are dissected already.
 async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
-    let rounds = market.booth.path.len() as u8 - 1;
-    let up_to_the_proof =
-        |table: &Table| script(&market.booth, table, &table.answers, 2 * usize::from(rounds) + 1);
+    let rounds = market.test_market.path.len() as u8 - 1;
+    let up_to_the_proof = |table: &Table| {
+        script(&market.test_market, table, &table.answers, 2 * usize::from(rounds) + 1)
+    };
     perform(tables.iter().map(up_to_the_proof).collect()).await;
-    let follow = |acts: &dyn Fn(AnswerNo, u8) -> Act, rounds: u8| -> Vec<Script> {
+    let follow = |transactions: &dyn Fn(AnswerNo, u8) -> Transaction, rounds: u8| -> Vec<Script> {
         let script = |own: &Table| {
             let others = || tables.iter().filter(|it| it.watcher.key() != own.watcher.key());
             let answers = || others().flat_map(|table| &table.answers);
-            let turn =
-                |round| (own.watcher.clone(), answers().map(|&no| acts(no, round)).collect());
+            let turn = |round| {
+                (own.watcher.clone(), answers().map(|&no| transactions(no, round)).collect())
+            };
             (0..rounds).map(turn).collect()
         };
         tables.iter().map(script).collect()
     };
-    perform(follow(&|answer, _| Act::challenge(answer), 1)).await;
+    perform(follow(&|answer, _| Transaction::challenge(answer), 1)).await;
 
     let (scripts, before) = (follow(&pick, rounds), replicas.cpu());
     let rate = perform(scripts).await;
@@ -173,7 +182,7 @@ async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
 async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
     let script = |table: &Table| {
         let lots = table.answers.chunks(OPEN_PER_TABLE);
-        lots.flat_map(|answers| script(&market.booth, table, answers, usize::MAX)).collect()
+        lots.flat_map(|answers| script(&market.test_market, table, answers, usize::MAX)).collect()
     };
     let scripts = tables.iter().map(script).collect();
     let before = replicas.cpu();
@@ -182,35 +191,37 @@ async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
     rate
 }
 
-/// Turns that must follow one another. The acts of one turn may land in any order.
-type Script = Vec<(Party, Vec<Act>)>;
+/// Turns that must follow one another. The transactions of one turn may land in any order.
+type Script = Vec<(Party, Vec<Transaction>)>;
 
 /// The first `turns` of the games on `answers`.
-fn script(booth: &Booth, table: &Table, answers: &[AnswerNo], turns: usize) -> Script {
-    let mut games: Vec<_> = answers.iter().map(|&answer| game(booth, answer)).collect();
+fn script(test_market: &TestMarket, table: &Table, answers: &[AnswerNo], turns: usize) -> Script {
+    let mut games: Vec<_> = answers.iter().map(|&answer| game(test_market, answer)).collect();
     let turn = || {
-        let acts: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
-        let is_servers = matches!(acts.first()?, Act::Dissect { .. });
-        Some((if is_servers { &table.server } else { &table.watcher }.clone(), acts))
+        let transactions: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
+        let is_servers = matches!(transactions.first()?, Transaction::Dissect { .. });
+        Some((if is_servers { &table.server } else { &table.watcher }.clone(), transactions))
     };
     std::iter::from_fn(turn).take(turns).collect()
 }
 
-/// Runs scripts side by side, sees that the judge took every act, and gives the acts a second.
+/// Runs scripts side by side, sees that the judge took every transaction, and gives the
+/// transactions a second.
 async fn perform(scripts: Vec<Script>) -> f64 {
-    let acts: usize = scripts.iter().flatten().map(|(_, acts)| acts.len()).sum();
+    let transactions: usize =
+        scripts.iter().flatten().map(|(_, transactions)| transactions.len()).sum();
     let started = Instant::now();
     let perform = async |script: Script| {
         let (ear, mut heard) = mpsc::unbounded_channel();
         let ear: Arc<dyn Listener> = Arc::new(Ear(ear));
-        for (party, acts) in script {
-            let mut unheard = acts.len();
-            party.send(acts, &ear);
+        for (party, transactions) in script {
+            let mut unheard = transactions.len();
+            party.send(transactions, &ear);
             while unheard > 0 {
-                for (act, outcome) in heard.recv().await.unwrap() {
+                for (transaction, outcome) in heard.recv().await.unwrap() {
                     assert!(
                         matches!(outcome, Ok(_) | Err(Refusal::Repeated)),
-                        "{act:?}: {outcome:?}"
+                        "{transaction:?}: {outcome:?}"
                     );
                     unheard -= 1;
                 }
@@ -220,7 +231,7 @@ async fn perform(scripts: Vec<Script>) -> f64 {
     for performance in join_all(scripts.into_iter().map(|it| tokio::spawn(perform(it)))).await {
         performance.unwrap();
     }
-    acts as f64 / started.elapsed().as_secs_f64()
+    transactions as f64 / started.elapsed().as_secs_f64()
 }
 
 /// Asks the judge about every answer: each must have `games` games, at least `rounds` picks along.

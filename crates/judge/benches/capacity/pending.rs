@@ -18,16 +18,16 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Done, LogTime, LoggedBatch,
-    Manifest, Order, PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token,
+    AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Effect, LogTime, LoggedBatch, Manifest,
+    Order, PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token, Transaction,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, ReplicaSecrets};
 
 use crate::SERVERS;
-use crate::booth::{FORTUNE, VOCABULARY, counting_model};
 use crate::replicas::{found, on_cores_of};
+use crate::test_market::{FORTUNE, VOCABULARY, counting_model};
 
 /// Few accounts and large batches, so that a claim's cost is mostly the store's, which is what can grow.
 const USERS: u32 = 100;
@@ -115,19 +115,23 @@ fn server_of(no: u64) -> PartyKey {
 }
 
 /// A [`Solo`] checks no signatures.
-fn unsigned(signer: PartyKey, acts: Vec<Act>) -> Entry {
-    let batch =
-        LoggedBatch { body: Batch { acts }, secret_hash: [0; 16], signer, signature: [0; 64] };
-    Entry::Acts { batch, skipped: vec![] }
+fn unsigned(signer: PartyKey, transactions: Vec<Transaction>) -> Entry {
+    let batch = LoggedBatch {
+        body: Batch { transactions },
+        secret_hash: [0; 16],
+        signer,
+        signature: [0; 64],
+    };
+    Entry::Transactions { batch, skipped: vec![] }
 }
 
 impl Shop {
     async fn open(&self, solo: &mut Solo, operator: PartyKey) {
-        let issue = |number| Act::Issue { to: party(number), total: FORTUNE };
-        let register = Act::Register(Box::new(self.manifest.clone()));
-        let acts = (0..SERVERS + USERS).map(issue).chain([register]).collect();
-        let stake = |server| unsigned(party(server), vec![Act::Stake { total: FORTUNE }]);
-        let commands = [unsigned(operator, acts)].into_iter();
+        let issue = |number| Transaction::Issue { to: party(number), total: FORTUNE };
+        let register = Transaction::Register(Box::new(self.manifest.clone()));
+        let transactions = (0..SERVERS + USERS).map(issue).chain([register]).collect();
+        let stake = |server| unsigned(party(server), vec![Transaction::Stake { total: FORTUNE }]);
+        let commands = [unsigned(operator, transactions)].into_iter();
         let outcomes = solo.commit(commands.chain((0..SERVERS).map(stake)).collect()).await;
         assert!(outcomes.unwrap().iter().all(Result::is_ok));
     }
@@ -168,11 +172,12 @@ impl Shop {
         let (shop, mut next) = (self.clone(), answers.start);
         let make = move || {
             for first in answers.clone().step_by(CLAIMS_PER_ENTRY as usize) {
-                let acts = (first..answers.end.min(first + CLAIMS_PER_ENTRY)).flat_map(|no| {
-                    let (claim, prompt, output) = shop.claim(no);
-                    claim.pieces(&prompt, &output)
-                });
-                let batch = unsigned(server_of(first), acts.collect());
+                let transactions =
+                    (first..answers.end.min(first + CLAIMS_PER_ENTRY)).flat_map(|no| {
+                        let (claim, prompt, output) = shop.claim(no);
+                        claim.pieces(&prompt, &output)
+                    });
+                let batch = unsigned(server_of(first), transactions.collect());
                 entries.blocking_send(vec![batch]).unwrap();
             }
             used(ClockId::ThreadCPUTime)
@@ -180,7 +185,7 @@ impl Shop {
         let maker = on_cores_of(1, || thread::spawn(make));
         while let Some(entry) = made.recv().await {
             for outcome in solo.commit(entry).await.unwrap() {
-                if let Done::Claimed(receipt) = outcome.unwrap() {
+                if let Effect::Claimed(receipt) = outcome.unwrap() {
                     assert_eq!(receipt.answer, AnswerNo(next));
                     next += 1;
                 }

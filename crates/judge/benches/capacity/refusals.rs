@@ -6,18 +6,18 @@ use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tollgate_client::{Client, Listener};
-use tollgate_protocol::{Act, AnswerNo, Outcome};
+use tollgate_protocol::{AnswerNo, Outcome, Transaction};
 
 use crate::Market;
 use crate::replicas::Replicas;
 
-const ACTS_IN_FLIGHT: usize = 2048;
+const TRANSACTIONS_IN_FLIGHT: usize = 2048;
 const SPAN: Duration = Duration::from_secs(5);
 
-struct Room(Semaphore);
+struct MemoryBudget(Semaphore);
 
-impl Listener for Room {
-    fn hear(&self, answered: Vec<(Act, Outcome)>) {
+impl Listener for MemoryBudget {
+    fn hear(&self, answered: Vec<(Transaction, Outcome)>) {
         self.0.add_permits(answered.len());
     }
 }
@@ -25,13 +25,14 @@ impl Listener for Room {
 pub async fn run(replicas: &Replicas, market: &Arc<Market>, parties: usize) {
     for party in 0..parties.min(market.servers.len()) {
         let market = market.clone();
-        let room = Arc::new(Room(Semaphore::new(ACTS_IN_FLIGHT)));
+        let room = Arc::new(MemoryBudget(Semaphore::new(TRANSACTIONS_IN_FLIGHT)));
         let listener: Arc<dyn Listener> = room.clone();
-        let pick = Act::Pick { answer: AnswerNo(0), round: 0, segment: 0 };
+        let pick = Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 };
         tokio::spawn(async move {
             loop {
-                room.0.acquire_many(ACTS_IN_FLIGHT as u32 / 4).await.unwrap().forget();
-                market.servers[party].send(vec![pick.clone(); ACTS_IN_FLIGHT / 4], &listener);
+                room.0.acquire_many(TRANSACTIONS_IN_FLIGHT as u32 / 4).await.unwrap().forget();
+                market.servers[party]
+                    .send(vec![pick.clone(); TRANSACTIONS_IN_FLIGHT / 4], &listener);
             }
         });
     }

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_judge::{Config, Daemon, Listeners, Setup};
-use tollgate_protocol::{Settings, Terms};
+use tollgate_protocol::{Economics, GameParams};
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaSecrets};
 
 const CORES: usize = 2;
@@ -54,7 +54,7 @@ pub fn found() -> Founding {
     let mut port = || free.find(|address| TcpListener::bind(address).is_ok()).unwrap();
     let addresses =
         (0..REPLICAS).map(|_| Addresses { parties: port(), peers: port(), http: port() });
-    tollgate_wire::found(addresses.collect(), Settings::default(), Terms::default()).unwrap()
+    tollgate_wire::found(addresses.collect(), GameParams::default(), Economics::default()).unwrap()
 }
 
 pub struct Replicas {

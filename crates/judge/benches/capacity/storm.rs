@@ -9,27 +9,27 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Feed, Listener, News, Party};
-use tollgate_protocol::{Act, AnswerNo, Event, Outcome, Refusal, Topics};
+use tollgate_protocol::{AnswerNo, Event, Outcome, Refusal, Topics, Transaction};
 
-use crate::booth::{OUTPUT, PROMPT};
 use crate::replicas::Replicas;
+use crate::test_market::{OUTPUT, PROMPT};
 use crate::{Market, SERVERS, Times};
 
 const WATCHERS: u32 = 50;
 
-pub struct Ear(pub mpsc::UnboundedSender<Vec<(Act, Outcome)>>);
+pub struct Ear(pub mpsc::UnboundedSender<Vec<(Transaction, Outcome)>>);
 
 impl Listener for Ear {
-    fn hear(&self, answered: Vec<(Act, Outcome)>) {
+    fn hear(&self, answered: Vec<(Transaction, Outcome)>) {
         let _ = self.0.send(answered);
     }
 }
 
 pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
     let join = async |number: u32, topics: &dyn Fn(&Party) -> Topics| {
-        let owner = crate::booth::identity(SERVERS + number);
+        let owner = crate::test_market::identity(SERVERS + number);
         let client = Client::connect_as(&replicas.founding.cluster, &owner);
-        let party = market.booth.party(&client, SERVERS + number).await;
+        let party = market.test_market.party(&client, SERVERS + number).await;
         let mut feed = client.feed(topics(&party));
         feed.next().await;
         (party, feed)
@@ -37,7 +37,7 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
     let (server, demands) =
         join(WATCHERS, &|me| Topics { servers: [me.key()].into(), ..Topics::default() }).await;
     let sell = async |nonce| {
-        let claim = market.booth.claim(server.key(), u64::MAX - nonce);
+        let claim = market.test_market.claim(server.key(), u64::MAX - nonce);
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
     };
     stream::iter(0..answers).for_each_concurrent(256, sell).await;
@@ -51,7 +51,7 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
         tokio::spawn(prosecute(market.clone(), party, feed, finished.clone()))
     });
     let (verdicts, receipts) = market.beside(230, join_all(games)).await;
-    let rounds = market.booth.path.len() as u64 - 1;
+    let rounds = market.test_market.path.len() as u64 - 1;
     let verdicts = Times::new(verdicts.into_iter().flat_map(Result::unwrap).collect());
     println!(
         "{} dissections and {} picks",
@@ -72,7 +72,7 @@ async fn defend(market: Arc<Market>, server: Party, mut feed: Feed) {
     loop {
         let dissections = events(feed.next().await).into_iter().filter_map(|event| match event {
             Event::Demanded { answer, interval, .. } => {
-                Some(market.booth.dissection(answer, interval))
+                Some(market.test_market.dissection(answer, interval))
             }
             _ => None,
         });
@@ -89,11 +89,11 @@ struct Game {
 }
 
 impl Game {
-    fn next_pick(&mut self, answer: AnswerNo) -> Option<Act> {
+    fn next_pick(&mut self, answer: AnswerNo) -> Option<Transaction> {
         let round = self.picked;
         let is_due = round < self.dissected && round < self.arrived;
         self.picked += u8::from(is_due);
-        is_due.then_some(Act::Pick { answer, round, segment: 0 })
+        is_due.then_some(Transaction::Pick { answer, round, segment: 0 })
     }
 }
 
@@ -109,7 +109,7 @@ async fn prosecute(
     let ear: Arc<dyn Listener> = Arc::new(Ear(ear));
     let (mut games, mut verdicts) = (vec![Game::default(); answers as usize], vec![]);
     let started = Instant::now();
-    party.send((0..answers).map(|no| Act::challenge(AnswerNo(no))), &ear);
+    party.send((0..answers).map(|no| Transaction::challenge(AnswerNo(no))), &ear);
     while verdicts.len() < games.len() {
         let mut moves = vec![];
         tokio::select! {
@@ -121,17 +121,17 @@ async fn prosecute(
                     verdicts.push(started.elapsed());
                 }
             },
-            Some(answered) = heard.recv() => for (act, outcome) in answered {
-                if matches!(act, Act::Prove { .. }) {
+            Some(answered) = heard.recv() => for (transaction, outcome) in answered {
+                if matches!(transaction, Transaction::Prove { .. }) {
                     continue;
                 }
                 assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
-                let answer = act.answer().unwrap();
+                let answer = transaction.answer().unwrap();
                 let game = &mut games[answer.0 as usize];
                 game.arrived += 1;
-                let is_last = usize::from(game.arrived) == market.booth.path.len()
+                let is_last = usize::from(game.arrived) == market.test_market.path.len()
                     && finished[answer.0 as usize].fetch_add(1, Ordering::Relaxed) == WATCHERS - 1;
-                moves.extend(game.next_pick(answer).or(is_last.then(|| market.booth.proof(answer))));
+                moves.extend(game.next_pick(answer).or(is_last.then(|| market.test_market.proof(answer))));
             },
         }
         party.send(moves, &ear);

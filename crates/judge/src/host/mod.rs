@@ -5,6 +5,7 @@
 
 mod cpu;
 mod disk;
+pub(crate) mod os;
 
 use std::io;
 use std::sync::Arc;

@@ -15,7 +15,7 @@ use tollgate_wire::Cursor;
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
 use crate::Position;
-use crate::feed::KEPT_MILESTONES;
+use crate::api::feed::KEPT_MILESTONES;
 use crate::host::{LogDisk, LogEntry, Row, TableNo};
 
 /// A head closes each such period of log time.
@@ -212,7 +212,7 @@ impl KeptHead {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Act, AnswerNo, Credits, Done, PartyKey, Refusal};
+    use tollgate_protocol::{AnswerNo, Credits, Effect, PartyKey, Refusal, Transaction};
     use tollgate_rules::MemoryStore;
 
     use super::*;
@@ -222,7 +222,7 @@ mod tests {
     fn issue(rules: &mut Rules<MemoryStore>, account: u16, total: u64) {
         let mut to = PartyKey([1; 32]);
         to.0[..2].copy_from_slice(&account.to_le_bytes());
-        rules.act(OPERATOR, &Act::Issue { to, total: Credits(total) }).unwrap();
+        rules.transact(OPERATOR, &Transaction::Issue { to, total: Credits(total) }).unwrap();
     }
 
     /// The third head of a judge with three pages of accounts, of which `favoured` has a credit more.
@@ -258,7 +258,7 @@ mod tests {
 
     #[test]
     fn another_outcome_event_or_balance_changes_the_hash_of_the_results_and_not_that_of_the_log() {
-        let accepted = [vec![Ok(Done::Accepted)]];
+        let accepted = [vec![Ok(Effect::Accepted)]];
         let cleared = Event::Cleared { answer: AnswerNo(0), server: OPERATOR };
         for account in [0, 1500, 2998] {
             let honest = head(account, (&accepted, &[]));

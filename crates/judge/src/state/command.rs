@@ -20,8 +20,8 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// More than a full batch and a place for each of its acts. Decoding stops there, since a
-    /// command can take many times its length in memory.
+    /// More than a full batch and a place for each of its transactions. Decoding stops there, since
+    /// a command can take many times its length in memory.
     const MAX_BYTES: usize = 2 * Batch::MAX_SIGNED_BYTES;
 
     /// The commands in `bytes`, up to the first that is none.

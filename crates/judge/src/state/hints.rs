@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
-use tollgate_protocol::{Act, AnswerNo, By, Event, PartyKey, Refusal, Status};
+use tollgate_protocol::{AnswerNo, By, Event, PartyKey, Refusal, Status, Transaction};
 
 /// Answers are numbered in order, so the ones that a storm is about rarely share a slot.
 const SLOTS: usize = 1 << 18;
@@ -16,7 +16,8 @@ const WAYS: [By; 3] = [By::Step, By::Timeout, By::Contradiction];
 pub struct Hints {
     /// An overturned answer's number, above two bits for its place in [`WAYS`]. All ones if empty.
     overturned: Box<[AtomicU64]>,
-    /// Every bonded party, since only its own act bonds one; and some that have lost their stake since.
+    /// Every bonded party, since only its own transaction bonds one; and some that have lost their
+    /// stake since.
     bonded: RwLock<BTreeSet<PartyKey>>,
     /// Every party that has an account. None is ever closed.
     holders: RwLock<BTreeSet<PartyKey>>,
@@ -30,10 +31,10 @@ impl Default for Hints {
 }
 
 impl Hints {
-    /// The refusal that `act` would get now and ever after, if one is known. Most of a storm's last
-    /// moves arrive after the verdict.
-    pub fn moot(&self, act: &Act) -> Option<Refusal> {
-        let answer = act.answer()?;
+    /// The refusal that `transaction` would get now and ever after, if one is known. Most of a
+    /// storm's last moves arrive after the verdict.
+    pub fn moot(&self, transaction: &Transaction) -> Option<Refusal> {
+        let answer = transaction.answer()?;
         let held = self.slot(answer).load(Ordering::Acquire);
         let by = WAYS.get(held as usize & 3).filter(|_| held >> 2 == answer.0)?;
         Some(Refusal::Settled(Status::Overturned(*by)))
@@ -92,7 +93,7 @@ mod tests {
         let (hints, status) = (Hints::default(), Status::Overturned(By::Timeout));
         let (id, server) = (AnswerId([0; 32]), PartyKey([0; 32]));
         hints.note_event(&Event::Settled { answer: AnswerNo(7), id, server, status });
-        let moot = |no| hints.moot(&Act::challenge(AnswerNo(no)));
+        let moot = |no| hints.moot(&Transaction::challenge(AnswerNo(no)));
         assert_eq!(moot(7), Some(Refusal::Settled(status)));
         for other in [0, 7 + SLOTS as u64, 7 + (1 << 62), u64::MAX >> 2, u64::MAX] {
             assert_eq!(moot(other), None);

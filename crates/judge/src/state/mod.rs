@@ -23,8 +23,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    Act, AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, Total,
-    encoded_len,
+    AnswerNo, Effect, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, Total,
+    Transaction, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
@@ -42,25 +42,25 @@ use self::hints::Hints;
 pub(crate) use self::replay::{Change, with_changes};
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
-use crate::feed::Feed;
+use crate::api::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{Export, LogEntry, Pool};
-use crate::meters::Meters;
+use crate::metrics::Metrics;
 use crate::timing::{self, Stopwatch};
 use crate::{Config, Host, Position};
 
 /// How many tables the rules have.
 pub const TABLES: usize = Table::ALL.len();
 
-/// What became of each act in a command.
-pub(crate) type Effects = Vec<Result<Done, Refusal>>;
+/// What became of each transaction in a command.
+pub(crate) type Effects = Vec<Result<Effect, Refusal>>;
 
 /// How far the state has come.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Progress {
     pub applied: Position,
     pub now: LogTime,
-    pub has_chores: bool,
+    pub has_deferred: bool,
     /// See [`Rules::awaits_draw`].
     pub awaits_draw: Option<AnswerNo>,
 }
@@ -88,7 +88,7 @@ pub(crate) struct Machine {
     pub hints: Hints,
     pub feed: Feed,
     pub genesis: Genesis,
-    pub meters: Arc<Meters>,
+    pub meters: Arc<Metrics>,
     host: Host,
     halt: Halt,
 }
@@ -341,26 +341,30 @@ impl Machine {
                 *time += stopwatch.total();
                 vec![]
             }
-            Entry::Acts { batch, skipped } => {
+            Entry::Transactions { batch, skipped } => {
                 let signer = &batch.signer;
                 let runs = || batch.body.without(skipped);
                 let largest_bytes = runs().flatten().map(encoded_len).max().unwrap_or(0);
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
-                self.meters.acts.add(runs().flatten().map(|act| act.checks() as u64).sum());
-                let mut effects = Vec::with_capacity(batch.body.acts.len());
+                self.meters
+                    .transactions
+                    .add(runs().flatten().map(|transaction| transaction.checks() as u64).sum());
+                let mut effects = Vec::with_capacity(batch.body.transactions.len());
                 let mut stopwatch = self.stopwatch("an act");
-                for acts in runs().flat_map(|acts| acts.chunks(PREFETCHED_CHECKS)) {
-                    rules.prefetch(acts);
-                    for act in acts {
-                        stopwatch.subject = timing::subject(act);
-                        effects.push(rules.act_observed(*signer, act, &mut stopwatch));
+                for transactions in
+                    runs().flat_map(|transactions| transactions.chunks(PREFETCHED_CHECKS))
+                {
+                    rules.prefetch(transactions);
+                    for transaction in transactions {
+                        stopwatch.subject = timing::subject(transaction);
+                        effects.push(rules.transact_observed(*signer, transaction, &mut stopwatch));
                     }
                 }
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
-                for act in runs().flatten() {
-                    if let Act::Issue { to, .. } | Act::Raise { total: Total::Issued(to), .. } =
-                        *act
+                for transaction in runs().flatten() {
+                    if let Transaction::Issue { to, .. }
+                    | Transaction::Raise { total: Total::Issued(to), .. } = *transaction
                         && rules.has_account(to)
                     {
                         self.hints.note_account(to);
@@ -368,7 +372,9 @@ impl Machine {
                 }
                 // The least stake may have changed.
                 if *signer == self.genesis.operator
-                    && runs().flatten().any(|act| matches!(act, Act::Amend { .. }))
+                    && runs()
+                        .flatten()
+                        .any(|transaction| matches!(transaction, Transaction::Amend { .. }))
                 {
                     self.hints.reset_bonds(rules.bonded_parties());
                 }
@@ -394,7 +400,7 @@ impl Progress {
         Self {
             applied,
             now: rules.now(),
-            has_chores: rules.has_chores(),
+            has_deferred: rules.has_deferred(),
             awaits_draw: rules.awaits_draw(),
         }
     }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::laps::Laps;
 use crate::host::Cpu;
-use crate::meters::Meters;
+use crate::metrics::Metrics;
 
 /// The control is owed one part in this many of the time in checks.
 const OWED_PARTS: u32 = 8;
@@ -28,7 +28,7 @@ const MOST_WAITING: Duration = Duration::from_millis(100);
 const ROUNDS: u32 = 5000;
 
 struct Debt {
-    meters: Arc<Meters>,
+    meters: Arc<Metrics>,
     /// Running totals: of what is to be run, and of what has been.
     owed: Duration,
     run: Duration,
@@ -42,7 +42,7 @@ thread_local! {
 }
 
 /// The calling thread has spent `time` on checks.
-pub(super) fn owe(meters: &Arc<Meters>, time: Duration) {
+pub(super) fn owe(meters: &Arc<Metrics>, time: Duration) {
     DEBT.with_borrow_mut(|debt| {
         let debt = debt.get_or_insert_with(|| Debt {
             meters: meters.clone(),

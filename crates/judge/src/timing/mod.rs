@@ -19,12 +19,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use tollgate_meter::{LIMIT_NS, Meter};
-use tollgate_protocol::Act;
+use tollgate_protocol::Transaction;
 use tollgate_rules::Observer;
 
 use self::laps::Laps;
 use crate::host::Cpu;
-use crate::meters::{CheckId, Meters};
+use crate::metrics::{CheckId, Metrics};
 
 thread_local! {
     static DISK_READS: Cell<DiskReads> = Cell::default();
@@ -68,29 +68,31 @@ pub fn read_disk<T>(read: impl FnOnce() -> T) -> T {
     rows
 }
 
-/// What to call a check of `act` by the rules.
-pub fn subject(act: &Act) -> &'static str {
-    match act {
-        Act::Claim(_) => "a piece of a claim",
-        Act::Challenge { .. } | Act::ChallengeMany { .. } | Act::Resume { .. } => "a challenge",
-        Act::Dissect { .. } => "a dissection",
-        Act::Pick { .. } => "a pick",
-        Act::Prove { .. } => "a step proof",
-        Act::Contradict(_) => "a contradiction",
-        Act::Stake { .. }
-        | Act::Unstake { .. }
-        | Act::Raise { .. }
-        | Act::Declare { .. }
-        | Act::Offer { .. }
-        | Act::Confine { .. }
-        | Act::NameStandby { .. } => "a change to an account",
-        Act::Pass { .. } => "a pass",
-        Act::Seat { .. } => "a change of seat",
-        Act::Issue { .. }
-        | Act::Register(_)
-        | Act::Amend { .. }
-        | Act::Permit { .. }
-        | Act::Prune { .. } => "an act of the operator's",
+/// What to call a check of `transaction` by the rules.
+pub fn subject(transaction: &Transaction) -> &'static str {
+    match transaction {
+        Transaction::Claim(_) => "a piece of a claim",
+        Transaction::Challenge { .. }
+        | Transaction::ChallengeMany { .. }
+        | Transaction::Resume { .. } => "a challenge",
+        Transaction::Dissect { .. } => "a dissection",
+        Transaction::Pick { .. } => "a pick",
+        Transaction::Prove { .. } => "a step proof",
+        Transaction::Contradict(_) => "a contradiction",
+        Transaction::Stake { .. }
+        | Transaction::Unstake { .. }
+        | Transaction::Raise { .. }
+        | Transaction::Declare { .. }
+        | Transaction::Offer { .. }
+        | Transaction::Confine { .. }
+        | Transaction::NameStandby { .. } => "a change to an account",
+        Transaction::Pass { .. } => "a pass",
+        Transaction::Seat { .. } => "a change of seat",
+        Transaction::Issue { .. }
+        | Transaction::Register(_)
+        | Transaction::Amend { .. }
+        | Transaction::Permit { .. }
+        | Transaction::Prune { .. } => "an act of the operator's",
     }
 }
 
@@ -98,7 +100,7 @@ pub fn subject(act: &Act) -> &'static str {
 pub struct Stopwatch<'a> {
     /// What is being checked, for the log.
     pub subject: &'static str,
-    meters: &'a Arc<Meters>,
+    meters: &'a Arc<Metrics>,
     laps: Laps<'a>,
     work: Meter,
     /// This thread's totals when the check began.
@@ -108,7 +110,7 @@ pub struct Stopwatch<'a> {
 }
 
 impl<'a> Stopwatch<'a> {
-    pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Meters>, subject: &'static str) -> Self {
+    pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Metrics>, subject: &'static str) -> Self {
         Self {
             subject,
             meters,

@@ -117,7 +117,7 @@ impl Cpu for Ticking {
 
 #[tokio::test(start_paused = true)]
 async fn the_control_gets_an_eighth_of_a_busy_threads_checks_and_all_of_a_quiet_ones() {
-    let (cpu, meters) = (Ticking::default(), Arc::<Meters>::default());
+    let (cpu, meters) = (Ticking::default(), Arc::<Metrics>::default());
     let run_ms = |is_idle| {
         control::run(&cpu, || is_idle);
         meters.control.summary().total_us / 1000

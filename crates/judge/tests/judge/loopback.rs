@@ -12,17 +12,17 @@ use tokio::net::{TcpListener, TcpStream};
 use tollgate_client::{Client, Party};
 use tollgate_judge::{Daemon, Listeners, LocalJudge, Peers, Setup, Stopped};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Batch, ClusterId, Event, Query, Receipt, Refusal, Reply, Settings,
-    Terms, Topics, encode,
+    AnswerNo, AnswerRef, Batch, ClusterId, Economics, Event, GameParams, Query, Receipt, Refusal,
+    Reply, Topics, Transaction, encode,
 };
 use tollgate_wire::{Addresses, Dial, Directory, Judge, ReplicaId};
 
-use crate::booth::{Booth, OUTPUT, PROMPT};
+use crate::test_market::{OUTPUT, PROMPT, TestMarket};
 
 struct Bench {
     judge: LocalJudge,
     client: Client,
-    booth: Booth,
+    test_market: TestMarket,
     server: Party,
     _directory: TempDir,
 }
@@ -30,18 +30,18 @@ struct Bench {
 impl Bench {
     async fn new() -> Self {
         let (directory, settings, terms) =
-            (TempDir::new().unwrap(), Settings::default(), Terms::default());
+            (TempDir::new().unwrap(), GameParams::default(), Economics::default());
         let judge =
             LocalJudge::start_with_retention(directory.path(), settings, terms, 1 << 20).unwrap();
         judge.ready().await;
         let client = Client::connect(judge.cluster());
-        let booth = Booth::open(&client, judge.operator()).await;
-        let server = booth.party(&client, 1).await;
-        Self { judge, client, booth, server, _directory: directory }
+        let test_market = TestMarket::open(&client, judge.operator()).await;
+        let server = test_market.party(&client, 1).await;
+        Self { judge, client, test_market, server, _directory: directory }
     }
 
     async fn sell(&self, nonce: u64) -> Receipt {
-        let claim = self.booth.claim(self.server.key(), nonce);
+        let claim = self.test_market.claim(self.server.key(), nonce);
         self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body
     }
 
@@ -94,20 +94,21 @@ async fn no_replica_denies_a_claim_that_another_has_acknowledged() {
 async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let bench = Bench::new().await;
     let (server, cluster) = (bench.server.identity(), bench.client.cluster());
-    let acts = bench.booth.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
-    let signed =
-        |cluster, acts: &[Act]| encode(&server.sign_batch(cluster, Batch { acts: acts.to_vec() }));
+    let transactions = bench.test_market.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
+    let signed = |cluster, transactions: &[Transaction]| {
+        encode(&server.sign_batch(cluster, Batch { transactions: transactions.to_vec() }))
+    };
     let refusal = async |bytes: Vec<u8>| bench.client.submit(bytes).await.unwrap_err();
     assert!(matches!(refusal(vec![]).await, Refusal::Malformed(_)));
     assert!(matches!(refusal(vec![0xff; 4000]).await, Refusal::Malformed(_)));
     assert!(matches!(refusal(signed(cluster, &[])).await, Refusal::Malformed(_)));
     assert_eq!(refusal(vec![0; Batch::MAX_SIGNED_BYTES + 1]).await, Refusal::Oversized);
-    assert_eq!(refusal(signed(ClusterId([0; 32]), &acts)).await, Refusal::BadSignature);
+    assert_eq!(refusal(signed(ClusterId([0; 32]), &transactions)).await, Refusal::BadSignature);
 
-    let forged = bench.booth.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
-    let unknown = Act::challenge(AnswerNo(u64::MAX));
+    let forged = bench.test_market.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
+    let unknown = Transaction::challenge(AnswerNo(u64::MAX));
     let outcomes =
-        bench.client.submit(signed(cluster, &[forged, acts, vec![unknown]].concat())).await;
+        bench.client.submit(signed(cluster, &[forged, transactions, vec![unknown]].concat())).await;
     assert!(matches!(
         outcomes.unwrap()[..],
         [Err(Refusal::Malformed(_)), Ok(_), Err(Refusal::UnknownAnswer)]
@@ -127,10 +128,10 @@ async fn a_feed_resumes_on_any_replica_with_nothing_missed_or_repeated() {
     let reading = async {
         let (mut cursor, mut answers) = (start.cursor, vec![]);
         for id in (0..5).cycle() {
-            let bulletin = follow(id, Some(cursor)).await;
-            assert!(!bulletin.gap && bulletin.cursor > cursor);
-            cursor = bulletin.cursor;
-            answers.extend(bulletin.events.iter().map(|event| match event {
+            let event_batch = follow(id, Some(cursor)).await;
+            assert!(!event_batch.gap && event_batch.cursor > cursor);
+            cursor = event_batch.cursor;
+            answers.extend(event_batch.events.iter().map(|event| match event {
                 Event::Claimed(transcript) => transcript.answer.0,
                 other => panic!("{other:?} was not asked for"),
             }));
@@ -207,8 +208,8 @@ async fn nothing_of_another_cluster_is_accepted() {
 #[tokio::test]
 async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     let mut bench = Bench::new().await;
-    let (receipt, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
-    watcher.act(Act::challenge(receipt.answer)).await.unwrap();
+    let (receipt, watcher) = (bench.sell(0).await, bench.test_market.party(&bench.client, 2).await);
+    watcher.transact(Transaction::challenge(receipt.answer)).await.unwrap();
     let path = format!("/v1/answers/{}", receipt.id);
     let answer: Value = serde_json::from_str(&bench.get(0, &path).await.1).unwrap();
     assert_eq!(

@@ -1,7 +1,7 @@
 //! Five replicas: on real files and sockets, and in memory on a paused clock.
 
-mod booth;
 mod layers;
 mod loopback;
 mod memory;
 mod paused;
+mod test_market;

@@ -8,14 +8,14 @@ use axum::{Extension, Router};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
-use tollgate_listener::{CONNECTION_BYTES, Owner, Tab, http};
+use tollgate_listener::{CONNECTION_BYTES, Owner, Usage, http};
 use tollgate_protocol::PartyKey;
 
 use crate::{ROOM_BYTES, eventually, listen, until_hung_up};
 
 async fn start() -> SocketAddr {
     let (listener, address) = listen().await;
-    let identify = async |Extension(tab): Extension<Tab>| {
+    let identify = async |Extension(tab): Extension<Usage>| {
         tab.identify(Owner::Party(PartyKey([1; 32])));
     };
     let router = Router::new()

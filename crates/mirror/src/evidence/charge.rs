@@ -47,7 +47,7 @@ pub enum Kind {
     Fork,
     /// The same, where the operator has restored the judge from a backup in between.
     Restore,
-    /// The log holds an act that its party did not sign, or that fails another check.
+    /// The log holds a transaction that its party did not sign, or that fails another check.
     ForgedEntry,
     /// An outcome, an event or the ledger is not what the rules make of the log.
     WrongResult,

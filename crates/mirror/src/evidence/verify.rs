@@ -5,7 +5,7 @@
 
 use std::io::{self, Read};
 
-use tollgate_judge::{CheckedEntry, Learner, LocalHost};
+use tollgate_judge::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head};
 use tollgate_rules::FORMAT;
 
@@ -32,15 +32,15 @@ pub async fn verify<R: Read>(
         Charge::Fork { .. } | Charge::ForkFromSnapshot { .. } => true,
         Charge::Forgery { .. } => has_forgery(genesis, &mut file)?,
         Charge::Results { heads, .. } => {
-            let learner = replay(genesis, &charge, &mut file, scratch).await?;
-            heads.iter().all(|it| learner.head(it.body.number) != Some(it.body))
+            let log_replayer = replay(genesis, &charge, &mut file, scratch).await?;
+            heads.iter().all(|it| log_replayer.head(it.body.number) != Some(it.body))
         }
         Charge::Rows { base, snapshots } => {
-            let learner = replay(genesis, &charge, &mut file, scratch).await?;
+            let log_replayer = replay(genesis, &charge, &mut file, scratch).await?;
             let index = snapshots[0].body.head.index;
             let own = match base.first().filter(|base| base.body.head.index == index) {
                 Some(base) => Some(base.body),
-                None => learner.finished_snapshot(index).await,
+                None => log_replayer.finished_snapshot(index).await,
             };
             own.is_some_and(|own| snapshots.iter().all(|it| it.body != own))
         }
@@ -81,16 +81,16 @@ async fn replay(
     charge: &Charge,
     file: &mut dyn Read,
     scratch: LocalHost,
-) -> Result<Learner, Rejection> {
-    let learner = Learner::open(genesis.clone(), scratch.clone(), None).await?;
+) -> Result<LogReplayer, Rejection> {
+    let log_replayer = LogReplayer::open(genesis.clone(), scratch.clone(), None).await?;
     if let Some(base) = charge.base().and_then(<[_]>::first) {
-        learner.install(base::stage(file, &*scratch.state)?, base.body.head).await?;
+        log_replayer.install(base::stage(file, &*scratch.state)?, base.body.head).await?;
     }
     while let Some(records) = frames::read_records(file)? {
         let entries = records.into_iter().map(|record| CheckedEntry::new(genesis, record));
         let entries = entries.collect::<Result<_, _>>();
         let unfit = |_| Rejection::Unsound("it holds a forged entry, which is not its charge");
-        learner.apply(entries.map_err(unfit)?).await?;
+        log_replayer.apply(entries.map_err(unfit)?).await?;
     }
-    Ok(learner)
+    Ok(log_replayer)
 }

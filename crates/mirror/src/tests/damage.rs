@@ -389,7 +389,7 @@ async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
     }
 }
 
-/// X13. The replicas keep their connections, as at a vouch, and so only their pulses tell.
+/// X13. The replicas keep their connections, as at a vouch, and so only their heartbeats tell.
 #[tokio::test]
 async fn nor_does_one_that_is_behind_its_upstream_at_a_vouch() {
     let (lost, judge) = salvaged().await;
@@ -722,7 +722,7 @@ async fn random_damage_stops_a_mirror_or_does_no_harm_and_never_makes_it_accuse(
         let Ok(mirror) = mirror else { continue };
         let status = mirror.until(|it| it.stopped || it.verified == judge.last_index()).await;
         assert_eq!((status.deviation, status.stopped), (None, false), "{what}");
-        let own = mirror.mirror.parts.learner.finished_snapshot(signed.head.index).await;
+        let own = mirror.mirror.parts.log_replayer.finished_snapshot(signed.head.index).await;
         assert_eq!(own, Some(signed), "{what}");
         mirror.kill().await;
     }
@@ -794,7 +794,7 @@ async fn random_damage_to_any_file_of_a_mirror_that_began_from_a_snapshot_makes_
         assert_eq!((deviation, stopped), (None, false), "{what}");
         *outcomes.entry((kind, if has_failed { "failed" } else { "unharmed" })).or_default() += 1;
         if !has_failed {
-            let own = mirror.mirror.parts.learner.finished_snapshot(signed.head.index).await;
+            let own = mirror.mirror.parts.log_replayer.finished_snapshot(signed.head.index).await;
             assert_eq!(own, Some(signed), "{what}");
             mirror.kill().await;
         }

@@ -69,7 +69,7 @@ async fn two_honest_replicas_are_not_blamed_for_the_other_three() {
 }
 
 #[tokio::test]
-async fn a_forged_act_is_never_run_and_its_evidence_needs_no_state() {
+async fn a_forged_transaction_is_never_run_and_its_evidence_needs_no_state() {
     let (mut judge, mirror) = followed().await;
     let verified = judge.last_index();
     judge.second_as(forged_issue(100), [issue(100), issue(100)]).await;
@@ -77,7 +77,7 @@ async fn a_forged_act_is_never_run_and_its_evidence_needs_no_state() {
     assert_eq!((finding.kind, finding.at_fault), (Kind::ForgedEntry, set(0..5)));
     assert!(file.len() < 2000);
     mirror.until(|status| status.stopped).await;
-    assert_eq!(mirror.mirror.parts.learner.applied(), verified);
+    assert_eq!(mirror.mirror.parts.log_replayer.applied(), verified);
 }
 
 #[tokio::test]

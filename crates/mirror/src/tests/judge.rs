@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tempfile::TempDir;
 use tokio::sync::watch;
-use tollgate_judge::{CheckedEntry, Learner, LocalHost};
+use tollgate_judge::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::*;
 use tollgate_rules::{Entry, FORMAT};
 use tollgate_wire::{Record, *};
@@ -28,10 +28,10 @@ pub fn sign<T: Signable>(replica: usize, body: T) -> Signed<T> {
 }
 
 fn issue_signed_by(signer: u8, to: u8, total: u64) -> Vec<u8> {
-    let acts = vec![Act::Issue { to: key(to).key(), total: Credits(total) }];
-    let batch = key(signer).sign_batch(CLUSTER, Batch { acts }).for_the_log();
+    let transactions = vec![Transaction::Issue { to: key(to).key(), total: Credits(total) }];
+    let batch = key(signer).sign_batch(CLUSTER, Batch { transactions }).for_the_log();
     let batch = LoggedBatch { signer: key(OPERATOR).key(), ..batch };
-    encode(&(RULES, Entry::Acts { batch, skipped: vec![] }))
+    encode(&(RULES, Entry::Transactions { batch, skipped: vec![] }))
 }
 
 /// Commands of about this size that change nothing.
@@ -55,12 +55,15 @@ pub fn party(no: u32) -> PartyKey {
 }
 
 pub fn issue_to_each(parties: Range<u32>) -> Vec<u8> {
-    let acts = Vec::from_iter(parties.map(|no| Act::Issue { to: party(no), total: Credits(1) }));
-    let command = |acts: &[Act]| {
-        let batch = key(OPERATOR).sign_batch(CLUSTER, Batch { acts: acts.to_vec() }).for_the_log();
-        encode(&(RULES, Entry::Acts { batch, skipped: vec![] }))
+    let transactions =
+        Vec::from_iter(parties.map(|no| Transaction::Issue { to: party(no), total: Credits(1) }));
+    let command = |transactions: &[Transaction]| {
+        let batch = key(OPERATOR)
+            .sign_batch(CLUSTER, Batch { transactions: transactions.to_vec() })
+            .for_the_log();
+        encode(&(RULES, Entry::Transactions { batch, skipped: vec![] }))
     };
-    acts.chunks(50).flat_map(command).collect()
+    transactions.chunks(50).flat_map(command).collect()
 }
 
 /// It names the operator, and a replica has signed it.
@@ -83,22 +86,23 @@ pub struct Script {
     pub garbling: Range<usize>,
     /// These do not answer.
     pub down: Range<usize>,
-    /// These serve no part of the log, and say so before their first pulse.
+    /// These serve no part of the log, and say so before their first heartbeat.
     pub rejoining: Range<usize>,
     /// Streams end when this changes.
     pub boots: u64,
-    /// The term that a replica's pulses name, if it sends any. It sends one for each change of this.
+    /// The term that a replica's heartbeats name, if it sends any. It sends one for each change of
+    /// this.
     pub pulsed_term: Option<u64>,
     /// The leader that they name.
     pub leader: Option<ReplicaId>,
     /// The history that they tell.
     pub history: Option<History>,
-    /// These replicas' pulses name the next epoch.
+    /// These replicas' heartbeats name the next epoch.
     pub boasting: Range<usize>,
 }
 
 struct Machine {
-    learner: Learner,
+    log_replayer: LogReplayer,
     _files: (Box<dyn Send + Sync>, TempDir),
 }
 
@@ -118,14 +122,14 @@ impl Scripted {
             cluster: CLUSTER,
             operator: key(OPERATOR).key(),
             replicas: std::array::from_fn(|replica| key(replica as u8).key()),
-            settings: Settings::default(),
-            terms: Terms::default(),
+            settings: GameParams::default(),
+            terms: Economics::default(),
         };
         let machine = async || {
             let data = tempfile::tempdir().unwrap();
             let (host, threads) = LocalHost::open(data.path()).unwrap();
-            let learner = Learner::open(genesis.clone(), host, None).await.unwrap();
-            Machine { learner, _files: (Box::new(parking_lot::Mutex::new(threads)), data) }
+            let log_replayer = LogReplayer::open(genesis.clone(), host, None).await.unwrap();
+            Machine { log_replayer, _files: (Box::new(parking_lot::Mutex::new(threads)), data) }
         };
         let (machines, log) =
             ([machine().await, machine().await], Head::first(&genesis, FORMAT).log);
@@ -150,8 +154,8 @@ impl Scripted {
     }
 
     pub fn last_head(&self) -> Head {
-        let learner = &self.machines[0].learner;
-        learner.head(learner.latest_head()).unwrap()
+        let log_replayer = &self.machines[0].log_replayer;
+        log_replayer.head(log_replayer.latest_head()).unwrap()
     }
 
     pub fn edit(&self, change: impl FnOnce(&mut Script)) {
@@ -174,10 +178,10 @@ impl Scripted {
 
     /// The deviants sign other rows.
     pub async fn snapshot(&mut self) -> Snapshot {
-        let rows = self.machines[0].learner.next_snapshot();
+        let rows = self.machines[0].log_replayer.next_snapshot();
         self.commit(vec![HASH_STATE], [vec![HASH_STATE], vec![HASH_STATE]]).await;
         let (head, (_, export)) = (self.sign_head(), rows.await.unwrap());
-        let snapshot = self.machines[0].learner.finished_snapshot(head.index).await.unwrap();
+        let snapshot = self.machines[0].log_replayer.finished_snapshot(head.index).await.unwrap();
         self.edit(|script| {
             script.snapshot = Some((snapshot, export.rows.map(Result::unwrap).collect()));
             for (replica, signed) in script.signed.iter_mut().enumerate() {
@@ -193,16 +197,16 @@ impl Scripted {
         let record = |commands: Vec<u8>| Record { term, index, commands: commands.into() };
         for (machine, commands) in self.machines.iter().zip(run) {
             let entry = CheckedEntry::new(&self.genesis, record(commands)).unwrap();
-            machine.learner.apply(vec![entry]).await.unwrap();
+            machine.log_replayer.apply(vec![entry]).await.unwrap();
         }
         self.log = Head::link(FORMAT, self.log, term, index, &logged);
         self.edit(|script| script.records.push(record(logged)));
     }
 
     fn sign_head(&self) -> Head {
-        let heads = self.machines.each_ref().map(|Machine { learner, .. }| Head {
+        let heads = self.machines.each_ref().map(|Machine { log_replayer, .. }| Head {
             log: self.log,
-            ..learner.head(learner.latest_head()).unwrap()
+            ..log_replayer.head(log_replayer.latest_head()).unwrap()
         });
         self.edit(|script| {
             for (replica, signed) in script.signed.iter_mut().enumerate() {
@@ -288,7 +292,7 @@ impl Judge for Replica {
         }
     }
 
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         let no = self.no;
         let next = move |(mut script, last): (watch::Receiver<Script>, Option<u64>)| async move {
             if script.borrow().rejoining.contains(&no) {
@@ -299,8 +303,8 @@ impl Judge for Replica {
             let Script { pulsed_term, leader, history, .. } = *found;
             let term = pulsed_term? + TERMS_PER_EPOCH * u64::from(found.boasting.contains(&no));
             drop(found);
-            let pulse = Pulse { term, leader, now: <_>::default(), lag_ms: 0, history };
-            Some((pulse, (script, pulsed_term)))
+            let heartbeat = Heartbeat { term, leader, now: <_>::default(), lag_ms: 0, history };
+            Some((heartbeat, (script, pulsed_term)))
         };
         stream::unfold((self.script.subscribe(), None), next).boxed()
     }
@@ -313,7 +317,7 @@ impl Judge for Replica {
         unreachable!("a mirror believes no reply")
     }
 
-    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         unreachable!("a mirror makes its own feed")
     }
 }

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, Pace, Pulse, Row, Submission,
+    Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Row, Submission,
     Unavailable,
 };
 
@@ -76,7 +76,7 @@ impl Judge for Staller {
         }
     }
 
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         stream::pending().boxed()
     }
 
@@ -88,7 +88,7 @@ impl Judge for Staller {
         self.replica.query(query)
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.replica.feed(after, topics)
     }
 }

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use bytemuck::cast_slice;
 use proptest::prelude::*;
-use tollgate_catalog::Catalog;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Tree, leaf_at, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::spec::steering::{Settings, Steering};
 use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape, Weights};
+use tollgate_model_import::Catalog;
 use tollgate_vm::{
     MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, Task, describe_step,
 };

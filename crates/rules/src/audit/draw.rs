@@ -19,10 +19,10 @@ use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
 use super::{Commission, List, Stage};
 use crate::answer::Answer;
 use crate::clock::Debt;
-use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::effort::Effort;
 use crate::ledger::AccountNo;
+use crate::state::State;
 use crate::tick::Budget;
 use crate::{Observer, Rules, Store};
 
@@ -50,16 +50,16 @@ impl<S: Store> Rules<S> {
     ) {
         // These go first, or a seat that one new audit swamps again would never get to them.
         Budget::for_draw().finish(Budget::ROW, observer, |_, observer| {
-            self.court.next_waiting().is_some_and(|no| self.assign(no, None, entropy, observer))
+            self.state.next_waiting().is_some_and(|no| self.assign(no, None, entropy, observer))
         });
         Budget::for_draw().finish(1, observer, |budget, observer| {
-            let first = self.court.head.undrawn.first_entry().filter(|first| *first.key() < before);
+            let first = self.state.head.undrawn.first_entry().filter(|first| *first.key() < before);
             let Some((no, Undrawn { commission, .. })) = first.map(|first| first.remove_entry())
             else {
                 return false;
             };
             charge(Unit::Step, 1);
-            if commission.is_ordered || entropy.draws(no, self.court.head.terms.audit_share_ppm) {
+            if commission.is_ordered || entropy.draws(no, self.state.head.terms.audit_share_ppm) {
                 budget.spend(Budget::ROW);
                 return self.assign(no, Some(commission), entropy, observer);
             }
@@ -70,8 +70,8 @@ impl<S: Store> Rules<S> {
 
     /// If a [`draw`](Self::draw) has anything to do, the number of the next claim.
     pub fn awaits_draw(&self) -> Option<AnswerNo> {
-        let is_due = !self.court.head.undrawn.is_empty() || self.court.next_waiting().is_some();
-        is_due.then_some(AnswerNo(self.court.head.counts.claimed))
+        let is_due = !self.state.head.undrawn.is_empty() || self.state.next_waiting().is_some();
+        is_due.then_some(AnswerNo(self.state.head.counts.claimed))
     }
 
     /// Gives the audit of answer `no` to a seat. It is a new audit if it comes with its `commission`.
@@ -82,17 +82,17 @@ impl<S: Store> Rules<S> {
         entropy: Entropy,
         observer: &mut impl Observer,
     ) -> bool {
-        let assigned = self.change(no, observer, |pager, court, dispute| {
+        let assigned = self.change(no, observer, |pager, state, dispute| {
             pager
-                .run(court, dispute, |court, dispute| court.assign(dispute, commission, entropy))?;
-            court.attend(dispute, &mut Budget::for_act(dispute), pager);
+                .run(state, dispute, |state, dispute| state.assign(dispute, commission, entropy))?;
+            state.attend(dispute, &mut Budget::for_transaction(dispute), pager);
             Ok(())
         });
         assigned.is_ok()
     }
 }
 
-impl Court {
+impl State {
     /// The first deferred audit that some seat has yet to try, or else the oldest audit that waits and
     /// could be given a seat.
     fn next_waiting(&self) -> Option<AnswerNo> {

@@ -31,8 +31,8 @@ use self::seat::List;
 pub(crate) use self::seat::{Auditor, Rosters, TenureNo};
 use crate::answer::Answer;
 use crate::clock::Debt;
-use crate::court::{Court, ModelNo};
 use crate::ledger::AccountNo;
+use crate::state::{ModelNo, State};
 
 /// An audit that is past its wait looks again after this fraction of it.
 const LOOKS_A_WAIT: u64 = 100;
@@ -82,7 +82,7 @@ enum Stage {
 
 /// What an audit needs done because time has passed, or because its seat is gone.
 #[derive(Clone, Copy)]
-pub(crate) enum AuditChore {
+pub(crate) enum AuditDeferredWork {
     /// Have it drawn again.
     Requeue,
     /// Take the seat of an auditor that has missed its deadline.
@@ -187,9 +187,9 @@ impl Audit {
     }
 }
 
-impl Court {
+impl State {
     /// The party that holds the open audit of `answer`. One whose seat is gone does not, even before
-    /// a chore has taken the audit from it.
+    /// a deferred step has taken the audit from it.
     pub fn auditor_of(&self, answer: &Answer) -> Option<AccountNo> {
         let audit = answer.audit.as_ref()?;
         let tenure = audit.tenure()?;
@@ -291,27 +291,27 @@ impl Court {
         finder
     }
 
-    pub fn audit_chore(&self, answer: &Answer) -> Option<AuditChore> {
+    pub fn audit_deferred_work(&self, answer: &Answer) -> Option<AuditDeferredWork> {
         let audit = answer.audit.as_ref()?;
         let now = self.head.now;
         match audit.stage {
             Stage::Waiting | Stage::Deferred(_) => (now >= audit.lapses_at
                 && self.rosters.first(List::Taken, answer.model, audit.turn()).is_none())
-            .then_some(AuditChore::Lapse),
+            .then_some(AuditDeferredWork::Lapse),
             Stage::Owed { .. } | Stage::Challenged { .. } if self.auditor_of(answer).is_none() => {
-                Some(AuditChore::Requeue)
+                Some(AuditDeferredWork::Requeue)
             }
-            Stage::Owed { debt, .. } => (now > debt.deadline).then_some(AuditChore::Miss),
+            Stage::Owed { debt, .. } => (now > debt.deadline).then_some(AuditDeferredWork::Miss),
             Stage::Challenged { .. } | Stage::Passed | Stage::Failed | Stage::Unaudited => None,
         }
     }
 
-    /// When the audit of `answer` may next have a chore.
+    /// When the audit of `answer` may next have a deferred step.
     pub fn audit_alarm(&self, answer: &Answer) -> Option<LogTime> {
         let audit = answer.audit.as_ref()?;
         let now = self.head.now;
         match audit.stage {
-            _ if self.audit_chore(answer).is_some() => Some(now),
+            _ if self.audit_deferred_work(answer).is_some() => Some(now),
             // One that is past its time has a seat to go to, and a draw is about to take it there.
             Stage::Waiting | Stage::Deferred(_) => Some(audit.lapses_at.max(now.after(1))),
             Stage::Owed { debt, .. } => Some(debt.deadline.after(1)),
@@ -319,16 +319,20 @@ impl Court {
         }
     }
 
-    pub fn do_audit_chore(&mut self, answer: &mut Answer, chore: AuditChore) {
-        match chore {
-            AuditChore::Requeue => self.advance_audit(answer, Stage::Waiting),
-            AuditChore::Miss => {
+    pub fn do_audit_deferred_work(
+        &mut self,
+        answer: &mut Answer,
+        deferred_work: AuditDeferredWork,
+    ) {
+        match deferred_work {
+            AuditDeferredWork::Requeue => self.advance_audit(answer, Stage::Waiting),
+            AuditDeferredWork::Miss => {
                 let auditor = self.auditor_of(answer).expect("only an auditor misses an audit");
                 let (debt, _) = self.audit_owed_by(answer, auditor).expect("it was owed");
                 self.spend_allowance(auditor, debt);
                 self.forfeit_seat(auditor, answer, Credits::ZERO);
             }
-            AuditChore::Lapse => self.give_audit_up(answer),
+            AuditDeferredWork::Lapse => self.give_audit_up(answer),
         }
     }
 

@@ -19,9 +19,9 @@ use tollgate_protocol::{
 };
 
 use crate::answer::Answer;
-use crate::court::{Court, ModelNo};
 use crate::ledger::{AccountNo, Ledger};
 use crate::quote::seat_bond;
+use crate::state::{ModelNo, State};
 
 /// Tells one holding of a seat from all others, also by the same party.
 #[derive(
@@ -33,7 +33,7 @@ pub(crate) struct TenureNo(u64);
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Auditor {
     pub permit: Option<Permit>,
-    /// A seat that has ended stays, so that a replayed act cannot take it again.
+    /// A seat that has ended stays, so that a replayed transaction cannot take it again.
     seats: BTreeMap<ModelNo, Seat>,
 }
 
@@ -158,7 +158,7 @@ impl Rosters {
     }
 }
 
-impl Court {
+impl State {
     pub fn take_or_leave_seat(
         &mut self,
         signer: Option<AccountNo>,

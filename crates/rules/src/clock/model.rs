@@ -4,7 +4,7 @@
 //! opponent chooses when moves come to be owed and how large they are, when idle threads take up other
 //! work, when the party crashes, and when it is cut off. There is no response window to hide an error.
 //!
-//! A server's moves may be on two answers, each with its own [`Slack`].
+//! A server's moves may be on two answers, each with its own [`AnswerAllowance`].
 
 use stateright::{Checker, Model, Property};
 
@@ -78,7 +78,7 @@ struct Scope {
 struct World {
     now: LogTime,
     clock: Clock,
-    answers: [Slack; 2],
+    answers: [AnswerAllowance; 2],
     /// In the order in which they were counted.
     owed: Vec<Move>,
     moves_left: u8,
@@ -109,11 +109,11 @@ fn work(steps: u64) -> Work {
     Work(steps * STEP_MS * 1000)
 }
 
-fn settings() -> Settings {
-    Settings {
+fn settings() -> GameParams {
+    GameParams {
         response_window_ms: 0,
         allowance_ms: ALLOWANCE_STEPS * STEP_MS,
-        ..Settings::default()
+        ..GameParams::default()
     }
 }
 

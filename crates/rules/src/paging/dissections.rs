@@ -1,4 +1,4 @@
-//! The server's roots at the spots of one dispute, which are kept until its answer is settled.
+//! The server's roots at the subgames of one dispute, which are kept until its answer is settled.
 //!
 //! Most disputes are over before the next save. So the latest few wait here, and usually never
 //! become rows. One that does become a row shares its memory with that row.
@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_meter::prepaid;
-use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Refusal, Root};
+use tollgate_protocol::{AnswerNo, MAX_TRANSACTION_BYTES, Refusal, Root};
 
 use super::Resident;
+use super::paged_list::Weight;
 use super::prefetch::prefetch;
-use super::records::spot_key;
-use super::roll::Weight;
+use super::records::subgame_key;
 use super::store::{Store, Table, charge_cached_row, charge_row};
-use crate::spot::SpotNo;
+use crate::subgame::SubgameNo;
 
 /// As many as the longest game has at the usual arity.
 const MOST_HELD: usize = 12;
@@ -27,7 +27,7 @@ pub(crate) struct Dissections {
 }
 
 struct Dissection {
-    spot: SpotNo,
+    subgame: SubgameNo,
     is_saved: bool,
     roots: Arc<[Root]>,
 }
@@ -61,29 +61,31 @@ impl Dissections {
         &mut self,
         rows: &mut Resident,
         no: AnswerNo,
-        spot: SpotNo,
+        subgame: SubgameNo,
         roots: Arc<[Root]>,
     ) {
-        charge_cached_row(MAX_ACT_BYTES);
+        charge_cached_row(MAX_TRANSACTION_BYTES);
         if self.held.len() == MOST_HELD
             && let oldest @ Dissection { is_saved: false, .. } = self.take(0)
         {
-            prepaid(|| rows.put(Table::Dissections, &spot_key(no, oldest.spot), oldest.row()));
+            prepaid(|| {
+                rows.put(Table::Dissections, &subgame_key(no, oldest.subgame), oldest.row())
+            });
         }
-        self.push(Dissection { spot, is_saved: false, roots });
+        self.push(Dissection { subgame, is_saved: false, roots });
     }
 
-    /// The roots at a spot that has been dissected.
+    /// The roots at a subgame that has been dissected.
     pub(super) fn get(
         &self,
         rows: &Resident,
         no: AnswerNo,
-        spot: SpotNo,
+        subgame: SubgameNo,
     ) -> Result<Arc<[Root]>, Refusal> {
-        let roots: Arc<[Root]> = match self.place(spot) {
+        let roots: Arc<[Root]> = match self.place(subgame) {
             Some(place) => self.held[place].roots.clone(),
             None => {
-                let row = prepaid(|| rows.get_kept(Table::Dissections, &spot_key(no, spot)))?;
+                let row = prepaid(|| rows.get_kept(Table::Dissections, &subgame_key(no, subgame)))?;
                 bytemuck::cast_slice(&row).into()
             }
         };
@@ -91,10 +93,10 @@ impl Dissections {
         Ok(roots)
     }
 
-    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, spot: SpotNo) {
+    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, subgame: SubgameNo) {
         charge_row(0);
-        if self.place(spot).is_none_or(|place| self.take(place).is_saved) {
-            prepaid(|| rows.delete(Table::Dissections, &spot_key(no, spot)));
+        if self.place(subgame).is_none_or(|place| self.take(place).is_saved) {
+            prepaid(|| rows.delete(Table::Dissections, &subgame_key(no, subgame)));
         }
     }
 
@@ -103,7 +105,7 @@ impl Dissections {
         let Self { mut held, .. } = std::mem::take(self);
         for dissection in held.iter().filter(|dissection| !dissection.is_saved) {
             charge_row(0);
-            store.put(Table::Dissections, &spot_key(no, dissection.spot), dissection.row());
+            store.put(Table::Dissections, &subgame_key(no, dissection.subgame), dissection.row());
         }
         if let Some(newest) = held.pop() {
             self.push(Dissection { is_saved: true, ..newest });
@@ -121,8 +123,8 @@ impl Dissections {
         }
     }
 
-    fn place(&self, spot: SpotNo) -> Option<usize> {
-        self.held.iter().rposition(|dissection| dissection.spot == spot)
+    fn place(&self, subgame: SubgameNo) -> Option<usize> {
+        self.held.iter().rposition(|dissection| dissection.subgame == subgame)
     }
 
     fn push(&mut self, dissection: Dissection) {
@@ -147,8 +149,8 @@ mod tests {
 
     fn posted(count: usize, rows: &mut Resident) -> Dissections {
         let mut dissections = Dissections::default();
-        for spot in (0..count as u32).map(SpotNo) {
-            dissections.post(rows, NO, spot, [Root::from([1; 32]); ROOTS].into());
+        for subgame in (0..count as u32).map(SubgameNo) {
+            dissections.post(rows, NO, subgame, [Root::from([1; 32]); ROOTS].into());
         }
         dissections
     }
@@ -168,7 +170,7 @@ mod tests {
         assert_eq!((bytes(&dissections), rows.changes()), ((MOST_HELD * one, MOST_HELD * one), 2));
         dissections.save(&mut MemoryStore::default(), NO);
         assert_eq!(bytes(&dissections), (one, 0));
-        dissections.remove(&mut rows, NO, SpotNo(MOST_HELD as u32 + 1));
+        dissections.remove(&mut rows, NO, SubgameNo(MOST_HELD as u32 + 1));
         assert_eq!((bytes(&dissections), rows.changes()), ((0, 0), 3));
     }
 }

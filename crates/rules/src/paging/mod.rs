@@ -9,35 +9,35 @@
 //! and the attempt that gets through pays for all that it uses, as if it had been read.
 
 mod by_answer;
+mod dispute_cache;
 mod dissections;
+mod paged_list;
 mod prefetch;
 mod records;
 mod resident;
-mod roll;
 mod saving;
-mod shelf;
 mod store;
 
 use tollgate_meter::{Attempt, prepaid};
 use tollgate_protocol::{AnswerNo, Refusal};
 
+pub(crate) use self::dispute_cache::DisputeCache;
 pub(crate) use self::dissections::Dissections;
+pub(crate) use self::paged_list::{Item, PagedList};
 pub use self::prefetch::PREFETCHED_CHECKS;
 pub(crate) use self::resident::Resident;
-pub(crate) use self::roll::{Item, Roll};
 pub use self::saving::{FORMAT, GENESIS, check_genesis};
-pub(crate) use self::shelf::Shelf;
 pub use self::store::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 use crate::Rules;
-use crate::court::Court;
 use crate::dispute::Dispute;
+use crate::state::State;
 
 /// How a miss reaches the rules. It gets past the pager only on a replica whose disk has failed, which
 /// sends nothing more: see [`Store::has_failed`].
 const MISS: Refusal = Refusal::Busy { retry_after_ms: 0 };
 
-/// Is told of the phases of each check, in order to measure it. A check is an act, or one step of
-/// deferred work.
+/// Is told of the phases of each check, in order to measure it. A check is a transaction, or one
+/// step of deferred work.
 pub trait Observer {
     /// The store has just been read on behalf of the current check, which now starts from the top.
     fn loaded(&mut self);
@@ -53,7 +53,7 @@ impl Observer for () {
     fn checked(&mut self) {}
 }
 
-/// What a rule may work on beside the [`Court`]: a dispute, or nothing.
+/// What a rule may work on beside the [`State`]: a dispute, or nothing.
 pub(crate) trait Paged {
     /// Loads the page that was last missed, if one was. Says whether the disk gave it.
     fn load_missed(&self, store: &dyn Store) -> Option<bool>;
@@ -83,16 +83,16 @@ impl<S: Store, O: Observer> Pager<'_, S, O> {
     /// all that it needs before its first change, and must pass every refusal on.
     pub fn run<P: Paged, T>(
         &mut self,
-        court: &mut Court,
+        state: &mut State,
         subject: &mut P,
-        mut rule: impl FnMut(&mut Court, &mut P) -> Result<T, Refusal>,
+        mut rule: impl FnMut(&mut State, &mut P) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let before = (court.changes(), subject.changes());
+        let before = (state.changes(), subject.changes());
         let outcome = loop {
             let attempt = Attempt::start();
-            let outcome = rule(court, subject);
-            let Some(is_loaded) = load_missed(self.store, court, subject) else { break outcome };
-            let is_unchanged = before == (court.changes(), subject.changes());
+            let outcome = rule(state, subject);
+            let Some(is_loaded) = load_missed(self.store, state, subject) else { break outcome };
+            let is_unchanged = before == (state.changes(), subject.changes());
             assert!(is_unchanged && outcome.is_err(), "a check that misses a row changes nothing");
             self.observer.loaded();
             if !is_loaded {
@@ -100,7 +100,7 @@ impl<S: Store, O: Observer> Pager<'_, S, O> {
             }
             attempt.refund();
         };
-        court.rows.hand_over(self.store);
+        state.rows.hand_over(self.store);
         outcome
     }
 
@@ -110,8 +110,8 @@ impl<S: Store, O: Observer> Pager<'_, S, O> {
     }
 }
 
-fn load_missed(store: &impl Store, court: &Court, subject: &impl Paged) -> Option<bool> {
-    prepaid(|| court.rows.load_missed(store).or_else(|| subject.load_missed(store)))
+fn load_missed(store: &impl Store, state: &State, subject: &impl Paged) -> Option<bool> {
+    prepaid(|| state.rows.load_missed(store).or_else(|| subject.load_missed(store)))
 }
 
 impl<S: Store> Rules<S> {
@@ -119,10 +119,10 @@ impl<S: Store> Rules<S> {
     pub(crate) fn run<T>(
         &mut self,
         observer: &mut impl Observer,
-        mut rule: impl FnMut(&mut Court) -> Result<T, Refusal>,
+        mut rule: impl FnMut(&mut State) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         let mut pager = Pager { store: &mut self.store, observer };
-        pager.run(&mut self.court, &mut (), |court, ()| rule(court))
+        pager.run(&mut self.state, &mut (), |state, ()| rule(state))
     }
 
     /// Works on the dispute over answer `no`, which is empty if there has been no challenge or audit. It is
@@ -131,15 +131,15 @@ impl<S: Store> Rules<S> {
         &mut self,
         no: AnswerNo,
         observer: &mut O,
-        change: impl FnOnce(&mut Pager<S, O>, &mut Court, &mut Dispute) -> Result<T, Refusal>,
+        change: impl FnOnce(&mut Pager<S, O>, &mut State, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         let mut pager = Pager { store: &mut self.store, observer };
-        self.shelf.change(&mut pager, &mut self.court, no, change)
+        self.dispute_cache.change(&mut pager, &mut self.state, no, change)
     }
 
     /// Whether answer `no` has ever been challenged, or drawn for an audit.
     pub(crate) fn is_disputed(&self, no: AnswerNo, observer: &mut impl Observer) -> bool {
-        let is_disputed = self.shelf.read(&self.store, no, |_| ()).is_some();
+        let is_disputed = self.dispute_cache.read(&self.store, no, |_| ()).is_some();
         observer.loaded();
         is_disputed
     }
@@ -152,8 +152,8 @@ impl<S: Store> Rules<S> {
     ) -> Option<T> {
         loop {
             let found = read();
-            if load_missed(&self.store, &self.court, subject) != Some(true) {
-                self.court.rows.forget_loaded();
+            if load_missed(&self.store, &self.state, subject) != Some(true) {
+                self.state.rows.forget_loaded();
                 return found.ok();
             }
         }
@@ -178,24 +178,24 @@ mod tests {
 
     #[test]
     fn a_rule_that_changes_anything_before_it_misses_a_row_stops_the_replica() {
-        let changes: [fn(&mut Court, &mut Dispute); 5] = [
-            |court, _| court.ledger.issue(PartyKey([1; 32]), Credits(1)),
-            |court, _| court.rows.delete(Table::Proofs, b"key"),
-            |court, _| {
-                court.events.push(Event::Called { answer: AnswerNo(0), sequence: SequenceNo(0) })
+        let changes: [fn(&mut State, &mut Dispute); 5] = [
+            |state, _| state.ledger.issue(PartyKey([1; 32]), Credits(1)),
+            |state, _| state.rows.delete(Table::Proofs, b"key"),
+            |state, _| {
+                state.events.push(Event::Called { answer: AnswerNo(0), sequence: SequenceNo(0) })
             },
-            |court, _| _ = court.next_sequence(),
+            |state, _| _ = state.next_sequence(),
             |_, dispute| dispute.games.put(Game::following(AccountNo(0), 0, false)),
         ];
         for change in changes {
-            let Rules { mut store, mut court, .. } =
+            let Rules { mut store, mut state, .. } =
                 Rules::open(MemoryStore::default(), &blank()).unwrap();
             let mut pager = Pager { store: &mut store, observer: &mut () };
-            let rule = |court: &mut Court, dispute: &mut Dispute| {
-                change(court, dispute);
-                court.answer(AnswerNo(0)).map(drop)
+            let rule = |state: &mut State, dispute: &mut Dispute| {
+                change(state, dispute);
+                state.answer(AnswerNo(0)).map(drop)
             };
-            let run = || pager.run(&mut court, &mut Dispute::new(blank()), rule);
+            let run = || pager.run(&mut state, &mut Dispute::new(blank()), rule);
             let panic = catch_unwind(AssertUnwindSafe(run)).unwrap_err();
             assert_eq!(panic.downcast_ref(), Some(&"a check that misses a row changes nothing"));
         }

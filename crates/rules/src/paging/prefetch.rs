@@ -1,12 +1,12 @@
-//! Asking the processor for disputes before the acts that need them.
+//! Asking the processor for disputes before the transactions that need them.
 //!
-//! A storm's disputes do not fit its caches, and consecutive acts never share one. A move that asked
-//! for each part as it came to it would spend half of its time waiting for memory. So the parts of
-//! several disputes are asked for together, and the waits overlap. Nothing is read from the store, and
-//! nothing changes.
+//! A storm's disputes do not fit its caches, and consecutive transactions never share one. A move
+//! that asked for each part as it came to it would spend half of its time waiting for memory. So
+//! the parts of several disputes are asked for together, and the waits overlap. Nothing is read
+//! from the store, and nothing changes.
 
 use smallvec::SmallVec;
-use tollgate_protocol::{Act, AnswerNo};
+use tollgate_protocol::{AnswerNo, Transaction};
 
 use super::Store;
 use crate::Rules;
@@ -22,10 +22,10 @@ const MOST_BYTES: usize = 2560;
 #[derive(Clone, Copy)]
 enum Reach {
     Followers,
-    /// The game, and the newest spot with its dissection.
+    /// The game, and the newest subgame with its dissection.
     Newest,
-    /// The game, and the deadline of every spot.
-    Spots,
+    /// The game, and the deadline of every subgame.
+    Subgames,
     Everything,
 }
 
@@ -38,24 +38,24 @@ pub(super) fn prefetch<T>(items: &[T]) {
 }
 
 impl<S: Store> Rules<S> {
-    /// Makes `acts` quicker, if they are the next to be checked. See [`PREFETCHED_CHECKS`].
-    pub fn prefetch(&self, acts: &[Act]) {
-        self.prefetch_disputes(acts.iter().filter_map(|act| {
-            let reach = if matches!(act, Act::Pick { .. }) {
+    /// Makes `transactions` quicker, if they are the next to be checked. See [`PREFETCHED_CHECKS`].
+    pub fn prefetch(&self, transactions: &[Transaction]) {
+        self.prefetch_disputes(transactions.iter().filter_map(|transaction| {
+            let reach = if matches!(transaction, Transaction::Pick { .. }) {
                 Reach::Newest
-            } else if matches!(act, Act::Dissect { .. }) {
-                Reach::Spots
-            } else if matches!(act, Act::Prove { .. }) {
+            } else if matches!(transaction, Transaction::Dissect { .. }) {
+                Reach::Subgames
+            } else if matches!(transaction, Transaction::Prove { .. }) {
                 Reach::Everything
             } else {
                 Reach::Followers
             };
-            Some((act.answer()?, reach))
+            Some((transaction.answer()?, reach))
         }));
     }
 
-    /// The same within an act that challenges many answers, and has `done` so many. `ahead` has those
-    /// that are yet to be asked for.
+    /// The same within a transaction that challenges many answers, and has `done` so many. `ahead`
+    /// has those that are yet to be asked for.
     pub(crate) fn prefetch_challenges(
         &self,
         done: usize,
@@ -68,21 +68,21 @@ impl<S: Store> Rules<S> {
 
     /// Each pass follows the pointers that the pass before has asked for.
     fn prefetch_disputes(&self, checks: impl Iterator<Item = (AnswerNo, Reach)>) {
-        let held = checks.filter_map(|(no, reach)| Some((self.shelf.prefetch(no)?, reach)));
+        let held = checks.filter_map(|(no, reach)| Some((self.dispute_cache.prefetch(no)?, reach)));
         let held = SmallVec::<[_; PREFETCHED_CHECKS]>::from_iter(held);
         for &(dispute, reach) in &held {
-            let spots = dispute.spots.last_resident();
+            let subgames = dispute.subgames.last_resident();
             match reach {
                 Reach::Followers => prefetch(dispute.followers.as_slice()),
-                Reach::Newest => prefetch(&spots[spots.len().saturating_sub(1)..]),
-                Reach::Spots | Reach::Everything => prefetch(spots),
+                Reach::Newest => prefetch(&subgames[subgames.len().saturating_sub(1)..]),
+                Reach::Subgames | Reach::Everything => prefetch(subgames),
             }
             prefetch(dispute.games.last_resident());
             dispute.dissections.prefetch_list();
         }
         for &(dispute, reach) in &held {
             match reach {
-                Reach::Followers | Reach::Spots => {}
+                Reach::Followers | Reach::Subgames => {}
                 Reach::Newest => dispute.dissections.prefetch_newest(1),
                 Reach::Everything => dispute.dissections.prefetch_newest(usize::MAX),
             }

@@ -1,4 +1,5 @@
-//! What the rules keep beside their accounts, games and spots, and the row in which each thing lies.
+//! What the rules keep beside their accounts, games and subgames, and the row in which each thing
+//! lies.
 //!
 //! Whatever here returns a `Result` may miss.
 
@@ -10,25 +11,25 @@ use tollgate_protocol::{AnswerId, AnswerNo, Interval, Refusal, Root, encode};
 use super::store::decode;
 use super::{Item, Table};
 use crate::answer::{Answer, Tokens};
-use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::packed;
 use crate::retention::Expiry;
-use crate::spot::{Spot, SpotNo};
+use crate::state::State;
+use crate::subgame::{Subgame, SubgameNo};
 
 pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
     no.0.to_be_bytes()
 }
 
-/// The key of a spot's dissection or proof.
-pub(super) fn spot_key(answer: AnswerNo, spot: SpotNo) -> [u8; 12] {
+/// The key of a subgame's dissection or proof.
+pub(super) fn subgame_key(answer: AnswerNo, subgame: SubgameNo) -> [u8; 12] {
     let mut key = [0; 12];
     key[..8].copy_from_slice(&answer_key(answer));
-    key[8..].copy_from_slice(&spot.0.to_be_bytes());
+    key[8..].copy_from_slice(&subgame.0.to_be_bytes());
     key
 }
 
-/// The key of the row that gives the number of the spot at `interval`.
+/// The key of the row that gives the number of the subgame at `interval`.
 fn signpost_key(answer: AnswerNo, interval: Interval) -> Vec<u8> {
     encode(&(answer_key(answer), b'i', interval))
 }
@@ -38,7 +39,7 @@ fn expiry_key(place: u64) -> Vec<u8> {
     encode(&(b'e', place.to_be_bytes()))
 }
 
-impl Court {
+impl State {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
         row.map(|row| self.up_to_date(row)).ok_or(Refusal::UnknownAnswer)
@@ -91,50 +92,55 @@ impl Court {
         self.rows.delete(Table::KeptTokens, &expiry_key(place));
     }
 
-    /// Adds a spot. Most disputes have only a page of them, which is searched. Each later one gets a
-    /// row under its interval, since a walk down from the top would read a page for every round.
-    pub fn add_spot(&mut self, dispute: &mut Dispute, spot: Spot) {
-        if spot.no.0 as usize >= Spot::PER_PAGE {
-            let key = signpost_key(dispute.answer.no, spot.interval);
-            self.rows.write(Table::Pages, &key, &spot.no);
+    /// Adds a subgame. Most disputes have only a page of them, which is searched. Each later one
+    /// gets a row under its interval, since a walk down from the top would read a page for every
+    /// round.
+    pub fn add_subgame(&mut self, dispute: &mut Dispute, subgame: Subgame) {
+        if subgame.no.0 as usize >= Subgame::PER_PAGE {
+            let key = signpost_key(dispute.answer.no, subgame.interval);
+            self.rows.write(Table::Pages, &key, &subgame.no);
         }
-        dispute.spots.put(spot);
+        dispute.subgames.put(subgame);
     }
 
-    /// The spot at `interval`, if any game has reached it.
-    pub fn locate(&self, dispute: &Dispute, interval: Interval) -> Result<SpotNo, Refusal> {
-        let first_page = dispute.spots.page_with(SpotNo::TOP.0)?;
-        if let Some(spot) = first_page.iter().rfind(|spot| spot.interval == interval) {
-            return Ok(spot.no);
+    /// The subgame at `interval`, if any game has reached it.
+    pub fn locate(&self, dispute: &Dispute, interval: Interval) -> Result<SubgameNo, Refusal> {
+        let first_page = dispute.subgames.page_with(SubgameNo::TOP.0)?;
+        if let Some(subgame) = first_page.iter().rfind(|subgame| subgame.interval == interval) {
+            return Ok(subgame.no);
         }
         let key = signpost_key(dispute.answer.no, interval);
-        let spot: Option<SpotNo> = self.rows.read(Table::Pages, &key)?;
-        Ok(dispute.spots.fetch(spot.ok_or(Refusal::OutOfTurn)?.0)?.no)
+        let subgame: Option<SubgameNo> = self.rows.read(Table::Pages, &key)?;
+        Ok(dispute.subgames.fetch(subgame.ok_or(Refusal::OutOfTurn)?.0)?.no)
     }
 
-    /// The server's roots at a spot that it has dissected, or else those that are lodged there.
-    pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Result<Arc<[Root]>, Refusal> {
-        dispute.dissections.get(&self.rows, dispute.answer.no, spot)
+    /// The server's roots at a subgame that it has dissected, or else those that are lodged there.
+    pub fn roots(&self, dispute: &Dispute, subgame: SubgameNo) -> Result<Arc<[Root]>, Refusal> {
+        dispute.dissections.get(&self.rows, dispute.answer.no, subgame)
     }
 
-    /// Keeps the roots for a spot that has none.
-    pub fn post(&mut self, dispute: &mut Dispute, spot: SpotNo, roots: Arc<[Root]>) {
-        dispute.dissections.post(&mut self.rows, dispute.answer.no, spot, roots);
+    /// Keeps the roots for a subgame that has none.
+    pub fn post(&mut self, dispute: &mut Dispute, subgame: SubgameNo, roots: Arc<[Root]>) {
+        dispute.dissections.post(&mut self.rows, dispute.answer.no, subgame, roots);
     }
 
-    /// Forgets the roots at a spot.
-    pub fn discard(&mut self, dispute: &mut Dispute, spot: SpotNo) {
-        dispute.dissections.remove(&mut self.rows, dispute.answer.no, spot);
+    /// Forgets the roots at a subgame.
+    pub fn discard(&mut self, dispute: &mut Dispute, subgame: SubgameNo) {
+        dispute.dissections.remove(&mut self.rows, dispute.answer.no, subgame);
     }
 
-    /// The proof that decided the games at a spot, if one has.
-    pub fn proof(&self, dispute: &Dispute, spot: SpotNo) -> Result<Option<Arc<[u8]>>, Refusal> {
-        let row = self.rows.get(Table::Proofs, &spot_key(dispute.answer.no, spot))?;
+    /// The proof that decided the games at a subgame, if one has.
+    pub fn proof(
+        &self,
+        dispute: &Dispute,
+        subgame: SubgameNo,
+    ) -> Result<Option<Arc<[u8]>>, Refusal> {
+        let row = self.rows.get(Table::Proofs, &subgame_key(dispute.answer.no, subgame))?;
         Ok(row.map(|row| row[..].into()))
     }
 
-    pub fn keep_proof(&mut self, dispute: &Dispute, spot: SpotNo, proof: &Arc<[u8]>) {
+    pub fn keep_proof(&mut self, dispute: &Dispute, subgame: SubgameNo, proof: &Arc<[u8]>) {
         let row = Bytes::from_owner(proof.clone());
-        self.rows.put(Table::Proofs, &spot_key(dispute.answer.no, spot), row);
+        self.rows.put(Table::Proofs, &subgame_key(dispute.answer.no, subgame), row);
     }
 }

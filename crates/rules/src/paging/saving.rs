@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use tollgate_protocol::{Genesis, Work, encode};
 
 use super::store::{FIRST_GAMES, FIRST_TOKENS, Rows, Store, Table};
-use super::{Resident, Shelf};
+use super::{DisputeCache, Resident};
 use crate::audit::{OpenAudits, Rosters};
-use crate::court::{Court, Head};
+use crate::event_buffer::EventBuffer;
 use crate::ledger::Ledger;
-use crate::news::News;
+use crate::state::{Head, State};
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
@@ -44,7 +44,7 @@ impl<S: Store> Rules<S> {
         let mut ledger = Ledger::new(issued, burned);
         store.each(Table::Accounts, |account| _ = ledger.push(account));
         let first = || Head { terms: genesis.terms, ..Head::default() };
-        let mut court = Court {
+        let mut state = State {
             rows: Resident::default(),
             genesis: genesis.clone(),
             head: store.read(Table::Singles, b"head").unwrap_or_else(first),
@@ -54,16 +54,16 @@ impl<S: Store> Rules<S> {
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),
             unclocked_work: Work(0),
-            events: News::default(),
+            events: EventBuffer::default(),
         };
-        Ok(Self { shelf: Shelf::open(&store, &mut court), court, store })
+        Ok(Self { dispute_cache: DisputeCache::open(&store, &mut state), state, store })
     }
 
     /// Writes what has changed in memory. The store's rows are then the whole state, and are the
     /// same on every replica that has applied the same entries, whenever else it saved.
     pub fn save(&mut self) {
         self.save_ahead(0);
-        let Court { head, drafts, ledger, .. } = &self.court;
+        let State { head, drafts, ledger, .. } = &self.state;
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
@@ -73,21 +73,22 @@ impl<S: Store> Rules<S> {
 
     /// Roughly what a save would write. It takes time in proportion.
     pub fn unsaved_bytes(&self) -> usize {
-        self.shelf.weight().unsaved_bytes + ACCOUNT_BYTES * self.court.ledger.changed_accounts()
+        self.dispute_cache.weight().unsaved_bytes
+            + ACCOUNT_BYTES * self.state.ledger.changed_accounts()
     }
 
     /// The part of that which is in open disputes, and may never have to be written if the save waits.
     pub fn unsaved_dispute_bytes(&self) -> usize {
-        self.shelf.weight().unsaved_bytes
+        self.dispute_cache.weight().unsaved_bytes
     }
 
     /// Does a part of the next save early, until no more than `left_bytes` are unsaved. Like a save,
     /// it changes nothing that can be seen.
     pub fn save_ahead(&mut self, left_bytes: usize) {
-        let (store, ledger) = (&mut self.store, &mut self.court.ledger);
+        let (store, ledger) = (&mut self.store, &mut self.state.ledger);
         // Accounts go last: the few that are in a storm change with every entry.
         let account_bytes = ACCOUNT_BYTES * ledger.changed_accounts();
-        self.shelf.save(store, left_bytes.saturating_sub(account_bytes));
+        self.dispute_cache.save(store, left_bytes.saturating_sub(account_bytes));
         while ledger.changed_accounts() > left_bytes / ACCOUNT_BYTES
             && let Some((no, account)) = ledger.take_changed()
         {
@@ -97,13 +98,13 @@ impl<S: Store> Rules<S> {
 
     /// Roughly the memory that disputes take.
     pub fn held_bytes(&self) -> usize {
-        self.shelf.weight().held_bytes
+        self.dispute_cache.weight().held_bytes
     }
 
     /// Leaves disputes to the store: all that have ended, and others until they take no more than
     /// `most_bytes`. A very large one takes several calls. That too changes nothing that can be seen.
     pub fn shed(&mut self, most_bytes: usize) {
-        self.shelf.shed(&mut self.store, most_bytes, SHED_PORTION_BYTES);
+        self.dispute_cache.shed(&mut self.store, most_bytes, SHED_PORTION_BYTES);
     }
 
     /// The store, as it is between saves: answers are up to date, accounts and games are not.

@@ -37,15 +37,16 @@ pub enum Table {
     Tokens,
     /// The same, for answers that were spared when their turn came to be pruned; and when those are due, by place in a queue.
     KeptTokens,
-    /// Disputes that have a game open or chores left, by answer.
+    /// Disputes that have a game open or deferred steps left, by answer.
     Disputes,
     /// All other disputes, by answer.
     Stories,
-    /// The games and spots of both if they fill several pages, by answer and page; and late spots' numbers, by interval.
+    /// The games and subgames of both if they fill several pages, by answer and page; and late
+    /// subgames' numbers, by interval.
     Pages,
-    /// Unsettled answers' dissections, by answer and spot.
+    /// Unsettled answers' dissections, by answer and subgame.
     Dissections,
-    /// Step proofs that decided a game, by answer and spot.
+    /// Step proofs that decided a game, by answer and subgame.
     Proofs,
 }
 

@@ -1,11 +1,11 @@
 //! Each term of a fee, a bond and a collateral, and each check that one can be paid, to the credit.
 
-use tollgate_protocol::{Act, Credits, Fund, Refusal, Settings, Speed};
+use tollgate_protocol::{Credits, Fund, GameParams, Refusal, Speed, Transaction};
 
-use crate::courtroom::*;
 use crate::deadlines::{
     CHALLENGER_MS, FLOOR, FRAMING_BYTES, SERVER_MS, SLOW, STEP_MS, most_steps, room_at,
 };
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 /// At arity 4: two for five positions, one for four nodes, and three for the steps.
@@ -19,7 +19,7 @@ struct Amounts {
 }
 
 /// A judge under terms that are all unlike each other, and what they should come to.
-fn priced() -> (Courtroom, Amounts) {
+fn priced() -> (Harness, Amounts) {
     let mut room = room_at(FLOOR);
     room.amend(|terms| {
         terms.min_stake = Credits(900);
@@ -29,7 +29,7 @@ fn priced() -> (Courtroom, Amounts) {
         terms.fee_per_work_ms = Credits(5);
         terms.burn_percent = 30;
     });
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(7) });
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(7) });
     assert!((17..=64).contains(&most_steps()), "the steps take three rounds");
     let delivery_ms = SLOW.delivery(FRAMING_BYTES + 3 * 32).ms();
     let steps_ms = STEP_MS * most_steps();
@@ -43,12 +43,18 @@ fn priced() -> (Courtroom, Amounts) {
     )
 }
 
-/// `act` is refused while `party` has a credit less than `needed` staked, and then accepted.
-fn assert_needs(room: &mut Courtroom, party: Party, needed: u64, act: Act) -> Refusal {
-    room.must(party, Act::Unstake { total: STAKE - Credits(needed - 1) });
-    let refusal = room.refusal(party, &act);
-    room.must(party, Act::Stake { total: STAKE + Credits(1) });
-    room.must(party, act);
+/// `transaction` is refused while `party` has a credit less than `needed` staked, and then
+/// accepted.
+fn assert_needs(
+    room: &mut Harness,
+    party: Party,
+    needed: u64,
+    transaction: Transaction,
+) -> Refusal {
+    room.must(party, Transaction::Unstake { total: STAKE - Credits(needed - 1) });
+    let refusal = room.refusal(party, &transaction);
+    room.must(party, Transaction::Stake { total: STAKE + Credits(1) });
+    room.must(party, transaction);
     refusal
 }
 
@@ -61,7 +67,7 @@ fn a_challenge_needs_its_bond_and_its_reserve_and_then_needs_nothing_more() {
     let (mut room, Amounts { fee, reserve, bond, .. }) = priced();
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
-    let refusal = assert_needs(&mut room, WATCHER, bond + reserve, Act::challenge(answer));
+    let refusal = assert_needs(&mut room, WATCHER, bond + reserve, Transaction::challenge(answer));
     assert_eq!(refusal, a_credit_short(bond + reserve));
     let funds = room.account(WATCHER).funds;
     assert_eq!([funds.stake.0, funds.locked.0], [0, bond + reserve - fee]);
@@ -98,15 +104,15 @@ fn a_challenge_needs_the_least_stake_which_then_cannot_be_withdrawn() {
     let min_stake = Credits(500_000);
     room.amend(|terms| terms.min_stake = min_stake);
     let answer = room.sell(&Run::honest());
-    let refusal = assert_needs(&mut room, RIVAL, min_stake.0, Act::challenge(answer));
+    let refusal = assert_needs(&mut room, RIVAL, min_stake.0, Transaction::challenge(answer));
     assert_eq!(refusal, Refusal::NotBonded { min_stake });
 
-    room.must(RIVAL, Act::Stake { total: STAKE + Credits(100_000) });
+    room.must(RIVAL, Transaction::Stake { total: STAKE + Credits(100_000) });
     let funds = room.account(RIVAL).funds;
     let total = funds.total_unstaked + funds.stake + funds.locked - min_stake;
-    let too_much = Act::Unstake { total: total + Credits(1) };
+    let too_much = Transaction::Unstake { total: total + Credits(1) };
     assert_eq!(room.refusal(RIVAL, &too_much), Refusal::NotBonded { min_stake });
-    room.must(RIVAL, Act::Unstake { total });
+    room.must(RIVAL, Transaction::Unstake { total });
 }
 
 #[test]
@@ -153,9 +159,9 @@ fn a_lost_bond_is_burned_in_part_and_the_rest_of_the_reserve_comes_back() {
 fn a_challenge_past_the_challengers_cap_locks_no_more_but_loses_all_that_it_locked() {
     let lie = Run::lying(6, 9);
     // The toy's moves take a server 5 ms and a challenger 7, so a speed of 2 has room for 114 games.
-    let mut room = Courtroom::with(Settings { horizon_ms: 400, ..SETTINGS }, 5);
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(100) });
-    room.must(RIVAL, Act::Declare { version: 1, speed: Speed::new(2) });
+    let mut room = Harness::with(GameParams { horizon_ms: 400, ..SETTINGS }, 5);
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(100) });
+    room.must(RIVAL, Transaction::Declare { version: 1, speed: Speed::new(2) });
     let quote = room.quote();
     let answers = [(); 115].map(|()| {
         let (answer, before) = (room.sell(&lie), room.account(RIVAL).funds.stake);

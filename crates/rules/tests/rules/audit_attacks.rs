@@ -2,17 +2,17 @@
 //! three tempting designs that are broken.
 
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, By, Credits, Done, Event, LONGEST_AUDIT_WAIT_MS, Refusal, Root,
-    Settings, Speed, Status,
+    AnswerNo, AuditStatus, By, Credits, Effect, Event, GameParams, LONGEST_AUDIT_WAIT_MS, Refusal,
+    Root, Speed, Status, Transaction,
 };
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 /// Gives the only seat so many audits that it is far past its cap.
-fn swamp(room: &mut Courtroom) -> Vec<AnswerNo> {
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(1_000_000) });
+fn swamp(room: &mut Harness) -> Vec<AnswerNo> {
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(1_000_000) });
     let run = Run::honest();
     let answers = Vec::from_iter((0..1000).map(|_| room.sell_with_audit_ordered(&run)));
     room.draw();
@@ -21,7 +21,7 @@ fn swamp(room: &mut Courtroom) -> Vec<AnswerNo> {
     answers
 }
 
-const SHORT_HORIZON: Settings = Settings { horizon_ms: 400, ..SETTINGS };
+const SHORT_HORIZON: GameParams = GameParams { horizon_ms: 400, ..SETTINGS };
 
 /// If a claim were refused because its auditor is busy, to file it again would be a new draw.
 #[test]
@@ -30,13 +30,13 @@ fn a_claim_is_taken_however_busy_its_auditor_and_filing_it_again_draws_nothing()
     swamp(&mut room);
     let piece =
         claim(room.order(task()), &OUTPUT, &Run::lying(7, 2)).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Done::Claimed(receipt) = room.must(SERVER, piece.clone()) else { panic!("no receipt") };
+    let Effect::Claimed(receipt) = room.must(SERVER, piece.clone()) else { panic!("no receipt") };
     room.draw();
     let audit = room.audit(receipt.answer);
     assert_eq!(audit.auditor, Some(WATCHER.key()));
 
     room.sit(RIVAL);
-    assert_eq!(room.must(SERVER, piece), Done::Claimed(receipt.clone()));
+    assert_eq!(room.must(SERVER, piece), Effect::Claimed(receipt.clone()));
     assert_eq!((room.rules.awaits_draw(), room.audit(receipt.answer)), (None, audit));
 }
 
@@ -85,7 +85,10 @@ fn a_lazy_auditor_cannot_pass_with_anything_that_the_claim_shows() {
     let shown = [receipt.root, receipt.output_root, run.cache_root(), Root::from([0; 32]), right];
     let guesses = shown.into_iter().flat_map(|one| shown.map(|other| [one, other]));
     for children in guesses.chain([[right, left]]).map(Box::new) {
-        assert_eq!(room.refusal(WATCHER, &Act::Pass { answer, children }), Refusal::BadPass);
+        assert_eq!(
+            room.refusal(WATCHER, &Transaction::Pass { answer, children }),
+            Refusal::BadPass
+        );
     }
 }
 
@@ -125,8 +128,8 @@ fn an_absent_auditor_loses_its_seat_and_one_bond_and_the_lie_falls_to_the_next()
 }
 
 #[test]
-fn a_move_is_late_after_its_deadline_even_before_a_chore_has_noticed() {
-    let mut room = Courtroom::with(SETTINGS, 2000);
+fn a_move_is_late_after_its_deadline_even_before_a_deferred_work_has_noticed() {
+    let mut room = Harness::with(SETTINGS, 2000);
     room.sit(WATCHER);
     let run = Run::honest();
     let answer = room.sell_with_audit_ordered(&run);
@@ -138,7 +141,7 @@ fn a_move_is_late_after_its_deadline_even_before_a_chore_has_noticed() {
     room.rules.tick(1);
     assert!(room.is_auditor(WATCHER, answer));
     assert_eq!(room.refusal(WATCHER, &pass(answer, &run)), Refusal::Late);
-    assert_eq!(room.refusal(WATCHER, &Act::challenge(answer)), Refusal::Late);
+    assert_eq!(room.refusal(WATCHER, &Transaction::challenge(answer)), Refusal::Late);
 }
 
 #[test]
@@ -217,7 +220,7 @@ fn the_other_games_of_a_lost_seat_go_on_but_no_longer_hold_their_audits() {
 
 #[test]
 fn an_auditor_at_its_declared_speed_is_never_late_in_a_flood_and_is_paid_for_all_of_it() {
-    let settings = Settings { allowance_ms: 0, response_window_ms: 400, ..SHORT_HORIZON };
+    let settings = GameParams { allowance_ms: 0, response_window_ms: 400, ..SHORT_HORIZON };
     let mut room = audited_with(settings, &[WATCHER]);
     let flood = swamp(&mut room);
     let each_ms = room.account(WATCHER).owed_work.ms() / flood.len() as u64;
@@ -234,7 +237,7 @@ fn an_auditor_at_its_declared_speed_is_never_late_in_a_flood_and_is_paid_for_all
 fn a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most() {
     let mut manifest = TOY.manifest.clone();
     manifest.floor.move_ns = 24 * 3600 * 1_000_000_000;
-    let mut room: Courtroom = Courtroom::for_model(&manifest, Default::default(), LONG_TICKS, 5);
+    let mut room: Harness = Harness::for_model(&manifest, Default::default(), LONG_TICKS, 5);
     room.amend(|terms| (terms.replay_per_work_s, terms.fee_per_work_ms) = (Credits(1), Credits(0)));
     room.sit(RIVAL);
     let run = Run::honest();
@@ -249,7 +252,7 @@ fn a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most() {
         room.make_move(SERVER, answer, &run);
         assert!(room.deadline(RIVAL, answer) <= latest);
         // To turn its audits into games makes no room for more of them.
-        assert_eq!(room.act(RIVAL, &room.seat_act(RIVAL, true)), Err(Refusal::NoSeat));
+        assert_eq!(room.transact(RIVAL, &room.seat_transaction(RIVAL, true)), Err(Refusal::NoSeat));
     }
 
     // A game that has its own bond has paid for its time, and gets all of it.

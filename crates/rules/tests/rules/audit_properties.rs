@@ -2,10 +2,10 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollgate_protocol::{Act, AnswerNo, AuditStatus, Status, Turn};
+use tollgate_protocol::{AnswerNo, AuditStatus, Status, Transaction, Turn};
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 /// [`WATCHER`] is honest and punctual, and keeps its seat if it has one. These do anything.
@@ -29,7 +29,7 @@ enum Step {
     /// The party plays some rounds, for a lie of its own.
     Play(Party, AnswerNo, u8),
     Wait(u64),
-    /// A tick alone, which may leave chores undone.
+    /// A tick alone, which may leave deferred steps undone.
     Tick,
     Restart,
 }
@@ -53,7 +53,7 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 struct Market {
-    room: Courtroom,
+    room: Harness,
     truth: Run,
     /// The server's, and the rogues'.
     lies: [Run; 2],
@@ -83,31 +83,34 @@ impl Market {
                 self.are_right.push(is_right);
                 let run = self.claimed(self.answers().last().unwrap());
                 let sell =
-                    if is_ordered { Courtroom::sell_with_audit_ordered } else { Courtroom::sell };
+                    if is_ordered { Harness::sell_with_audit_ordered } else { Harness::sell };
                 sell(&mut self.room, &run);
             }
             Step::Share(ppm) => self.room.amend(|terms| terms.audit_share_ppm = ppm),
             Step::Draw(seed) => self.room.rules.draw(AnswerNo(u64::MAX), entropy(seed)),
             Step::HonestSeat => self.room.sit(WATCHER),
             Step::Seat(party, is_taken) => {
-                _ = self.room.act(party, &self.room.seat_act(party, is_taken))
+                _ = self.room.transact(party, &self.room.seat_transaction(party, is_taken))
             }
             Step::Permit(party, is_granted) => {
                 let version = self.room.account(party).permit.map_or(0, |it| it.version) + 1;
                 self.room.must(OPERATOR, permit(party, version, is_granted));
             }
             Step::Pass(party, answer) => {
-                _ = self.room.act(party, &pass(answer, &self.claimed(answer)))
+                _ = self.room.transact(party, &pass(answer, &self.claimed(answer)))
             }
-            Step::Challenge(party, answer) => _ = self.room.act(party, &Act::challenge(answer)),
+            Step::Challenge(party, answer) => {
+                _ = self.room.transact(party, &Transaction::challenge(answer))
+            }
             Step::Play(party, answer, rounds) => {
                 let run = self.claimed(answer);
                 for _ in 0..rounds {
                     self.room.make_move(SERVER, answer, &run);
-                    let duty = self.room.duties(party, answer).pop();
-                    if duty.is_some_and(|duty| duty.turn != Turn::Audit) {
-                        let act = self.room.next_move(party, answer, &self.lies[1]);
-                        let _ = act.map(|act| self.room.act(party, &act));
+                    let pending_move = self.room.pending_moves(party, answer).pop();
+                    if pending_move.is_some_and(|pending_move| pending_move.turn != Turn::Audit) {
+                        let transaction = self.room.next_move(party, answer, &self.lies[1]);
+                        let _ =
+                            transaction.map(|transaction| self.room.transact(party, &transaction));
                     }
                 }
             }
@@ -122,7 +125,12 @@ impl Market {
         self.room.draw();
         for answer in self.answers() {
             while self.room.make_move(SERVER, answer, &self.claimed(answer)) {}
-            match self.room.duties(WATCHER, answer).pop().map(|duty| duty.turn) {
+            match self
+                .room
+                .pending_moves(WATCHER, answer)
+                .pop()
+                .map(|pending_move| pending_move.turn)
+            {
                 Some(Turn::Audit) if self.are_right[answer.0 as usize] => {
                     self.room.must(WATCHER, pass(answer, &self.truth));
                 }

@@ -1,25 +1,25 @@
 //! What the tests of audits do again and again.
 
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, AuditView, Credits, Done, Entropy, MILLION, Order, Permit, Query,
-    Reply, SeatView, Settings, Staffing,
+    AnswerNo, AuditStatus, AuditView, Credits, Effect, Entropy, GameParams, MILLION, Order, Permit,
+    Query, Reply, SeatView, Staffing, Transaction,
 };
 use tollgate_rules::{Store, audit_price, seat_bond};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
 
 pub const THIRD: Party = Party(5);
 /// Long enough for a week to pass in a few thousand ticks.
-pub const LONG_TICKS: Settings = Settings { max_tick_ms: 1_000_000, ..SETTINGS };
+pub const LONG_TICKS: GameParams = GameParams { max_tick_ms: 1_000_000, ..SETTINGS };
 
 /// A judge that audits every answer, with these parties seated.
-pub fn audited(seated: &[Party]) -> Courtroom {
+pub fn audited(seated: &[Party]) -> Harness {
     audited_with(SETTINGS, seated)
 }
 
-pub fn audited_with(settings: Settings, seated: &[Party]) -> Courtroom {
-    let mut room = Courtroom::with(settings, 8);
+pub fn audited_with(settings: GameParams, seated: &[Party]) -> Harness {
+    let mut room = Harness::with(settings, 8);
     room.amend(|terms| terms.audit_share_ppm = MILLION);
     seated.iter().for_each(|&party| room.sit(party));
     room
@@ -29,30 +29,30 @@ pub fn entropy(seed: u64) -> Entropy {
     Entropy(*[seed.to_le_bytes(); 4].as_flattened().as_array().unwrap())
 }
 
-pub fn pass(answer: AnswerNo, run: &Run) -> Act {
-    Act::Pass { answer, children: run.cache_children() }
+pub fn pass(answer: AnswerNo, run: &Run) -> Transaction {
+    Transaction::Pass { answer, children: run.cache_children() }
 }
 
-pub fn permit(party: Party, version: u64, is_granted: bool) -> Act {
-    Act::Permit { to: party.key(), permit: Permit { version, is_granted } }
+pub fn permit(party: Party, version: u64, is_granted: bool) -> Transaction {
+    Transaction::Permit { to: party.key(), permit: Permit { version, is_granted } }
 }
 
-impl<S: Store> Courtroom<S> {
+impl<S: Store> Harness<S> {
     pub fn seat(&self, party: Party) -> Option<SeatView> {
         self.account(party).seats.first().copied()
     }
 
-    pub fn seat_act(&self, party: Party, is_taken: bool) -> Act {
+    pub fn seat_transaction(&self, party: Party, is_taken: bool) -> Transaction {
         let version = self.seat(party).map_or(0, |seat| seat.version) + 1;
-        Act::Seat { version, model: TOY.manifest.root(), is_taken }
+        Transaction::Seat { version, model: TOY.manifest.root(), is_taken }
     }
 
     pub fn sit(&mut self, party: Party) {
-        self.must(party, self.seat_act(party, true));
+        self.must(party, self.seat_transaction(party, true));
     }
 
     pub fn leave(&mut self, party: Party) {
-        self.must(party, self.seat_act(party, false));
+        self.must(party, self.seat_transaction(party, false));
     }
 
     /// Makes all the draws that are due, with entropy that differs from moment to moment.
@@ -71,14 +71,14 @@ impl<S: Store> Courtroom<S> {
         answer
     }
 
-    pub fn audited_claim(&mut self, run: &Run) -> Act {
+    pub fn audited_claim(&mut self, run: &Run) -> Transaction {
         let order = Order { audit: true, ..self.order(task()) };
         claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0)
     }
 
     pub fn sell_with_audit_ordered(&mut self, run: &Run) -> AnswerNo {
         let claim = self.audited_claim(run);
-        let Done::Claimed(receipt) = self.must(SERVER, claim) else { panic!("no receipt") };
+        let Effect::Claimed(receipt) = self.must(SERVER, claim) else { panic!("no receipt") };
         receipt.answer
     }
 

@@ -1,33 +1,33 @@
 //! The way of an audit: the draw, the auditor's move, who pays, and when the answer is final.
 
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, By, Contradiction, Credits, Done, Event, Excerpt, Fund,
-    LONGEST_AUDIT_WAIT_MS, Refusal, Settings, Speed, Status, Turn,
+    AnswerNo, AuditStatus, By, Credits, Effect, Equivocation, Event, Fund, GameParams,
+    LONGEST_AUDIT_WAIT_MS, Refusal, SignedTokens, Speed, Status, Transaction, Turn,
 };
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, Run};
 
 const PRICE_PAID: i64 = PRICE.0 as i64;
 /// Windows close before any deadline.
-const SHORT_WINDOW: Settings = Settings { challenge_window_ms: 1000, ..SETTINGS };
+const SHORT_WINDOW: GameParams = GameParams { challenge_window_ms: 1000, ..SETTINGS };
 
-fn contradiction(room: &Courtroom, answer: AnswerNo) -> Act {
-    let excerpt = Excerpt { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
-    let evidence = Contradiction::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
-    Act::Contradict(Box::new(evidence.unwrap()))
+fn contradiction(room: &Harness, answer: AnswerNo) -> Transaction {
+    let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
+    let evidence = Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+    Transaction::Contradict(Box::new(evidence.unwrap()))
 }
 
 /// What is left of an answer's collateral after the burn.
-fn reward(room: &Courtroom, answer: AnswerNo) -> i64 {
+fn reward(room: &Harness, answer: AnswerNo) -> i64 {
     let collateral = room.answer(answer).collateral;
     (collateral - collateral.percent(room.overview().terms.burn_percent)).0 as i64
 }
 
 #[test]
 fn with_a_share_of_zero_no_claim_waits_for_a_draw() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.sit(WATCHER);
     let answer = room.sell(&Run::honest());
     assert_eq!((room.rules.awaits_draw(), room.answer(answer).audit), (None, None));
@@ -75,18 +75,21 @@ fn an_audit_is_an_owed_move_with_a_sequence_number_and_a_challengers_deadline() 
     let answer = room.sell(&Run::honest());
     room.rules.events();
     room.draw();
-    let (audit, duty) = (room.audit(answer), room.duties(WATCHER, answer).remove(0));
+    let (audit, pending_move) = (room.audit(answer), room.pending_moves(WATCHER, answer).remove(0));
     let id = room.answer(answer).receipt.id;
     assert_eq!(room.rules.events(), [Event::Audit { answer, id, audit: Box::new(audit) }]);
     assert_eq!(
-        (duty.turn, duty.sequence, duty.deadline),
+        (pending_move.turn, pending_move.sequence, pending_move.deadline),
         (Turn::Audit, audit.sequence, audit.deadline)
     );
-    assert!(room.duties(RIVAL, answer).is_empty() && room.duties(SERVER, answer).is_empty());
+    assert!(
+        room.pending_moves(RIVAL, answer).is_empty()
+            && room.pending_moves(SERVER, answer).is_empty()
+    );
     let account = room.account(WATCHER);
     assert_eq!((account.owed_moves, account.obligations[0].games), (1, 1));
 
-    let mut other = Courtroom::new();
+    let mut other = Harness::new();
     let disputed = other.sell(&Run::honest());
     other.challenge(WATCHER, disputed);
     other.make_move(SERVER, disputed, &Run::honest());
@@ -120,7 +123,7 @@ fn a_pass_is_paid_by_the_server_if_the_audit_was_drawn() {
 
 #[test]
 fn a_pass_is_paid_by_the_user_if_the_audit_was_ordered_even_with_a_share_of_zero() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.sit(WATCHER);
     let answer = room.sell_with_audit_ordered(&Run::honest());
     let price = room.audit_price();
@@ -135,7 +138,7 @@ fn a_pass_is_paid_by_the_user_if_the_audit_was_ordered_even_with_a_share_of_zero
 #[test]
 fn a_user_that_cannot_pay_for_its_audit_has_its_claim_refused() {
     let mut room = audited(&[WATCHER]);
-    room.must(USER, Act::Stake { total: STAKE - PRICE });
+    room.must(USER, Transaction::Stake { total: STAKE - PRICE });
     let claim = room.audited_claim(&Run::honest());
     let needed = PRICE + Credits(room.audit_price() as u64);
     let unfunded = Refusal::Unfunded { fund: Fund::Balance, needed, available: PRICE };
@@ -145,7 +148,7 @@ fn a_user_that_cannot_pay_for_its_audit_has_its_claim_refused() {
 
 #[test]
 fn the_collateral_holds_the_price_of_an_audit_only_while_audits_are_drawn() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let plain = room.sell(&Run::honest());
     room.amend(|terms| terms.audit_share_ppm = 1);
     let drawable = room.sell(&Run::honest());
@@ -172,16 +175,16 @@ fn finality_waits_for_the_pass_and_the_tokens_are_kept_for_it() {
 
 #[test]
 fn the_auditors_challenge_needs_neither_window_nor_cap_nor_stake() {
-    let settings = Settings { horizon_ms: 400, ..SHORT_WINDOW };
+    let settings = GameParams { horizon_ms: 400, ..SHORT_WINDOW };
     let mut room = audited_with(settings, &[WATCHER]);
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(1000) });
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(1000) });
     room.amend(|terms| terms.min_stake = Credits(1));
-    room.must(WATCHER, Act::Unstake { total: STAKE - room.seat_bond() });
+    room.must(WATCHER, Transaction::Unstake { total: STAKE - room.seat_bond() });
     let (truth, lie) = (Run::honest(), Run::lying(7, 2));
     let answers = Vec::from_iter((0..100).map(|_| room.sell_and_draw(&lie)));
     room.close_windows();
     room.amend(|terms| terms.min_stake = STAKE);
-    assert_eq!(room.refusal(RIVAL, &Act::challenge(answers[0])), Refusal::Late);
+    assert_eq!(room.refusal(RIVAL, &Transaction::challenge(answers[0])), Refusal::Late);
     answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
     let funds = room.account(WATCHER).funds;
     assert_eq!((funds.stake, funds.locked), (Credits::ZERO, room.seat_bond()));
@@ -206,7 +209,10 @@ fn the_auditor_is_the_finder_whoever_overturns_the_answer_and_however() {
         let answer = room.sell_and_draw(&lie);
         room.challenge(RIVAL, answer);
         if has_challenged {
-            assert!(matches!(room.must(WATCHER, Act::challenge(answer)), Done::Arrived { .. }));
+            assert!(matches!(
+                room.must(WATCHER, Transaction::challenge(answer)),
+                Effect::Arrived { .. }
+            ));
         }
         room.play_out(answer, &[(SERVER, &lie), (RIVAL, &truth)]);
         let fees =
@@ -362,7 +368,7 @@ fn with_no_seat_an_answer_waits_seven_days_and_is_then_final_and_marked() {
 
 #[test]
 fn a_window_of_days_is_waited_out_for_a_seat_and_still_takes_other_challenges() {
-    let settings = Settings { challenge_window_ms: 2 * LONGEST_AUDIT_WAIT_MS, ..LONG_TICKS };
+    let settings = GameParams { challenge_window_ms: 2 * LONGEST_AUDIT_WAIT_MS, ..LONG_TICKS };
     let mut room = audited_with(settings, &[]);
     let answer = room.sell_and_draw(&Run::honest());
     room.wait(settings.challenge_window_ms - 1);
@@ -396,7 +402,7 @@ fn a_challenge_at_the_audits_deadline_is_taken_and_spends_the_allowance() {
 #[test]
 fn an_audits_deadline_counts_the_picks_that_a_crowd_keeps_off_the_auditors_clock() {
     let deadline = |is_crowd_told: bool| {
-        let mut room = Courtroom::with(SETTINGS, 2000);
+        let mut room = Harness::with(SETTINGS, 2000);
         room.sit(WATCHER);
         let run = Run::honest();
         let crowded = room.sell(&run);
@@ -431,7 +437,7 @@ fn one_draw_serves_only_some_hundreds_of_audits_and_the_oldest_first() {
 
 #[test]
 fn an_audit_whose_game_is_the_last_of_a_crowds_to_be_lost_is_drawn_again_after_a_restart() {
-    let mut room = Courtroom::with(SETTINGS, 1000);
+    let mut room = Harness::with(SETTINGS, 1000);
     let (truth, lie) = (Run::honest(), Run::lying(7, 2));
     let answer = room.sell_with_audit_ordered(&truth);
     (RIVAL.0..1000).for_each(|party| room.challenge(Party(party), answer));

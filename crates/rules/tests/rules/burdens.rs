@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, Credits, Done, FloorSpeed, LONGEST_AUDIT_WAIT_MS, MILLION,
-    MOST_SEAT_LOAD_MS, Manifest, Order, Refusal, Settings, Speed, Status, Tariff, Terms,
+    AnswerNo, AuditStatus, Credits, Economics, Effect, FloorSpeed, GameParams,
+    LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS, Manifest, Order, Refusal, Speed, Status,
+    Tariff, Transaction,
 };
 use tollgate_rules::MemoryStore;
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -19,28 +20,28 @@ const REPLAY_MS: u64 = 810_000;
 
 /// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
 /// are longer, so that weeks can pass.
-fn market_at_7b() -> Courtroom {
+fn market_at_7b() -> Harness {
     let floor = FloorSpeed {
         prefill_ns: 0,
         decode_ns: 0,
         move_ns: REPLAY_MS * 1_000_000,
         ..TOY.manifest.floor
     };
-    let settings = Settings {
+    let settings = GameParams {
         challenge_window_ms: HOUR_MS,
         horizon_ms: 2 * HOUR_MS,
         max_tick_ms: 1000,
-        ..Settings::default()
+        ..GameParams::default()
     };
     let manifest = Manifest { floor, ..TOY.manifest.clone() };
-    let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), settings, 6);
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 6);
     room.amend(|terms| terms.audit_share_ppm = MILLION);
     let plenty = Credits(1 << 50);
     for party in [SERVER, WATCHER, RIVAL, THIRD] {
-        room.must(OPERATOR, Act::Issue { to: party.key(), total: plenty });
-        room.must(party, Act::Stake { total: plenty });
+        room.must(OPERATOR, Transaction::Issue { to: party.key(), total: plenty });
+        room.must(party, Transaction::Stake { total: plenty });
     }
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(10_000) });
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(10_000) });
     room
 }
 
@@ -52,20 +53,20 @@ fn an_honest_auditor_keeps_its_seat_when_it_is_handed_the_audits_that_have_waite
     let (mut room, truth) = (market_at_7b(), Run::honest());
     // Three hours' audits of a market that sells two million answers a day, and draws one in twenty.
     let answers = Vec::from_iter((0..12_500).map(|_| room.sell_and_draw(&truth)));
-    room.must(WATCHER, Act::Declare { version: 1, speed: Speed::new(SPEED) });
+    room.must(WATCHER, Transaction::Declare { version: 1, speed: Speed::new(SPEED) });
     room.sit(WATCHER);
     // `tollgate watcher` looks at its load every 2 s, and a draw goes with each tick of 40 ms.
     for seed in 0..50 {
         room.rules.draw(AnswerNo(u64::MAX), entropy(seed));
         room.wait(40);
     }
-    _ = room.act(WATCHER, &room.seat_act(WATCHER, false));
+    _ = room.transact(WATCHER, &room.seat_transaction(WATCHER, false));
 
     // It works in the judge's order, half again as fast as it has declared, and is never cut off.
     for (done, &answer) in answers.iter().enumerate() {
         if room.is_auditor(WATCHER, answer) {
             room.wait(REPLAY_MS / SPEED * 2 / 3);
-            _ = room.act(WATCHER, &pass(answer, &truth));
+            _ = room.transact(WATCHER, &pass(answer, &truth));
             assert!(
                 room.account(WATCHER).record.seats_lost == 0,
                 "it lost its bond after {done} passes in {} days, and {} answers are final unaudited",
@@ -94,7 +95,7 @@ fn audits_that_a_seat_sits_on_do_not_buy_it_months_for_a_false_challenge() {
     let given_ms = room.deadline(RIVAL, victim).since(room.rules.now());
     // A deadline never changes, so it can now do the audits, be paid for them, and keep its seat.
     for &answer in &audits {
-        _ = room.act(RIVAL, &pass(answer, &truth));
+        _ = room.transact(RIVAL, &pass(answer, &truth));
     }
     assert_eq!(room.account(RIVAL).record.seats_lost, 0);
     assert!(
@@ -107,16 +108,16 @@ fn audits_that_a_seat_sits_on_do_not_buy_it_months_for_a_false_challenge() {
 #[test]
 fn nor_do_they_if_it_keeps_changing_its_speed_and_asking_for_its_seat() {
     let (mut room, truth) = (market_at_7b(), Run::honest());
-    room.must(RIVAL, Act::Declare { version: 1, speed: Speed::new(2) });
+    room.must(RIVAL, Transaction::Declare { version: 1, speed: Speed::new(2) });
     room.sit(RIVAL);
     let mut audits = vec![];
     for (version, floors) in (2..3000).zip([1, 2].into_iter().cycle()) {
         audits.push(room.sell_and_draw(&truth));
-        _ = room.act(
+        _ = room.transact(
             RIVAL,
-            &Act::Declare { version, speed: Speed::new(floors * version.ilog2() as u64) },
+            &Transaction::Declare { version, speed: Speed::new(floors * version.ilog2() as u64) },
         );
-        _ = room.act(RIVAL, &room.seat_act(RIVAL, version % 3 > 0));
+        _ = room.transact(RIVAL, &room.seat_transaction(RIVAL, version % 3 > 0));
     }
     let owed = audits.iter().filter(|&&answer| room.is_auditor(RIVAL, answer));
     let latest = owed.map(|&answer| room.deadline(RIVAL, answer)).max().unwrap();
@@ -130,7 +131,7 @@ fn nor_do_they_if_it_keeps_changing_its_speed_and_asking_for_its_seat() {
 fn a_server_that_loses_no_game_stays_bonded_when_its_audit_is_passed() {
     let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
     let min_stake = room.overview().terms.min_stake;
-    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake });
     let answer = room.sell_and_draw(&truth);
     room.must(WATCHER, pass(answer, &truth));
     assert!(room.account(SERVER).is_bonded, "while the answer is pending");
@@ -147,7 +148,7 @@ fn a_server_that_loses_no_game_stays_bonded_when_its_audit_is_passed() {
 fn the_audit_of_an_answer_that_was_sold_for_nothing_stops_counting_as_stake() {
     let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
     let min_stake = room.overview().terms.min_stake;
-    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake });
     let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
     let order = Order { tariff, ..room.order(task()) };
     room.must(SERVER, claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0));
@@ -164,7 +165,7 @@ fn a_swamped_seat_is_drawn_again_only_once_it_has_caught_up_and_asks() {
     let answers = Vec::from_iter((0..400).map(|_| room.sell_and_draw(&truth)));
     room.restart();
     assert_eq!(room.seat(WATCHER).unwrap().audits, MOST_SEAT_LOAD_MS / REPLAY_MS + 1);
-    assert_eq!(room.act(WATCHER, &room.seat_act(WATCHER, true)), Err(Refusal::NoSeat));
+    assert_eq!(room.transact(WATCHER, &room.seat_transaction(WATCHER, true)), Err(Refusal::NoSeat));
 
     answers[..100].iter().for_each(|&answer| _ = room.must(WATCHER, pass(answer, &truth)));
     room.sit(WATCHER);
@@ -221,7 +222,7 @@ fn no_flood_of_audits_buries_a_drawn_lie() {
         if room.is_auditor(WATCHER, answer) {
             room.wait(REPLAY_MS);
             room.must(WATCHER, pass(answer, &truth));
-            _ = room.act(WATCHER, &room.seat_act(WATCHER, true));
+            _ = room.transact(WATCHER, &room.seat_transaction(WATCHER, true));
             room.draw();
         }
     }
@@ -294,7 +295,7 @@ fn no_flood_of_lies_buries_a_drawn_one() {
     for answer in flood {
         room.wait(REPLAY_MS);
         room.play_out(answer, &[(SERVER, &lie), (WATCHER, &truth)]);
-        if room.act(WATCHER, &room.seat_act(WATCHER, true)).is_ok() {
+        if room.transact(WATCHER, &room.seat_transaction(WATCHER, true)).is_ok() {
             break;
         }
     }
@@ -333,7 +334,7 @@ fn a_swamped_auditor_is_awaited_for_an_allowance_once_it_has_caught_up_unless_it
 }
 
 /// Has the only auditor challenge over half a week's worth of lies, which are not drawn.
-fn flood_with_lies(room: &mut Courtroom) -> Vec<AnswerNo> {
+fn flood_with_lies(room: &mut Harness) -> Vec<AnswerNo> {
     room.amend(|terms| (terms.audit_share_ppm, terms.audit_wait_ms) = (0, 0));
     let flood = Vec::from_iter((0..400).map(|_| room.sell_and_draw(&Run::lying(7, 2))));
     flood.iter().for_each(|&answer| room.challenge(WATCHER, answer));
@@ -341,7 +342,7 @@ fn flood_with_lies(room: &mut Courtroom) -> Vec<AnswerNo> {
     flood
 }
 
-fn overturn(room: &mut Courtroom, lies: Vec<AnswerNo>) {
+fn overturn(room: &mut Harness, lies: Vec<AnswerNo>) {
     let (truth, lie) = (Run::honest(), Run::lying(7, 2));
     lies.into_iter().for_each(|it| room.play_out(it, &[(SERVER, &lie), (WATCHER, &truth)]));
 }
@@ -388,7 +389,7 @@ fn no_audit_waits_for_a_former_auditor_that_sells() {
     overturn(&mut room, flood);
     let order = Order { server: WATCHER.key(), ..room.order(task()) };
     let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Done::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    let Effect::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
     room.draw();
     room.wait(room.genesis.settings.challenge_window_ms);
     assert_eq!(room.audit_status(receipt.answer), AuditStatus::Unaudited);
@@ -397,15 +398,15 @@ fn no_audit_waits_for_a_former_auditor_that_sells() {
 /// The server stays silent on its decoys for longer than a challenge window.
 #[test]
 fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
-    let (mut room, lie) = (Courtroom::with(SETTINGS, 5), Run::lying(7, 2));
+    let (mut room, lie) = (Harness::with(SETTINGS, 5), Run::lying(7, 2));
     let min_stake = room.overview().terms.min_stake;
-    room.must(WATCHER, Act::Unstake { total: STAKE - min_stake });
+    room.must(WATCHER, Transaction::Unstake { total: STAKE - min_stake });
     let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
     let mut lost = Credits::ZERO;
     for decoy in (0..).map(AnswerNo) {
         let order = Order { tariff, ..room.order(task()) };
         room.must(SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0));
-        if room.act(WATCHER, &Act::challenge(decoy)).is_err() {
+        if room.transact(WATCHER, &Transaction::challenge(decoy)).is_err() {
             break;
         }
         lost += room.answer(decoy).collateral;
@@ -418,7 +419,7 @@ fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
 fn a_decoy_burns_what_a_challenge_of_it_locks_whatever_the_terms() {
     let (lie, free) = (Run::lying(7, 2), Credits::ZERO);
     for (burn_percent, bond) in [(1, 1000), (33, 7), (50, 1000), (50, 0), (99, 100_001)] {
-        let mut room = Courtroom::with(SETTINGS, 5);
+        let mut room = Harness::with(SETTINGS, 5);
         room.amend(|terms| (terms.burn_percent, terms.bond) = (burn_percent, Credits(bond)));
         let tariff = Tariff { prompt_token: free, output_token: free };
         let order = Order { tariff, ..room.order(task()) };
@@ -441,7 +442,7 @@ fn a_servers_deadline_covers_the_picks_that_it_owes_as_a_challenger() {
     // WATCHER is honest, and sells too.
     let order = Order { server: WATCHER.key(), ..room.order(task()) };
     let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Done::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    let Effect::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
     for &answer in &lies {
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &lie);
@@ -456,16 +457,18 @@ fn a_servers_deadline_covers_the_picks_that_it_owes_as_a_challenger() {
 /// `tollgate up` founds its cluster on the default terms.
 #[test]
 fn under_the_default_terms_no_drawn_lie_becomes_final_beside_an_honest_seat() {
-    let mut room = Courtroom::with(SETTINGS, 67);
-    room.amend(|terms| *terms = Terms::default());
+    let mut room = Harness::with(SETTINGS, 67);
+    room.amend(|terms| *terms = Economics::default());
     room.must(OPERATOR, permit(WATCHER, 1, true));
     room.sit(WATCHER);
     let (accomplices, lie) = (Vec::from_iter((RIVAL.0..67).map(Party)), Run::lying(7, 2));
     let lies = Vec::from_iter((0..200).map(|_| room.sell_with_audit_ordered(&lie)));
-    accomplices.iter().for_each(|&party| _ = room.act(party, &room.seat_act(party, true)));
+    accomplices
+        .iter()
+        .for_each(|&party| _ = room.transact(party, &room.seat_transaction(party, true)));
     room.draw();
     for &answer in &lies {
-        accomplices.iter().for_each(|&party| _ = room.act(party, &pass(answer, &lie)));
+        accomplices.iter().for_each(|&party| _ = room.transact(party, &pass(answer, &lie)));
         if room.is_auditor(WATCHER, answer) {
             room.challenge(WATCHER, answer);
         }
@@ -476,8 +479,8 @@ fn under_the_default_terms_no_drawn_lie_becomes_final_beside_an_honest_seat() {
 }
 
 /// The watcher challenges a lie, and is away until just after its deadline.
-fn absence(settings: Settings) -> (Courtroom, AnswerNo) {
-    let (mut room, lie) = (Courtroom::with(settings, 5), Run::lying(7, 2));
+fn absence(settings: GameParams) -> (Harness, AnswerNo) {
+    let (mut room, lie) = (Harness::with(settings, 5), Run::lying(7, 2));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     room.make_move(SERVER, answer, &lie);
@@ -495,10 +498,10 @@ fn a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game() {
 
 #[test]
 fn a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie() {
-    let (mut room, answer) = absence(Settings { challenge_window_ms: DAY_MS, ..SETTINGS });
+    let (mut room, answer) = absence(GameParams { challenge_window_ms: DAY_MS, ..SETTINGS });
     assert_eq!(room.status(answer), Status::Pending);
-    let again = Act::Resume { answer, refunds: true, at: room.rules.now() };
-    room.act(WATCHER, &again).expect("it may not challenge again");
+    let again = Transaction::Resume { answer, refunds: true, at: room.rules.now() };
+    room.transact(WATCHER, &again).expect("it may not challenge again");
     room.play_out(answer, &[(SERVER, &Run::lying(7, 2)), (WATCHER, &Run::honest())]);
     assert_eq!(room.status(answer), Status::Overturned(tollgate_protocol::By::Step));
 }

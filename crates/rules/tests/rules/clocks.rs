@@ -1,45 +1,48 @@
-use tollgate_protocol::{Act, By, LogTime, Refusal, Settings, Side, Status, Verdict};
+use tollgate_protocol::{By, GameParams, LogTime, Refusal, Side, Status, Transaction, Verdict};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{Run, TOY};
 
 const GRACE_MS: u64 = SETTINGS.response_window_ms + SETTINGS.allowance_ms;
 
 #[test]
 fn a_tick_moves_log_time_by_no_more_than_its_cap() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.rules.tick(u64::MAX);
     assert_eq!(room.rules.now(), LogTime(SETTINGS.max_tick_ms));
 }
 
 #[test]
 fn an_unchallenged_answer_is_final_when_its_window_closes_and_no_sooner() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     room.wait(SETTINGS.challenge_window_ms - 1);
     assert_eq!(room.status(answer), Status::Pending);
     room.wait(1);
-    assert_eq!(room.refusal(WATCHER, &Act::challenge(answer)), Refusal::Settled(Status::Final));
+    assert_eq!(
+        room.refusal(WATCHER, &Transaction::challenge(answer)),
+        Refusal::Settled(Status::Final)
+    );
     room.assert_at_rest();
 }
 
 #[test]
 fn an_open_game_keeps_an_answer_pending_past_its_window() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(1, 1));
     let answer = room.sell(&lie);
     room.wait(SETTINGS.challenge_window_ms - 1);
     room.challenge(WATCHER, answer);
     room.wait(GRACE_MS);
     assert_eq!(room.status(answer), Status::Pending);
-    assert_eq!(room.refusal(RIVAL, &Act::challenge(answer)), Refusal::Late);
+    assert_eq!(room.refusal(RIVAL, &Transaction::challenge(answer)), Refusal::Late);
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }
 
 #[test]
 fn a_final_answer_stays_final_even_if_a_winning_proof_turns_up() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(1, 1));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
@@ -54,7 +57,7 @@ fn a_final_answer_stays_final_even_if_a_winning_proof_turns_up() {
 
 #[test]
 fn a_silent_server_loses_just_after_its_deadline() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     let deadline = room.deadline(SERVER, answer);
@@ -72,9 +75,9 @@ fn a_silent_server_loses_just_after_its_deadline() {
 fn a_late_move_is_refused_even_if_the_judge_has_not_yet_got_to_its_forfeit() {
     let honest = Run::honest();
     for party in [SERVER, RIVAL] {
-        let mut room = Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, 5);
+        let mut room = Harness::with(GameParams { max_tick_ms: 1000, ..SETTINGS }, 5);
         let answers = [(); 60].map(|()| room.sell(&honest));
-        let owe = |room: &mut Courtroom, answer| {
+        let owe = |room: &mut Harness, answer| {
             room.challenge(RIVAL, answer);
             if party == RIVAL {
                 room.make_move(SERVER, answer, &honest);
@@ -97,12 +100,12 @@ fn a_late_move_is_refused_even_if_the_judge_has_not_yet_got_to_its_forfeit() {
 /// Attack 7.
 #[test]
 fn stalling_buys_one_allowance_and_takes_no_time_from_the_other_side() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let mut rounds = 0;
-    while !room.duties(SERVER, answer).is_empty() {
+    while !room.pending_moves(SERVER, answer).is_empty() {
         room.wait_until(room.deadline(SERVER, answer));
         room.make_move(SERVER, answer, &lie);
         assert!(room.deadline(WATCHER, answer).since(room.rules.now()) > GRACE_MS);
@@ -118,7 +121,7 @@ fn stalling_buys_one_allowance_and_takes_no_time_from_the_other_side() {
 
 #[test]
 fn a_server_that_stalls_on_wrong_answers_keeps_the_whole_allowance_for_a_right_one() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let [late, missed, right] = [&lie, &lie, &honest].map(|run| room.sell(run));
     room.challenge(WATCHER, late);
@@ -136,7 +139,7 @@ fn a_server_that_stalls_on_wrong_answers_keeps_the_whole_allowance_for_a_right_o
 
 #[test]
 fn a_fresh_challenger_brings_a_stalling_server_no_fresh_allowance() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let answer = room.sell(&lie);
     room.challenge(RIVAL, answer);
@@ -151,7 +154,7 @@ fn a_fresh_challenger_brings_a_stalling_server_no_fresh_allowance() {
 
 #[test]
 fn the_allowance_grows_back_slowly() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     room.challenge(RIVAL, answer);
     room.wait_until(LogTime(room.deadline(SERVER, answer).0 - 12_000));
@@ -164,7 +167,7 @@ fn the_allowance_grows_back_slowly() {
 /// Attack 10.
 #[test]
 fn a_besieged_server_at_floor_speed_survives_being_cut_off_for_its_whole_allowance() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let honest = Run::honest();
     let answers: Vec<_> = (0..4000).map(|_| room.sell(&honest)).collect();
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
@@ -183,8 +186,8 @@ fn a_besieged_server_at_floor_speed_survives_being_cut_off_for_its_whole_allowan
 /// Attack 22. The feed tells a watcher of a dissection at once, and the judge may get to its clock later.
 #[test]
 fn a_watcher_at_floor_speed_has_time_for_the_picks_that_a_crowd_keeps_off_its_clock() {
-    let settings = Settings { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
-    let mut room = Courtroom::with(settings, 200);
+    let settings = GameParams { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
+    let mut room = Harness::with(settings, 200);
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let answers = [(); 100].map(|()| room.sell(&lie));
     let [decoys @ .., _] = answers;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_rules::{MemoryStore, Observer, Store, Table};
 
-/// What one act may read. Each may go to a file, for some 20 us.
+/// What one transaction may read. Each may go to a file, for some 20 us.
 pub const MOST_ROWS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default)]

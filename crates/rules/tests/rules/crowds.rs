@@ -1,10 +1,12 @@
 //! Disputes of many pages, and what they cost in memory and in rows read.
 
-use tollgate_protocol::{Act, AnswerNo, By, Query, Refusal, Reply, Scope, Settings, Status, Turn};
+use tollgate_protocol::{
+    AnswerNo, By, GameParams, Query, Refusal, Reply, Scope, Status, Transaction, Turn,
+};
 use tollgate_rules::Rules;
 
 use crate::counting::{Counting, MOST_ROWS, Reads, reads};
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{NODES, Run};
 
 const CROWD: u32 = 700;
@@ -14,33 +16,35 @@ fn crowd() -> impl Iterator<Item = Party> {
     (0..CROWD).map(|place| Party(5 + place * 263 % CROWD))
 }
 
-/// The crowd challenges, and each heads for a step of its own, where it falls silent. Every act is
-/// made by `make`.
+/// The crowd challenges, and each heads for a step of its own, where it falls silent. Every
+/// transaction is made by `make`.
 fn scatter(
-    room: &mut Courtroom,
+    room: &mut Harness,
     answer: AnswerNo,
     run: &Run,
-    mut make: impl FnMut(&mut Courtroom, Party, Act),
+    mut make: impl FnMut(&mut Harness, Party, Transaction),
 ) {
-    crowd().for_each(|party| make(room, party, Act::challenge(answer)));
+    crowd().for_each(|party| make(room, party, Transaction::challenge(answer)));
     for round in 0..8 {
         while let Some(dissection) = room.next_move(SERVER, answer, run) {
             make(room, SERVER, dissection);
         }
         for party in crowd() {
-            let Turn::Pick(roots) = room.duties(party, answer).remove(0).turn else { continue };
+            let Turn::Pick(roots) = room.pending_moves(party, answer).remove(0).turn else {
+                continue;
+            };
             let choice = party.0.wrapping_mul(0x9e37_79b9).rotate_left(4 + 4 * round);
-            let round = room.duties(party, answer)[0].round;
+            let round = room.pending_moves(party, answer)[0].round;
             let segment = (choice as usize % (roots.len() + 1)) as u8;
-            make(room, party, Act::Pick { answer, round, segment });
+            make(room, party, Transaction::Pick { answer, round, segment });
         }
     }
 }
 
-fn scattered(run: &Run) -> (Courtroom, AnswerNo) {
-    let mut room = Courtroom::with(SETTINGS, 5 + CROWD);
+fn scattered(run: &Run) -> (Harness, AnswerNo) {
+    let mut room = Harness::with(SETTINGS, 5 + CROWD);
     let answer = room.sell(run);
-    scatter(&mut room, answer, run, |room, party, act| _ = room.must(party, act));
+    scatter(&mut room, answer, run, |room, party, transaction| _ = room.must(party, transaction));
     (room, answer)
 }
 
@@ -49,27 +53,27 @@ fn a_judge_that_keeps_nothing_in_memory_rules_as_one_that_keeps_everything() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     for (run, patience_ms) in [(&lie, 0), (&lie, 40_010), (&honest, 200_000)] {
         let [kept, shed] = [usize::MAX, 0].map(|most_bytes| {
-            let mut room = Courtroom::with(SETTINGS, 5 + CROWD);
+            let mut room = Harness::with(SETTINGS, 5 + CROWD);
             let answer = room.sell(run);
-            let wait = |room: &mut Courtroom, ms| {
+            let wait = |room: &mut Harness, ms| {
                 let until = room.rules.now().after(ms);
-                while room.rules.now() < until || room.rules.has_chores() {
+                while room.rules.now() < until || room.rules.has_deferred() {
                     room.rules.shed(most_bytes);
                     room.rules.tick(until.since(room.rules.now()));
                 }
             };
-            let make = |room: &mut Courtroom, party, act| {
+            let make = |room: &mut Harness, party, transaction| {
                 room.rules.shed(most_bytes);
-                room.must(party, act);
+                room.must(party, transaction);
             };
             scatter(&mut room, answer, run, make);
             wait(&mut room, patience_ms);
-            if room.act(WATCHER, &Act::challenge(answer)).is_ok() {
-                while let Some((party, act)) = [(SERVER, run), (WATCHER, &honest)]
+            if room.transact(WATCHER, &Transaction::challenge(answer)).is_ok() {
+                while let Some((party, transaction)) = [(SERVER, run), (WATCHER, &honest)]
                     .into_iter()
                     .find_map(|(party, run)| Some((party, room.next_move(party, answer, run)?)))
                 {
-                    make(&mut room, party, act);
+                    make(&mut room, party, transaction);
                 }
                 assert_eq!(room.status(answer), Status::Overturned(By::Step));
             }
@@ -84,13 +88,13 @@ fn a_judge_that_keeps_nothing_in_memory_rules_as_one_that_keeps_everything() {
 #[test]
 fn a_crowd_that_is_saved_a_few_pages_at_a_time_and_restarted_from_leaves_the_same_rows() {
     let lie = Run::lying(9, 20);
-    let (mut steady, mut eager) = (scattered(&lie).0, Courtroom::with(SETTINGS, 5 + CROWD));
-    let (answer, mut acts) = (eager.sell(&lie), 0);
-    scatter(&mut eager, answer, &lie, |room, party, act| {
-        room.must(party, act);
-        acts += 1;
-        room.rules.save_ahead(room.rules.unsaved_bytes() / 8 * (acts % 9));
-        if acts % 97 == 0 {
+    let (mut steady, mut eager) = (scattered(&lie).0, Harness::with(SETTINGS, 5 + CROWD));
+    let (answer, mut transactions) = (eager.sell(&lie), 0);
+    scatter(&mut eager, answer, &lie, |room, party, transaction| {
+        room.must(party, transaction);
+        transactions += 1;
+        room.rules.save_ahead(room.rules.unsaved_bytes() / 8 * (transactions % 9));
+        if transactions % 97 == 0 {
             room.restart();
         }
     });
@@ -106,17 +110,17 @@ fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     room.wait(50_000);
     room.rules.save();
     assert_eq!((room.overview().counts.open_games, room.rules.held_bytes()), (0, 0));
-    assert_eq!(room.refusal(Party(5), &Act::challenge(answer)), Refusal::GameOver);
+    assert_eq!(room.refusal(Party(5), &Transaction::challenge(answer)), Refusal::GameOver);
     assert_eq!(room.rules.held_bytes(), 0);
 
     room.challenge(WATCHER, answer);
-    assert!(matches!(room.duties(WATCHER, answer)[0].turn, Turn::Pick(_)));
+    assert!(matches!(room.pending_moves(WATCHER, answer)[0].turn, Turn::Pick(_)));
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }
 
 /// What `work` reads in a judge that has just been restarted.
-fn read_cold(room: &mut Courtroom, work: impl FnOnce(&mut Rules<Counting>)) -> Reads {
+fn read_cold(room: &mut Harness, work: impl FnOnce(&mut Rules<Counting>)) -> Reads {
     let mut rules = Rules::open(Counting(room.rows()), &room.genesis).unwrap();
     reads(|| work(&mut rules)).1
 }
@@ -128,19 +132,21 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     let whole_bytes = room.rules.held_bytes();
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
-    for (party, act) in [(RIVAL, Act::challenge(answer)), (WATCHER, proof)] {
-        let read = read_cold(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
+    for (party, transaction) in [(RIVAL, Transaction::challenge(answer)), (WATCHER, proof)] {
+        let read =
+            read_cold(&mut room, |rules| _ = rules.transact(party.key(), &transaction).unwrap());
         assert!(read.rows <= MOST_ROWS, "{read:?}");
         assert!(read.bytes < 64 << 10 && read.bytes < whole_bytes / 2, "{read:?} of {whole_bytes}");
     }
 }
 
-/// The dearest act in a small dispute, where it does all the chores: it reads the answer too.
+/// The dearest transaction in a small dispute, where it does all the deferred steps: it reads the
+/// answer too.
 #[test]
 fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
     let (honest, lie) = (Run::honest(), Run::lying(NODES - 1, 3));
     for parties in 10..50 {
-        let mut room = Courtroom::with(Settings { arity: 2, ..SETTINGS }, parties);
+        let mut room = Harness::with(GameParams { arity: 2, ..SETTINGS }, parties);
         let answer = room.sell(&lie);
         for stray in (RIVAL.0..parties).map(Party) {
             room.challenge(stray, answer);
@@ -149,7 +155,7 @@ fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
         room.challenge(WATCHER, answer);
         let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
         room.wait(50_000);
-        let read = read_cold(&mut room, |rules| _ = rules.act(WATCHER.key(), &proof).unwrap());
+        let read = read_cold(&mut room, |rules| _ = rules.transact(WATCHER.key(), &proof).unwrap());
         assert!(read.rows <= MOST_ROWS, "{read:?} among {parties}");
         room.must(WATCHER, proof);
         room.wait(0);
@@ -160,20 +166,21 @@ fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
 
 /// Attack 18. Anyone may ask, for nothing, and may name one answer any number of times.
 #[test]
-fn a_page_of_a_servers_duties_ends_early_if_it_has_to_look_through_a_crowd() {
+fn a_page_of_a_servers_pending_moves_ends_early_if_it_has_to_look_through_a_crowd() {
     let (room, answer) = scattered(&Run::honest());
-    let page = ask!(room, Duties { party: SERVER.key(), scope: Scope::Only(vec![answer; 2000]) });
+    let page =
+        ask!(room, PendingMoves { party: SERVER.key(), scope: Scope::Only(vec![answer; 2000]) });
     assert!(page.next.is_some_and(|read| read < 200), "{:?}", page.next);
 }
 
 #[test]
-fn a_servers_duties_are_found_without_reading_the_games_of_a_crowd_that_keeps_together() {
-    let mut room = Courtroom::with(SETTINGS, 3003);
+fn a_servers_pending_moves_are_found_without_reading_the_games_of_a_crowd_that_keeps_together() {
+    let mut room = Harness::with(SETTINGS, 3003);
     let answer = room.sell(&Run::honest());
     (3..3003).for_each(|party| room.challenge(Party(party), answer));
     room.make_move(SERVER, answer, &Run::honest());
     room.wait(0);
-    let query = Query::Duties { party: SERVER.key(), scope: Scope::Only(vec![answer]) };
+    let query = Query::PendingMoves { party: SERVER.key(), scope: Scope::Only(vec![answer]) };
     let read = read_cold(&mut room, |rules| _ = rules.query(&query));
     assert!(read.rows <= 2, "{read:?}");
 }

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use tollgate_protocol::{Act, AnswerRef, Credits, Query, Scope, encode};
+use tollgate_protocol::{AnswerRef, Credits, Query, Scope, Transaction, encode};
 use tollgate_rules::{MemoryStore, Rules, Store, Table};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 /// No row of one table can be read, once it has been named.
@@ -42,7 +42,7 @@ impl Store for Damaged<'_> {
 
 /// Does all that reads an answer's row or a dissection's, in the middle of a game.
 fn play_without(table: Table, admits_it: bool) {
-    let (mut room, honest, lie) = (Courtroom::new(), Run::honest(), Run::lying(6, 20));
+    let (mut room, honest, lie) = (Harness::new(), Run::honest(), Run::lying(6, 20));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let dissection = room.next_move(SERVER, answer, &lie).unwrap();
@@ -59,9 +59,9 @@ fn play_without(table: Table, admits_it: bool) {
     let mut rules = open().unwrap();
     damage.set(Some(table));
     rules.query(&Query::Answer { answer: id, games_from: 0 });
-    rules.query(&Query::Duties { party: WATCHER.key(), scope: Scope::From(answer) });
-    let _ = rules.act(SERVER.key(), &dissection);
-    let _ = rules.act(WATCHER.key(), &pick);
+    rules.query(&Query::PendingMoves { party: WATCHER.key(), scope: Scope::From(answer) });
+    let _ = rules.transact(SERVER.key(), &dissection);
+    let _ = rules.transact(WATCHER.key(), &pick);
     rules.tick(SETTINGS.max_tick_ms);
 }
 
@@ -74,12 +74,12 @@ fn a_row_that_a_failed_disk_hides_causes_no_panic() {
 
 #[test]
 fn a_failed_disk_causes_no_panic_on_opening_while_a_crowds_clocks_are_being_started() {
-    let (mut room, lie) = (Courtroom::with(SETTINGS, 200), Run::lying(7, 7));
+    let (mut room, lie) = (Harness::with(SETTINGS, 200), Run::lying(7, 7));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     room.stop_following();
     (RIVAL.0..200).for_each(|party| room.challenge(Party(party), answer));
-    // More games wait for this dissection than one act tells of it.
+    // More games wait for this dissection than one transaction tells of it.
     assert!(room.make_move(SERVER, answer, &lie));
     for table in Table::ALL {
         let damage = Cell::new(Some(table));
@@ -90,12 +90,12 @@ fn a_failed_disk_causes_no_panic_on_opening_while_a_crowds_clocks_are_being_star
 
 #[test]
 fn a_dispute_that_a_failed_disk_may_hide_is_not_begun_again() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     let damage = Cell::new(Some(Table::Stories));
     let store = Damaged { rows: room.rows(), table: &damage, admits_it: true };
     let mut rules = Rules::open(store, &room.genesis).unwrap();
-    assert!(rules.act(WATCHER.key(), &Act::challenge(answer)).is_err());
+    assert!(rules.transact(WATCHER.key(), &Transaction::challenge(answer)).is_err());
 }
 
 #[test]
@@ -107,7 +107,7 @@ fn a_row_missing_from_a_sound_disk_is_a_broken_invariant() {
 #[test]
 #[should_panic = "credits are conserved"]
 fn a_ledger_that_does_not_add_up_stops_the_replica_at_the_next_payment() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (mut rows, issued) = (room.rows(), room.overview().issued);
     rows.put(Table::Singles, b"supply", encode(&(issued, Credits(1))).into());
     room.rules = Rules::open(rows, &room.genesis).unwrap();

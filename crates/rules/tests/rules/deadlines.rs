@@ -1,14 +1,14 @@
 //! Each term of a deadline. Every term has a size of its own here, so none can stand in for another.
 
-use tollgate_protocol::{AnswerNo, FloorSpeed, Interval, Manifest, Settings, Turn, Work};
+use tollgate_protocol::{AnswerNo, FloorSpeed, GameParams, Interval, Manifest, Turn, Work};
 use tollgate_rules::MemoryStore;
 use tollgate_vm::MAX_PROOF_BYTES;
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{Run, TOY};
 
 /// Ticks so long that delivering a move takes milliseconds.
-pub const SLOW: Settings = Settings { max_tick_ms: 1000, ..SETTINGS };
+pub const SLOW: GameParams = GameParams { max_tick_ms: 1000, ..SETTINGS };
 
 const MS: u64 = 1_000_000;
 pub const STEP_MS: u64 = 2;
@@ -29,9 +29,9 @@ const CONTEXT: u32 = 10;
 const STRETCH_MS: u64 = 10 * (10 + 10 * 7);
 pub const FRAMING_BYTES: usize = 28;
 
-pub fn room_at(floor: FloorSpeed) -> Courtroom {
+pub fn room_at(floor: FloorSpeed) -> Harness {
     let manifest = Manifest { floor, context: CONTEXT, ..TOY.manifest.clone() };
-    Courtroom::for_model(&manifest, MemoryStore::default(), SLOW, 200)
+    Harness::for_model(&manifest, MemoryStore::default(), SLOW, 200)
 }
 
 fn work(computing_ms: u64, payload_bytes: usize) -> Work {
@@ -39,7 +39,7 @@ fn work(computing_ms: u64, payload_bytes: usize) -> Work {
 }
 
 /// What `party` is given for its move, beyond the response window and the stretch.
-pub fn given_ms(room: &Courtroom, party: Party, answer: AnswerNo) -> u64 {
+pub fn given_ms(room: &Harness, party: Party, answer: AnswerNo) -> u64 {
     room.deadline(party, answer).since(room.rules.now()) - SLOW.response_window_ms - STRETCH_MS
 }
 
@@ -51,27 +51,27 @@ fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_
     room.wait(777);
     room.challenge(WATCHER, answer);
     loop {
-        let owed = room.duties(SERVER, answer).pop();
+        let owed = room.pending_moves(SERVER, answer).pop();
         let (party, run) = if owed.is_some() { (SERVER, &lie) } else { (WATCHER, &honest) };
-        let duty = owed.unwrap_or_else(|| room.duties(WATCHER, answer).remove(0));
-        let stepping_ms = match duty.interval {
+        let pending_move = owed.unwrap_or_else(|| room.pending_moves(WATCHER, answer).remove(0));
+        let stepping_ms = match pending_move.interval {
             Interval::Nodes { .. } => 0,
             Interval::Steps { end, .. } => STEP_MS * u64::from(end.0),
         };
-        let roots = lie.roots(room.course(), duty.interval).len();
-        let (computing_ms, payload_bytes) = match duty.turn {
+        let roots = lie.roots(room.bisection(), pending_move.interval).len();
+        let (computing_ms, payload_bytes) = match pending_move.turn {
             Turn::Dissect => (SERVER_MS + stepping_ms, 32 * roots),
             Turn::Pick(_) => (CHALLENGER_MS + stepping_ms, 0),
             Turn::Prove => (CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
             Turn::Wait | Turn::Audit => panic!("somebody owes a move"),
         };
         let expected = work(computing_ms, payload_bytes);
-        assert_eq!(room.account(party).owed_work, expected, "{duty:?}");
+        assert_eq!(room.account(party).owed_work, expected, "{pending_move:?}");
         assert_eq!(
             given_ms(&room, party, answer),
             expected.ms() + computing_ms + SLOW.allowance_ms
         );
-        if duty.turn == Turn::Prove {
+        if pending_move.turn == Turn::Prove {
             return;
         }
         room.make_move(party, answer, run);
@@ -87,7 +87,7 @@ fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
     let proof = room.play_to_proof(proven, &lie, (WATCHER, &honest));
     let (large, small) = (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, 0).0);
     let crash = large - work(0, MAX_PROOF_BYTES).0;
-    let owe_pick = |room: &mut Courtroom, answer| {
+    let owe_pick = |room: &mut Harness, answer| {
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &lie);
         given_ms(room, WATCHER, answer) - SLOW.allowance_ms
@@ -107,8 +107,12 @@ fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_server
         let honest = Run::honest();
         let [late, other] = [(); 2].map(|()| room.sell(&honest));
         let opponent = if party == SERVER { WATCHER } else { SERVER };
-        let await_move = |room: &mut Courtroom, answer| {
-            if room.duties(party, answer).first().is_none_or(|duty| duty.deadline.is_none()) {
+        let await_move = |room: &mut Harness, answer| {
+            if room
+                .pending_moves(party, answer)
+                .first()
+                .is_none_or(|pending_move| pending_move.deadline.is_none())
+            {
                 room.make_move(opponent, answer, &honest);
             }
             let crash_ms = if party == SERVER { SERVER_MS } else { CHALLENGER_MS };

@@ -4,12 +4,12 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Credits, FloorSpeed, Interval, NodeIndex, Order, Query, Refusal,
-    Scope, StepIndex, Tariff, Terms,
+    AnswerNo, AnswerRef, Credits, Economics, FloorSpeed, Interval, NodeIndex, Order, Query,
+    Refusal, Scope, StepIndex, Tariff, Transaction,
 };
 
-use crate::courtroom::*;
 use crate::deadlines::room_at;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 fn extreme() -> impl Strategy<Value = u64> {
@@ -18,12 +18,12 @@ fn extreme() -> impl Strategy<Value = u64> {
 }
 
 /// One thing that `party` does with these numbers. Most of it is refused.
-fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
+fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
     let (lie, answer) = (Run::lying(6, 9), AnswerNo(a));
     let (node, step) = (NodeIndex(b as u32), StepIndex(c as u32));
-    let (signer, act) = match kind {
+    let (signer, transaction) = match kind {
         0 => {
-            let terms = Terms {
+            let terms = Economics {
                 min_stake: Credits(a),
                 bond: Credits(b),
                 replay_per_work_s: Credits(a ^ c),
@@ -31,7 +31,7 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
                 collateral_multiple: d as u32,
                 burn_percent: (d as u8).clamp(1, 99),
                 offer_lifetime_ms: d.max(1000),
-                ..Terms::default()
+                ..Economics::default()
             };
             return room.amend(|current| *current = terms);
         }
@@ -40,23 +40,26 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
             let order = Order { tariff, ..room.order(task()) };
             (SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0))
         }
-        3 | 4 => (party, Act::challenge(answer)),
-        5 => (party, Act::Stake { total: STAKE + Credits(a) }),
-        6 => (party, Act::Unstake { total: Credits(a) }),
-        7 => (party, Act::Pick { answer, round: b as u8, segment: c as u8 }),
-        8 => (party, Act::Prove { answer, node, step, proof: [0xff; 3000].into() }),
+        3 | 4 => (party, Transaction::challenge(answer)),
+        5 => (party, Transaction::Stake { total: STAKE + Credits(a) }),
+        6 => (party, Transaction::Unstake { total: Credits(a) }),
+        7 => (party, Transaction::Pick { answer, round: b as u8, segment: c as u8 }),
+        8 => (party, Transaction::Prove { answer, node, step, proof: [0xff; 3000].into() }),
         9 => {
             let interval = Interval::Steps { node, start: step, end: StepIndex(d as u32) };
-            (SERVER, Act::Dissect { answer, interval, roots: [].into() })
+            (SERVER, Transaction::Dissect { answer, interval, roots: [].into() })
         }
         10 => return room.wait(a.min(45_000)),
         _ => {
             let belief = if b == 0 { lie.clone() } else { Run::honest() };
             let mut is_accepted = |party, run| {
-                let Some(act) = room.next_move(party, answer, run) else { return false };
-                let outcome = room.act(party, &act);
+                let Some(transaction) = room.next_move(party, answer, run) else { return false };
+                let outcome = room.transact(party, &transaction);
                 // After a stray pick, even an honest proof may start from the wrong state.
-                assert!(matches!(outcome, Ok(_) | Err(Refusal::BadProof)), "{outcome:?}: {act:?}");
+                assert!(
+                    matches!(outcome, Ok(_) | Err(Refusal::BadProof)),
+                    "{outcome:?}: {transaction:?}"
+                );
                 room.wait(0);
                 outcome.is_ok()
             };
@@ -64,13 +67,13 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
             return;
         }
     };
-    _ = room.act(signer, &act);
+    _ = room.transact(signer, &transaction);
     for query in [
         Query::Offers { from: a },
         Query::Answer { answer: AnswerRef::No(answer), games_from: b },
         Query::Transcripts(Scope::From(answer)),
         Query::Overturned(answer),
-        Query::Duties { party: party.key(), scope: Scope::From(answer) },
+        Query::PendingMoves { party: party.key(), scope: Scope::From(answer) },
         Query::Account(party.key()),
     ] {
         room.rules.query(&query);
@@ -85,8 +88,8 @@ proptest! {
     ) {
         let mut room = room_at(FloorSpeed { prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns });
         for party in [USER, SERVER, WATCHER] {
-            room.must(OPERATOR, Act::Issue { to: party.key(), total: Credits(1 << 60) });
-            room.must(party, Act::Stake { total: Credits(1 << 59) });
+            room.must(OPERATOR, Transaction::Issue { to: party.key(), total: Credits(1 << 60) });
+            room.must(party, Transaction::Stake { total: Credits(1 << 59) });
         }
         for (party, kind, numbers) in steps {
             attempt(&mut room, Party(party), kind, numbers);

@@ -1,13 +1,13 @@
 //! Challengers behind the first: each has its own bond, and can always play for itself.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, By, Done, Event, FIRST_CHALLENGERS, Insider, LogTime, Refusal,
-    Settings, Side, Status, Turn, Verdict,
+    AnswerNo, Answers, By, Effect, Event, FIRST_CHALLENGERS, GameParams, Insider, LogTime, Refusal,
+    Side, Status, Transaction, Turn, Verdict,
 };
 
 use crate::counting::Inspector;
-use crate::courtroom::*;
 use crate::deadlines::{FLOOR, room_at};
+use crate::harness::*;
 use crate::toy::Run;
 
 const WINDOW_MS: u64 = SETTINGS.response_window_ms;
@@ -23,18 +23,12 @@ enum Betrayal {
 }
 
 /// Plays the leader's true moves for `rounds`, and then betrays. False if the game is shorter.
-fn lead_astray(
-    room: &mut Courtroom,
-    answer: AnswerNo,
-    lie: &Run,
-    rounds: u8,
-    how: Betrayal,
-) -> bool {
+fn lead_astray(room: &mut Harness, answer: AnswerNo, lie: &Run, rounds: u8, how: Betrayal) -> bool {
     let honest = Run::honest();
     for _ in 0..rounds {
         room.make_move(SERVER, answer, lie);
         match room.next_move(RIVAL, answer, &honest).unwrap() {
-            Act::Prove { .. } => return false,
+            Transaction::Prove { .. } => return false,
             pick => room.must(RIVAL, pick),
         };
     }
@@ -42,8 +36,8 @@ fn lead_astray(
     let truth = room.next_move(RIVAL, answer, &honest).unwrap();
     match (how, truth) {
         (Betrayal::Silence, _) => {}
-        (_, Act::Pick { round, segment, .. }) => {
-            room.must(RIVAL, Act::Pick { answer, round, segment: u8::from(segment == 0) });
+        (_, Transaction::Pick { round, segment, .. }) => {
+            room.must(RIVAL, Transaction::Pick { answer, round, segment: u8::from(segment == 0) });
         }
         _ => return false,
     }
@@ -56,13 +50,16 @@ fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_ga
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     for how in [Betrayal::Silence, Betrayal::Throw, Betrayal::SlowThrow] {
         for rounds in 0.. {
-            let mut room = Courtroom::new();
+            let mut room = Harness::new();
             let answer = room.sell(&lie);
             let quote = room.quote();
             // Nobody could challenge afresh.
             room.wait(SETTINGS.challenge_window_ms - 1);
             room.challenge(RIVAL, answer);
-            assert_eq!(room.must(WATCHER, Act::challenge(answer)), Done::Following { ahead: 1 });
+            assert_eq!(
+                room.must(WATCHER, Transaction::challenge(answer)),
+                Effect::Following { ahead: 1 }
+            );
             let at_risk = room.account(WATCHER).funds.locked;
             assert_eq!(at_risk, quote.bond + quote.reserve - quote.fee);
             if !lead_astray(&mut room, answer, &lie, rounds, how) {
@@ -71,8 +68,11 @@ fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_ga
             }
 
             while room.status(answer) == Status::Pending {
-                let is_due = |room: &Courtroom, party| {
-                    let deadline = room.duties(party, answer).pop().and_then(|duty| duty.deadline);
+                let is_due = |room: &Harness, party| {
+                    let deadline = room
+                        .pending_moves(party, answer)
+                        .pop()
+                        .and_then(|pending_move| pending_move.deadline);
                     deadline.is_some_and(|deadline| deadline <= room.rules.now().after(40))
                 };
                 room.make_move(SERVER, answer, &lie);
@@ -100,7 +100,7 @@ fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_ga
 fn a_follower_may_leave_the_leaders_path_in_any_round_without_waiting_to_be_called() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     for rounds in 0..5 {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         let answer = room.sell(&lie);
         [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
         assert!(lead_astray(&mut room, answer, &lie, rounds, Betrayal::Throw));
@@ -114,17 +114,21 @@ fn a_follower_may_leave_the_leaders_path_in_any_round_without_waiting_to_be_call
 #[test]
 fn a_follower_owes_nothing_while_the_leader_is_brisk_however_slow_the_server_is() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&lie);
     [WATCHER, RIVAL].into_iter().for_each(|party| room.challenge(party, answer));
     while room.status(answer) == Status::Pending {
-        if let Some(duty) = room.duties(SERVER, answer).pop() {
-            room.wait_until(duty.deadline.unwrap());
+        if let Some(pending_move) = room.pending_moves(SERVER, answer).pop() {
+            room.wait_until(pending_move.deadline.unwrap());
             room.make_move(SERVER, answer, &lie);
         }
         room.wait(WINDOW_MS);
-        let duty = room.duties(RIVAL, answer).remove(0);
-        assert!(duty.is_following && duty.sequence.is_none() && matches!(duty.turn, Turn::Pick(_)));
+        let pending_move = room.pending_moves(RIVAL, answer).remove(0);
+        assert!(
+            pending_move.is_following
+                && pending_move.sequence.is_none()
+                && matches!(pending_move.turn, Turn::Pick(_))
+        );
         assert_eq!(room.account(RIVAL).owed_moves, 0);
         room.make_move(WATCHER, answer, &honest);
     }
@@ -137,7 +141,7 @@ fn a_follower_owes_nothing_while_the_leader_is_brisk_however_slow_the_server_is(
 fn followers_are_called_together_so_a_crowd_keeps_a_right_answer_open_no_longer_than_two_do() {
     let honest = Run::honest();
     let [by_two, by_many] = [2, 600].map(|crowd| {
-        let mut room = Courtroom::with(SETTINGS, 3 + crowd);
+        let mut room = Harness::with(SETTINGS, 3 + crowd);
         let answer = room.sell(&honest);
         (3..3 + crowd).for_each(|party| room.challenge(Party(party), answer));
         room.make_move(SERVER, answer, &honest);
@@ -159,7 +163,7 @@ fn followers_are_called_together_so_a_crowd_keeps_a_right_answer_open_no_longer_
 fn the_first_follower_is_the_finder_once_the_leader_has_lost_whoever_plays_on() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     let (first, player) = (Party(5), WATCHER);
-    let mut room = Courtroom::with(SETTINGS, 6);
+    let mut room = Harness::with(SETTINGS, 6);
     let answer = room.sell(&lie);
     [RIVAL, first, player].into_iter().for_each(|party| room.challenge(party, answer));
     room.play_out(answer, &[(SERVER, &lie), (RIVAL, &Run::lying(2, 2))]);
@@ -172,28 +176,29 @@ fn the_first_follower_is_the_finder_once_the_leader_has_lost_whoever_plays_on() 
 #[test]
 fn a_challenge_of_many_answers_is_the_same_as_a_challenge_of_each_and_as_many_checks() {
     let [mut each, mut many] = [(); 2].map(|()| {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         (0..4).for_each(|_| _ = room.sell(&Run::honest()));
         room.challenge(RIVAL, AnswerNo(1));
         room.challenge(WATCHER, AnswerNo(2));
         room
     });
     let answers = Answers::pack([0, 1, 2, 3, 3, 9].map(AnswerNo)).remove(0);
-    let act = Act::ChallengeMany { answers, refunds: true };
-    let outcomes = Vec::from_iter(act.parts().unwrap().map(|part| each.act(WATCHER, &part)));
+    let transaction = Transaction::ChallengeMany { answers, refunds: true };
+    let outcomes =
+        Vec::from_iter(transaction.parts().unwrap().map(|part| each.transact(WATCHER, &part)));
     assert_eq!(outcomes[4..], [Err(Refusal::Repeated), Err(Refusal::UnknownAnswer)]);
 
     let mut inspector = Inspector::start();
-    let outcome = many.rules.act_observed(WATCHER.key(), &act, &mut inspector);
-    assert_eq!((outcome, inspector.costs_ns.len()), (Ok(Done::Each(outcomes)), 6));
+    let outcome = many.rules.transact_observed(WATCHER.key(), &transaction, &mut inspector);
+    assert_eq!((outcome, inspector.costs_ns.len()), (Ok(Effect::Each(outcomes)), 6));
     assert!(each.rows() == many.rows() && each.rules.events() == many.rules.events());
 }
 
 /// The feed tells of a call at once, and the judge may get to a follower's clock later.
 #[test]
 fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_once() {
-    let settings = Settings { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
-    let mut room = Courtroom::with(settings, 200);
+    let settings = GameParams { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
+    let mut room = Harness::with(settings, 200);
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let answers = [(); 100].map(|()| room.sell(&lie));
     for party in (RIVAL.0..200).map(Party).chain([WATCHER]) {
@@ -226,31 +231,32 @@ fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_
 }
 
 #[test]
-fn a_challenge_is_taken_however_many_before_it_in_the_same_act_were_refused() {
-    let mut room = Courtroom::new();
+fn a_challenge_is_taken_however_many_before_it_in_the_same_transaction_were_refused() {
+    let mut room = Harness::new();
     (0..40).for_each(|_| _ = room.sell(&Run::honest()));
     room.wait(SETTINGS.challenge_window_ms);
     let open = room.sell(&Run::honest());
     let answers = Answers::pack((0..=open.0).map(AnswerNo)).remove(0);
-    let outcome = room.must(WATCHER, Act::ChallengeMany { answers, refunds: false });
+    let outcome = room.must(WATCHER, Transaction::ChallengeMany { answers, refunds: false });
     let mut expected = vec![Err(Refusal::Settled(Status::Final)); 40];
-    expected.push(Ok(Done::Arrived { ahead: 0, sequence: None }));
-    assert_eq!(outcome, Done::Each(expected));
+    expected.push(Ok(Effect::Arrived { ahead: 0, sequence: None }));
+    assert_eq!(outcome, Effect::Each(expected));
 }
 
 #[test]
 fn a_challenger_is_told_that_it_follows_until_its_leader_is_a_millisecond_late() {
     let mut room = room_at(FLOOR);
     let answer = room.sell(&Run::honest());
-    let follows =
-        |room: &Courtroom| [RIVAL, WATCHER].map(|party| room.duties(party, answer)[0].is_following);
+    let follows = |room: &Harness| {
+        [RIVAL, WATCHER].map(|party| room.pending_moves(party, answer)[0].is_following)
+    };
     room.challenge(RIVAL, answer);
     room.challenge(WATCHER, answer);
     assert_eq!(follows(&room), [false, true]);
 
     room.make_move(SERVER, answer, &Run::honest());
     room.wait(WINDOW_MS + room.account(RIVAL).owed_work.ms());
-    // Any act on the answer does the chores that are due.
+    // Any transaction on the answer does the deferred steps that are due.
     room.challenge(Party(5), answer);
     assert_eq!(follows(&room), [false, true]);
     room.wait(1);
@@ -261,7 +267,7 @@ fn a_challenger_is_told_that_it_follows_until_its_leader_is_a_millisecond_late()
 fn the_feed_is_told_of_the_first_challengers_and_of_each_game_until_the_followers_are_called() {
     let parties = Vec::from_iter((0..FIRST_CHALLENGERS + 3).map(|place| Party(WATCHER.0 + place)));
     let (first, &[follower, player, late]) = parties.split_last_chunk().unwrap();
-    let (mut room, honest) = (Courtroom::with(SETTINGS, late.0 + 1), Run::honest());
+    let (mut room, honest) = (Harness::with(SETTINGS, late.0 + 1), Run::honest());
     let answer = room.sell(&honest);
     let insider =
         |party: Party| Insider { answer, challenger: party.key(), is_leader: party == WATCHER };

@@ -1,4 +1,5 @@
-//! A crowd that plays at random, early, late and out of turn, faster than the judge does its chores.
+//! A crowd that plays at random, early, late and out of turn, faster than the judge does its
+//! deferred steps.
 //!
 //! Every outcome and every credit is held against the [`Reference`]. A second judge, which is for ever
 //! forgetting and restarting, must say the same, and at the same cost by the work meter. And the honest
@@ -9,25 +10,26 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{
-    Act, AnswerNo, Contradiction, Course, Credits, Done, Event, Excerpt, Interval, NodeIndex,
-    Refusal, SequenceNo, Settings, Status, StepIndex, Terms, Turn,
+    AnswerNo, Bisection, Credits, Economics, Effect, Equivocation, Event, GameParams, Interval,
+    NodeIndex, Refusal, SequenceNo, SignedTokens, Status, StepIndex, Transaction, Turn,
 };
 use tollgate_rules::Store;
 
 use crate::counting::{Counting, Inspector, MOST_ROWS, reads};
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::reference::{Day, Reference};
 use crate::toy::{NODES, OUTPUT, Run, TOY};
 
-/// The outcome of `act`, and what each of its checks cost.
+/// The outcome of `transaction`, and what each of its checks cost.
 fn inspect<S: Store>(
-    room: &mut Courtroom<S>,
+    room: &mut Harness<S>,
     party: Party,
-    act: &Act,
-) -> (Result<Done, Refusal>, Vec<u64>) {
-    let (key, screened) = (party.key(), act.check(CLUSTER, party.key()));
+    transaction: &Transaction,
+) -> (Result<Effect, Refusal>, Vec<u64>) {
+    let (key, screened) = (party.key(), transaction.check(CLUSTER, party.key()));
     let mut inspector = Inspector::start();
-    let outcome = screened.and_then(|()| room.rules.act_observed(key, act, &mut inspector));
+    let outcome =
+        screened.and_then(|()| room.rules.transact_observed(key, transaction, &mut inspector));
     (outcome, inspector.costs_ns)
 }
 
@@ -41,15 +43,15 @@ struct Case {
 
 struct Riot {
     rng: ChaCha8Rng,
-    steady: Courtroom,
-    forgetful: Courtroom<Counting>,
+    steady: Harness,
+    forgetful: Harness<Counting>,
     /// All but [`WATCHER`], who is honest, from [`SERVER`] on.
     crowd: Vec<Party>,
     honest: Run,
     cases: Vec<Case>,
     /// How many moves the judge has been heard to count.
     counted: u64,
-    /// When the chores were last all done.
+    /// When the deferred steps were last all done.
     rested_on: Option<Day>,
 }
 
@@ -67,8 +69,8 @@ proptest! {
 impl Riot {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let settings = Settings {
-            arity: *[2, 3, 4, 32, Settings::MAX_ARITY].choose(&mut rng).unwrap(),
+        let settings = GameParams {
+            arity: *[2, 3, 4, 32, GameParams::MAX_ARITY].choose(&mut rng).unwrap(),
             challenge_window_ms: rng.random_range(20_000..200_000),
             allowance_ms: *[0, 30_000].choose(&mut rng).unwrap(),
             max_tick_ms: 1000,
@@ -77,8 +79,8 @@ impl Riot {
         let parties = *[8, 100, 300, 900].choose(&mut rng).unwrap();
         let mut riot = Self {
             rng,
-            steady: Courtroom::with(settings, parties),
-            forgetful: Courtroom::over(Counting::default(), settings, parties),
+            steady: Harness::with(settings, parties),
+            forgetful: Harness::over(Counting::default(), settings, parties),
             crowd: (SERVER.0..parties).map(Party).filter(|&party| party != WATCHER).collect(),
             honest: Run::honest(),
             cases: vec![],
@@ -86,7 +88,7 @@ impl Riot {
             rested_on: None,
         };
         for party in [WATCHER, RIVAL] {
-            let keep_for_refunds = Act::Unstake { total: PRICE.times(1000) };
+            let keep_for_refunds = Transaction::Unstake { total: PRICE.times(1000) };
             riot.steady.must(party, keep_for_refunds.clone());
             riot.forgetful.must(party, keep_for_refunds);
         }
@@ -107,7 +109,10 @@ impl Riot {
             14..20 => self.watch(no),
             20..50 => {
                 for party in self.some() {
-                    self.act(party, &Act::Challenge { answer: no, refunds: party == RIVAL });
+                    self.transact(
+                        party,
+                        &Transaction::Challenge { answer: no, refunds: party == RIVAL },
+                    );
                 }
             }
             50..110 => self.some().into_iter().for_each(|party| self.play(party, no)),
@@ -136,8 +141,8 @@ impl Riot {
         }
     }
 
-    fn course(&self) -> Course<'static> {
-        Course::new(&TOY.manifest.graph, self.steady.genesis.settings.arity)
+    fn bisection(&self) -> Bisection<'static> {
+        Bisection::new(&TOY.manifest.graph, self.steady.genesis.settings.arity)
     }
 
     fn sell(&mut self) {
@@ -154,29 +159,34 @@ impl Riot {
     }
 
     fn amend(&mut self) {
-        let terms = Box::new(Terms {
+        let terms = Box::new(Economics {
             bond: Credits(self.rng.random_range(0..5000)),
             collateral_multiple: self.rng.random_range(0..200),
             replay_per_work_s: Credits(self.rng.random_range(0..4000)),
             fee_per_work_ms: Credits(self.rng.random_range(0..40)),
             burn_percent: self.rng.random_range(1..100),
-            ..Terms::default()
+            ..Economics::default()
         });
-        let act = Act::Amend { version: self.steady.overview().terms_version + 1, terms };
-        assert_eq!(self.steady.must(OPERATOR, act.clone()), self.forgetful.must(OPERATOR, act));
+        let transaction =
+            Transaction::Amend { version: self.steady.overview().terms_version + 1, terms };
+        assert_eq!(
+            self.steady.must(OPERATOR, transaction.clone()),
+            self.forgetful.must(OPERATOR, transaction)
+        );
     }
 
     fn contradict(&mut self, no: AnswerNo) {
-        let excerpt = Excerpt { id: self.steady.answer(no).receipt.id, start: 0, tokens: vec![1] };
-        let evidence = Contradiction::find(no, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+        let excerpt =
+            SignedTokens { id: self.steady.answer(no).receipt.id, start: 0, tokens: vec![1] };
+        let evidence = Equivocation::find(no, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
         if !self.cases[no.0 as usize].is_right {
-            self.act(USER, &Act::Contradict(Box::new(evidence.unwrap())));
+            self.transact(USER, &Transaction::Contradict(Box::new(evidence.unwrap())));
         }
     }
 
     fn watch(&mut self, no: AnswerNo) {
         if !self.cases[no.0 as usize].is_right {
-            self.act(WATCHER, &Act::Challenge { answer: no, refunds: true });
+            self.transact(WATCHER, &Transaction::Challenge { answer: no, refunds: true });
         }
     }
 
@@ -184,73 +194,77 @@ impl Riot {
     fn play(&mut self, party: Party, answer: AnswerNo) {
         let case = &self.cases[answer.0 as usize];
         let Some(game) = case.reference.games.get(&party.key()) else { return };
-        let act = match game.at.lone_step() {
+        let transaction = match game.at.lone_step() {
             Some(_) if self.rng.random_ratio(29, 30) => return,
             Some((node, step)) => {
-                Act::Prove { answer, node, step, proof: case.run.prove(node, step) }
+                Transaction::Prove { answer, node, step, proof: case.run.prove(node, step) }
             }
             None => {
-                let segment = self.rng.random_range(0..self.course().segments(game.at));
-                Act::Pick {
+                let segment = self.rng.random_range(0..self.bisection().segments(game.at));
+                Transaction::Pick {
                     answer,
-                    round: case.reference.spots[&game.at].picks.len() as u8,
+                    round: case.reference.subgames[&game.at].picks.len() as u8,
                     segment,
                 }
             }
         };
-        self.act(party, &act);
+        self.transact(party, &transaction);
     }
 
     fn defend(&mut self, answer: AnswerNo) {
-        let spots = self.cases[answer.0 as usize].reference.spots.iter();
-        let owed = spots.filter(|(_, spot)| spot.demand.is_some() && self.rng.random_ratio(9, 10));
+        let subgames = self.cases[answer.0 as usize].reference.subgames.iter();
+        let owed = subgames
+            .filter(|(_, subgame)| subgame.demand.is_some() && self.rng.random_ratio(9, 10));
         for interval in Vec::from_iter(owed.map(|(&interval, _)| interval)) {
             self.dissect(SERVER, answer, interval);
         }
     }
 
     fn dissect(&mut self, party: Party, answer: AnswerNo, interval: Interval) {
-        let roots = self.cases[answer.0 as usize].run.roots(self.course(), interval);
-        self.act(party, &Act::Dissect { answer, interval, roots });
+        let roots = self.cases[answer.0 as usize].run.roots(self.bisection(), interval);
+        self.transact(party, &Transaction::Dissect { answer, interval, roots });
     }
 
-    /// A move at any spot, whether or not it is due or has been made.
+    /// A move at any subgame, whether or not it is due or has been made.
     fn meddle(&mut self, answer: AnswerNo) {
         let (case, rng) = (&self.cases[answer.0 as usize], &mut self.rng);
-        let Some(&interval) = case.reference.spots.keys().choose(rng) else { return };
+        let Some(&interval) = case.reference.subgames.keys().choose(rng) else { return };
         let party = *[SERVER, *self.crowd.choose(rng).unwrap()].choose(rng).unwrap();
         let (round, segment) = (rng.random_range(0..8), *[0, 1, 2, u8::MAX].choose(rng).unwrap());
         match (rng.random_range(0..3), interval.lone_step()) {
             (0, Some((node, step))) => {
-                self.act(
+                self.transact(
                     party,
-                    &Act::Prove { answer, node, step, proof: case.run.prove(node, step) },
+                    &Transaction::Prove { answer, node, step, proof: case.run.prove(node, step) },
                 );
             }
             (1, _) => self.dissect(party, answer, interval),
-            _ => self.act(party, &Act::Pick { answer, round, segment }),
+            _ => self.transact(party, &Transaction::Pick { answer, round, segment }),
         }
     }
 
-    fn act(&mut self, party: Party, act: &Act) {
-        let (day, no) = (self.day(), act.answer().unwrap());
-        let is_late = matches!(act, Act::Pick { .. })
-            && self.steady.duties(party, no).iter().any(|duty| {
-                duty.turn != Turn::Dissect && duty.deadline.is_some_and(|due| due < day.now)
+    fn transact(&mut self, party: Party, transaction: &Transaction) {
+        let (day, no) = (self.day(), transaction.answer().unwrap());
+        let is_late = matches!(transaction, Transaction::Pick { .. })
+            && self.steady.pending_moves(party, no).iter().any(|pending_move| {
+                pending_move.turn != Turn::Dissect
+                    && pending_move.deadline.is_some_and(|due| due < day.now)
             });
-        let expected = self.cases[no.0 as usize].reference.act(day, party.key(), act, is_late);
-        let (outcome, steady_costs) = inspect(&mut self.steady, party, act);
-        assert_eq!(outcome, expected, "{party:?} {act:?}");
+        let expected =
+            self.cases[no.0 as usize].reference.transact(day, party.key(), transaction, is_late);
+        let (outcome, steady_costs) = inspect(&mut self.steady, party, transaction);
+        assert_eq!(outcome, expected, "{party:?} {transaction:?}");
         self.forget();
-        let ((outcome, costs), read) = reads(|| inspect(&mut self.forgetful, party, act));
+        let ((outcome, costs), read) = reads(|| inspect(&mut self.forgetful, party, transaction));
         assert_eq!(outcome, expected);
-        assert_eq!(costs, steady_costs, "{act:?}");
-        assert!(read.rows <= MOST_ROWS, "{read:?} for {act:?}");
+        assert_eq!(costs, steady_costs, "{transaction:?}");
+        assert!(read.rows <= MOST_ROWS, "{read:?} for {transaction:?}");
         assert!(party != WATCHER || !matches!(outcome, Err(Refusal::GameOver)));
-        if let Ok(Done::Arrived { sequence, .. }) = outcome {
+        if let Ok(Effect::Arrived { sequence, .. }) = outcome {
             self.counted += u64::from(sequence.is_some());
-            let duty = self.steady.duties(party, no).pop().filter(|it| it.turn != Turn::Dissect);
-            assert!(duty.is_none_or(|duty| duty.sequence == sequence));
+            let pending_move =
+                self.steady.pending_moves(party, no).pop().filter(|it| it.turn != Turn::Dissect);
+            assert!(pending_move.is_none_or(|pending_move| pending_move.sequence == sequence));
         }
         self.hear();
     }
@@ -284,15 +298,20 @@ impl Riot {
     fn tick(&mut self, step_ms: u64) {
         let then = self.steady.rules.now().after(step_ms);
         for no in (0..self.cases.len() as u64).map(AnswerNo) {
-            for duty in self.steady.duties(SERVER, no) {
-                let is_due = duty.turn == Turn::Dissect && duty.deadline < Some(then);
+            for pending_move in self.steady.pending_moves(SERVER, no) {
+                let is_due =
+                    pending_move.turn == Turn::Dissect && pending_move.deadline < Some(then);
                 if is_due && self.cases[no.0 as usize].is_defended {
-                    self.dissect(SERVER, no, duty.interval);
+                    self.dissect(SERVER, no, pending_move.interval);
                 }
             }
-            let deadline = self.steady.duties(WATCHER, no).pop().and_then(|duty| duty.deadline);
+            let deadline = self
+                .steady
+                .pending_moves(WATCHER, no)
+                .pop()
+                .and_then(|pending_move| pending_move.deadline);
             if deadline.is_some_and(|deadline| deadline < then) {
-                self.act(WATCHER, &self.steady.next_move(WATCHER, no, &self.honest).unwrap());
+                self.transact(WATCHER, &self.steady.next_move(WATCHER, no, &self.honest).unwrap());
             }
         }
         self.forget();
@@ -304,9 +323,10 @@ impl Riot {
         self.hear();
     }
 
-    /// Once the chores are done, no game is forgotten: each has a clock running, or waits for one, or follows.
+    /// Once the deferred steps are done, no game is forgotten: each has a clock running, or waits
+    /// for one, or follows.
     fn rest(&mut self) {
-        while self.steady.rules.has_chores() {
+        while self.steady.rules.has_deferred() {
             self.tick(0);
         }
         let day @ Day { now, .. } = self.day();
@@ -315,13 +335,14 @@ impl Riot {
             assert_eq!(self.steady.status(no), reference.status(now));
             for &party in self.crowd.iter().filter(|_| reference.status(now) == Status::Pending) {
                 let Some(game) = reference.games.get(&party.key()) else { continue };
-                let (spot, duty) =
-                    (&reference.spots[&game.at], self.steady.duties(party, no).pop());
-                let deadline = spot.demand.map(|(due, _)| due).or(duty.and_then(|it| it.deadline));
+                let (subgame, pending_move) =
+                    (&reference.subgames[&game.at], self.steady.pending_moves(party, no).pop());
+                let deadline =
+                    subgame.demand.map(|(due, _)| due).or(pending_move.and_then(|it| it.deadline));
                 if game.is_following {
                     assert!(reference.is_lead_brisk(earlier, day));
                 } else {
-                    assert!(game.is_lost || (!spot.is_upheld && deadline >= Some(now)));
+                    assert!(game.is_lost || (!subgame.is_upheld && deadline >= Some(now)));
                 }
             }
         }

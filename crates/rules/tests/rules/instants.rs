@@ -1,10 +1,11 @@
 //! Each boundary in time, from the millisecond on either side of it.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Chunk, Done, LogTime, Piece, Refusal, Settings, Side, Status, Stream,
+    AnswerNo, Chunk, ClaimPart, Effect, GameParams, LogTime, Refusal, Side, Status, Stream,
+    Transaction,
 };
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 fn just_before(time: LogTime) -> LogTime {
@@ -13,7 +14,7 @@ fn just_before(time: LogTime) -> LogTime {
 
 #[test]
 fn an_order_can_be_claimed_until_the_instant_at_which_it_expires() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let [first, second] = [(); 2].map(|()| room.order(task()));
     let expires_at = first.expires_at;
     let piece = |order| claim(order, &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
@@ -26,30 +27,33 @@ fn an_order_can_be_claimed_until_the_instant_at_which_it_expires() {
 #[test]
 fn an_unfinished_claim_is_kept_for_a_minute_from_its_first_piece() {
     for (wait_ms, is_kept) in [(59_999, true), (60_000, false)] {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         let claim = claim(room.order(task()), &OUTPUT, &Run::honest());
         let piece = |stream, tokens| {
-            Act::Claim(Box::new(Piece { claim: claim.clone(), chunks: Chunk::cut(stream, tokens) }))
+            Transaction::Claim(Box::new(ClaimPart {
+                claim: claim.clone(),
+                chunks: Chunk::cut(stream, tokens),
+            }))
         };
         room.must(SERVER, piece(Stream::Prompt, &PROMPT));
         room.wait(wait_ms);
-        assert_eq!(room.must(SERVER, piece(Stream::Output, &OUTPUT)) != Done::Partial, is_kept);
+        assert_eq!(room.must(SERVER, piece(Stream::Output, &OUTPUT)) != Effect::Partial, is_kept);
     }
 }
 
 #[test]
 fn a_window_closes_to_new_challengers_on_time_though_a_game_is_open() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     room.wait(SETTINGS.challenge_window_ms - 1);
     room.challenge(WATCHER, answer);
     room.wait(1);
-    assert_eq!(room.refusal(RIVAL, &Act::challenge(answer)), Refusal::Late);
+    assert_eq!(room.refusal(RIVAL, &Transaction::challenge(answer)), Refusal::Late);
 }
 
 #[test]
 fn a_server_is_paid_at_the_instant_at_which_the_window_closes() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.sell(&Run::honest());
     room.wait(SETTINGS.challenge_window_ms - 1);
     assert_eq!(room.gain(SERVER), 0);
@@ -59,7 +63,7 @@ fn a_server_is_paid_at_the_instant_at_which_the_window_closes() {
 
 #[test]
 fn an_answer_is_final_when_its_window_closes_though_its_payment_is_still_to_come() {
-    let (mut room, honest) = (Courtroom::new(), Run::honest());
+    let (mut room, honest) = (Harness::new(), Run::honest());
     let [.., last] = [(); 200].map(|()| room.sell(&honest));
     room.wait(SETTINGS.challenge_window_ms - 1);
     room.rules.tick(1);
@@ -69,8 +73,8 @@ fn an_answer_is_final_when_its_window_closes_though_its_payment_is_still_to_come
 
 /// So many games, each awaiting a move by `party`'s side, that one tick cannot forfeit them all.
 /// The last is against [`RIVAL`].
-fn backlog(party: Party) -> (Courtroom, [AnswerNo; 200]) {
-    let mut room = Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, RIVAL.0 + 200);
+fn backlog(party: Party) -> (Harness, [AnswerNo; 200]) {
+    let mut room = Harness::with(GameParams { max_tick_ms: 1000, ..SETTINGS }, RIVAL.0 + 200);
     let honest = Run::honest();
     let answers = [(); 200].map(|()| room.sell(&honest));
     for (challenger, answer) in (RIVAL.0..RIVAL.0 + 200).rev().zip(answers) {
@@ -91,7 +95,7 @@ fn a_move_is_in_time_at_its_deadline_and_late_a_millisecond_after() {
             let time = room.deadline(party, last).after(late_ms);
             room.wait_until(LogTime(time.0 - 1000));
             room.rules.tick(1000);
-            assert_eq!(room.act(party, &due).map(drop), outcome, "{party:?}");
+            assert_eq!(room.transact(party, &due).map(drop), outcome, "{party:?}");
         }
     }
 }
@@ -99,14 +103,14 @@ fn a_move_is_in_time_at_its_deadline_and_late_a_millisecond_after() {
 #[test]
 fn a_game_is_forfeited_a_millisecond_after_its_deadline_and_no_sooner() {
     for (party, winner) in [(SERVER, Side::Challenger), (RIVAL, Side::Server)] {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         let answer = room.sell(&Run::honest());
         room.challenge(RIVAL, answer);
         if party == RIVAL {
             room.make_move(SERVER, answer, &Run::honest());
         }
         room.wait_until(room.deadline(party, answer));
-        // Any act in a dispute has the judge look for what is overdue in it.
+        // Any transaction in a dispute has the judge look for what is overdue in it.
         room.challenge(WATCHER, answer);
         assert_eq!(room.verdict(RIVAL, answer), None);
         room.wait(1);

@@ -3,30 +3,30 @@
 use std::collections::BTreeSet;
 
 use tollgate_protocol::{
-    Act, AnswerNo, By, Contradiction, Credits, Excerpt, Refusal, Status, Terms,
+    AnswerNo, By, Credits, Economics, Equivocation, Refusal, SignedTokens, Status, Transaction,
 };
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, Run};
 
-/// A courtroom in which `party` has the least stake.
-pub fn with_least_stake(party: Party, parties: u32) -> Courtroom {
-    let mut room = Courtroom::with(SETTINGS, parties);
-    room.must(party, Act::Unstake { total: STAKE - Terms::default().min_stake });
+/// A harness in which `party` has the least stake.
+pub fn with_least_stake(party: Party, parties: u32) -> Harness {
+    let mut room = Harness::with(SETTINGS, parties);
+    room.must(party, Transaction::Unstake { total: STAKE - Economics::default().min_stake });
     room
 }
 
 /// The server signs a token that its claim lacks, and hands that in itself.
-pub fn contradict(room: &mut Courtroom, answer: AnswerNo) {
-    let excerpt = Excerpt { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
-    let evidence = Contradiction::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
-    room.must(SERVER, Act::Contradict(Box::new(evidence.unwrap())));
+pub fn contradict(room: &mut Harness, answer: AnswerNo) {
+    let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
+    let evidence = Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+    room.must(SERVER, Transaction::Contradict(Box::new(evidence.unwrap())));
     room.wait(0);
 }
 
 /// The watcher has paid for every round, and a crowd of accomplices has paid more than the reward.
 /// One of them is the finder.
-fn drain_watcher(room: &mut Courtroom, parties: u32) {
+fn drain_watcher(room: &mut Harness, parties: u32) {
     let lie = Run::lying(4, 4);
     let answer = room.sell(&lie);
     [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
@@ -127,20 +127,20 @@ fn fees_stop_counting_as_stake_once_their_payer_unstakes() {
     let harm = Credits(-room.gain(WATCHER) as u64);
     assert!(harm > Credits(1));
     let funds = room.account(WATCHER).funds;
-    room.must(WATCHER, Act::Stake { total: funds.total_staked + harm });
-    room.must(WATCHER, Act::Unstake { total: funds.total_unstaked + Credits(1) });
+    room.must(WATCHER, Transaction::Stake { total: funds.total_staked + harm });
+    room.must(WATCHER, Transaction::Unstake { total: funds.total_unstaked + Credits(1) });
     assert!(!room.account(WATCHER).is_bonded);
 }
 
 #[test]
 fn the_fees_of_a_lost_game_do_not_count_as_stake() {
     let mut room = with_least_stake(RIVAL, 5);
-    room.must(RIVAL, Act::Stake { total: STAKE + room.quote().bond });
+    room.must(RIVAL, Transaction::Stake { total: STAKE + room.quote().bond });
     let honest = Run::honest();
     let [first, second] = [(); 2].map(|()| room.sell(&honest));
     room.challenge(RIVAL, first);
     room.play_out(first, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
-    let refusal = room.refusal(RIVAL, &Act::challenge(second));
+    let refusal = room.refusal(RIVAL, &Transaction::challenge(second));
     assert!(matches!(refusal, Refusal::NotBonded { .. }));
 }
 
@@ -154,15 +154,15 @@ fn a_server_is_bonded_during_and_after_a_false_challenge() {
     room.play_out(answer, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
     room.sell(&honest);
     room.wait(SETTINGS.challenge_window_ms);
-    assert_eq!(room.account(SERVER).funds.stake, Terms::default().min_stake);
+    assert_eq!(room.account(SERVER).funds.stake, Economics::default().min_stake);
 }
 
 #[test]
 fn the_bonded_parties_are_those_with_the_least_stake_or_with_something_locked() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.sell(&Run::honest());
-    room.must(RIVAL, Act::Unstake { total: STAKE });
-    let bonded = |room: &Courtroom| BTreeSet::from_iter(room.rules.bonded_parties());
+    room.must(RIVAL, Transaction::Unstake { total: STAKE });
+    let bonded = |room: &Harness| BTreeSet::from_iter(room.rules.bonded_parties());
     assert_eq!(bonded(&room), [SERVER.key(), WATCHER.key()].into());
     room.amend(|terms| terms.min_stake = STAKE + Credits(1));
     assert_eq!(bonded(&room), [SERVER.key()].into());

@@ -1,10 +1,10 @@
 //! What the rules say that they hold in memory and have left to save. A replica's limits rest on it.
 
 use bytes::Bytes;
-use tollgate_protocol::{Act, AnswerNo};
+use tollgate_protocol::{AnswerNo, Transaction};
 use tollgate_rules::{MemoryStore, Store, Table};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 const ACCOUNT_BYTES: usize = 512;
@@ -37,8 +37,8 @@ impl Store for Sink {
 }
 
 /// So many answers, each with so many games, of which the first is two rounds in.
-fn storm(answers: u64, games: u32) -> Courtroom<Sink> {
-    let mut room = Courtroom::over(Sink::default(), SETTINGS, RIVAL.0 + games);
+fn storm(answers: u64, games: u32) -> Harness<Sink> {
+    let mut room = Harness::over(Sink::default(), SETTINGS, RIVAL.0 + games);
     let honest = Run::honest();
     for _ in 0..answers {
         let answer = room.sell(&honest);
@@ -67,7 +67,7 @@ fn the_memory_that_disputes_are_said_to_hold_is_within_a_tenth_of_what_shedding_
 
 #[test]
 fn each_follower_counts_for_eight_bytes() {
-    let mut room = Courtroom::with(SETTINGS, 104);
+    let mut room = Harness::with(SETTINGS, 104);
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     let before = room.rules.held_bytes();
@@ -104,6 +104,6 @@ fn saving_ahead_does_no_more_than_it_must_and_leaves_the_accounts_for_last() {
 fn a_refused_move_leaves_nothing_to_save() {
     let mut room = storm(1, 1);
     room.rules.save();
-    assert!(room.act(WATCHER, &Act::challenge(AnswerNo(0))).is_err());
+    assert!(room.transact(WATCHER, &Transaction::challenge(AnswerNo(0))).is_err());
     assert_eq!(room.rules.unsaved_bytes(), 0);
 }

@@ -1,18 +1,18 @@
 //! How the price of a check grows with what it handles. The `work` test shows that prices are enough.
 
-use tollgate_protocol::{Act, Manifest, Root, Task};
+use tollgate_protocol::{Manifest, Root, Task, Transaction};
 use tollgate_vm::tokens_root;
 
 use crate::counting::Inspector;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, Run, TOY, task};
 
 /// For a byte that is examined field by field.
 const BYTE_NS: u64 = 4;
 
-fn cost_ns(room: &mut Courtroom, party: Party, act: &Act) -> u64 {
+fn cost_ns(room: &mut Harness, party: Party, transaction: &Transaction) -> u64 {
     let mut inspector = Inspector::start();
-    let _ = room.rules.act_observed(party.key(), act, &mut inspector);
+    let _ = room.rules.transact_observed(party.key(), transaction, &mut inspector);
     inspector.costs_ns[0]
 }
 
@@ -23,7 +23,7 @@ fn a_manifest_pays_for_each_of_its_stages() {
         manifest.image.root = Root::from([7; 32]);
         manifest.name = "other".into();
         manifest.graph.stages.extend(vec![TOY.manifest.graph.stages[0].clone(); added]);
-        cost_ns(&mut Courtroom::new(), OPERATOR, &Act::Register(manifest.into()))
+        cost_ns(&mut Harness::new(), OPERATOR, &Transaction::Register(manifest.into()))
     });
     assert!(more - few >= 10 * 128 * BYTE_NS, "{few}, {more}");
 }
@@ -31,7 +31,7 @@ fn a_manifest_pays_for_each_of_its_stages() {
 #[test]
 fn a_claim_pays_for_three_passes_over_its_tokens_and_for_copying_them_packed() {
     let [short, long] = [10, 110].map(|prompt_len| {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         let prompt = vec![1; prompt_len as usize];
         let order = room.order(Task { prompt_len, prompt_root: tokens_root(&prompt), ..task() });
         let pieces = claim(order, &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT);
@@ -42,30 +42,30 @@ fn a_claim_pays_for_three_passes_over_its_tokens_and_for_copying_them_packed() {
 
 #[test]
 fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in_it() {
-    let mut room = Courtroom::with(SETTINGS, 104);
+    let mut room = Harness::with(SETTINGS, 104);
     let answer = room.sell(&Run::honest());
-    let refused = |room: &mut Courtroom| cost_ns(room, STRANGER, &Act::challenge(answer));
+    let refused = |room: &mut Harness| cost_ns(room, STRANGER, &Transaction::challenge(answer));
     let empty = refused(&mut room);
     room.challenge(WATCHER, answer);
     let one_game = refused(&mut room);
     (RIVAL.0..104).for_each(|party| room.challenge(Party(party), answer));
     assert_eq!(refused(&mut room) - one_game, 800 * BYTE_NS + 800 / 2);
-    // A spot, a game and a wager are a few hundred bytes.
+    // A subgame, a game and a deposit are a few hundred bytes.
     assert!((200 * BYTE_NS..500 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
 }
 
 #[test]
 fn a_draft_that_lapses_pays_for_freeing_each_of_its_chunks() {
     let [(few, few_ns), (more, more_ns)] = [1, 3].map(|sent| {
-        let mut room = Courtroom::new();
+        let mut room = Harness::new();
         let prompt = vec![1; 4000];
         let task = Task { prompt_len: 4000, prompt_root: tokens_root(&prompt), ..task() };
         let pieces = claim(room.order(task), &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT);
         let mut chunks = 0;
-        for act in &pieces[..sent] {
-            let Act::Claim(piece) = act else { panic!("a piece is a claim") };
+        for transaction in &pieces[..sent] {
+            let Transaction::Claim(piece) = transaction else { panic!("a piece is a claim") };
             chunks += piece.chunks.len() as u64;
-            room.must(SERVER, act.clone());
+            room.must(SERVER, transaction.clone());
         }
         room.wait(60_000 - 1);
         let mut inspector = Inspector::start();

@@ -1,11 +1,11 @@
-use tollgate_protocol::{Act, Credits, Fund, Refusal, Terms};
+use tollgate_protocol::{Credits, Economics, Fund, Refusal, Transaction};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 #[test]
 fn overturning_refunds_the_user_and_pays_the_watcher_more_than_it_spent() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
@@ -18,7 +18,7 @@ fn overturning_refunds_the_user_and_pays_the_watcher_more_than_it_spent() {
 
 #[test]
 fn a_lost_challenge_pays_the_server_less_a_burn() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let answer = room.sell(&honest);
     room.challenge(RIVAL, answer);
@@ -33,22 +33,22 @@ fn a_lost_challenge_pays_the_server_less_a_burn() {
 /// Attack 10: wrong answers thrown to a watcher as decoys must not disarm it for the next one.
 #[test]
 fn a_watcher_with_the_least_stake_is_still_bonded_after_every_win() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
-    room.must(WATCHER, Act::Unstake { total: STAKE - Terms::default().min_stake });
+    room.must(WATCHER, Transaction::Unstake { total: STAKE - Economics::default().min_stake });
     for _ in 0..3 {
         let answer = room.sell(&lie);
         room.challenge(WATCHER, answer);
         room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     }
-    assert!(room.account(WATCHER).funds.stake > Terms::default().min_stake);
+    assert!(room.account(WATCHER).funds.stake > Economics::default().min_stake);
     room.assert_at_rest();
 }
 
 /// Attack 12.
 #[test]
 fn a_cheater_who_challenges_itself_still_loses_the_burn() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let answer = room.sell(&lie);
     room.challenge(RIVAL, answer);
@@ -61,7 +61,7 @@ fn a_cheater_who_challenges_itself_still_loses_the_burn() {
 /// Attack 12.
 #[test]
 fn the_finder_gains_and_those_who_follow_or_stray_have_their_fees_and_bonds_back() {
-    let mut room = Courtroom::with(SETTINGS, 6);
+    let mut room = Harness::with(SETTINGS, 6);
     let (honest, lie, stray) = (Run::honest(), Run::lying(4, 4), Party(5));
     let answer = room.sell(&lie);
     [WATCHER, RIVAL, stray].into_iter().for_each(|party| room.challenge(party, answer));
@@ -77,7 +77,7 @@ fn the_finder_gains_and_those_who_follow_or_stray_have_their_fees_and_bonds_back
 /// Attack 9.
 #[test]
 fn the_finder_is_the_first_challenger_still_in_play_whatever_its_account() {
-    let mut room = Courtroom::with(SETTINGS, 7);
+    let mut room = Harness::with(SETTINGS, 7);
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let (quitter, finder) = (RIVAL, Party(5));
     let answer = room.sell(&lie);
@@ -96,14 +96,14 @@ fn the_finder_is_the_first_challenger_still_in_play_whatever_its_account() {
 /// Attack 17.
 #[test]
 fn every_millisecond_that_a_siege_adds_to_a_deadline_is_paid_for_by_a_burn() {
-    let mut room = Courtroom::with(SETTINGS, 23);
+    let mut room = Harness::with(SETTINGS, 23);
     let lie = Run::lying(19, 0);
     let answer = room.sell(&lie);
     let mut demanded_us = 0;
     for accomplice in 3..23 {
         let (party, aim) = (Party(accomplice), Run::lying(accomplice - 3, 5));
         room.challenge(party, answer);
-        while !matches!(room.next_move(party, answer, &aim), Some(Act::Prove { .. })) {
+        while !matches!(room.next_move(party, answer, &aim), Some(Transaction::Prove { .. })) {
             demanded_us += room.account(SERVER).owed_work.0;
             room.make_move(SERVER, answer, &lie);
             room.make_move(party, answer, &aim);
@@ -115,21 +115,21 @@ fn every_millisecond_that_a_siege_adds_to_a_deadline_is_paid_for_by_a_burn() {
 /// Attack 13.
 #[test]
 fn a_change_of_terms_strands_nothing() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let (wrong, right) = (room.sell(&lie), room.sell(&honest));
     room.challenge(WATCHER, wrong);
     room.challenge(RIVAL, right);
     let (bond, fee_per_work_ms, min_stake) = (Credits(1), Credits(9999), STAKE.times(2));
-    let terms = Terms {
+    let terms = Economics {
         bond,
         fee_per_work_ms,
         min_stake,
         collateral_multiple: 0,
         burn_percent: 99,
-        ..Terms::default()
+        ..Economics::default()
     };
-    room.must(OPERATOR, Act::Amend { version: 1, terms: Box::new(terms) });
+    room.must(OPERATOR, Transaction::Amend { version: 1, terms: Box::new(terms) });
     assert!(room.rules.is_bonded(WATCHER.key()));
     room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &honest)]);
     room.play_out(right, &[(SERVER, &honest), (RIVAL, &lie)]);
@@ -139,14 +139,14 @@ fn a_change_of_terms_strands_nothing() {
 
 #[test]
 fn games_on_one_answer_each_keep_the_terms_under_which_they_started() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     let locked = |quote: tollgate_rules::Quote| quote.bond + quote.reserve - quote.fee;
     let before = locked(room.quote());
     room.challenge(WATCHER, answer);
     let terms = room.overview().terms;
-    let terms = Box::new(Terms { bond: terms.bond + Credits(7), ..terms });
-    room.must(OPERATOR, Act::Amend { version: 1, terms });
+    let terms = Box::new(Economics { bond: terms.bond + Credits(7), ..terms });
+    room.must(OPERATOR, Transaction::Amend { version: 1, terms });
     room.challenge(RIVAL, answer);
     room.restart();
     let funds = [WATCHER, RIVAL].map(|party| room.account(party).funds.locked);
@@ -159,11 +159,11 @@ fn games_on_one_answer_each_keep_the_terms_under_which_they_started() {
 #[test]
 fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_nothing() {
     let parties = u32::from(u16::MAX) + 10;
-    let mut room = Courtroom::with(SETTINGS, parties);
+    let mut room = Harness::with(SETTINGS, parties);
     let answer = room.sell(&Run::honest());
     for party in (WATCHER.0..parties).map(Party) {
-        let terms = Box::new(Terms { bond: Credits(party.0.into()), ..Terms::default() });
-        room.must(OPERATOR, Act::Amend { version: party.0.into(), terms });
+        let terms = Box::new(Economics { bond: Credits(party.0.into()), ..Economics::default() });
+        room.must(OPERATOR, Transaction::Amend { version: party.0.into(), terms });
         room.challenge(party, answer);
     }
     // Each locks the bond of its own terms, until a game can count no more of them.
@@ -179,8 +179,8 @@ fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_n
 /// Attack 19: the judge never lets one balance pay twice.
 #[test]
 fn a_balance_that_is_in_escrow_buys_nothing_more() {
-    let mut room = Courtroom::new();
-    room.must(USER, Act::Stake { total: STAKE - PRICE });
+    let mut room = Harness::new();
+    room.must(USER, Transaction::Stake { total: STAKE - PRICE });
     room.sell(&Run::honest());
     let second = claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT);
     let unfunded = Refusal::Unfunded { fund: Fund::Balance, needed: PRICE, available: Credits(0) };
@@ -189,12 +189,12 @@ fn a_balance_that_is_in_escrow_buys_nothing_more() {
 
 #[test]
 fn only_stake_that_is_not_at_risk_can_be_withdrawn() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.sell(&Run::honest());
-    let (all, free) = (Act::Unstake { total: STAKE }, room.account(SERVER).funds.stake);
+    let (all, free) = (Transaction::Unstake { total: STAKE }, room.account(SERVER).funds.stake);
     assert!(matches!(room.refusal(SERVER, &all), Refusal::Unfunded { fund: Fund::Stake, .. }));
     assert!(matches!(
-        room.refusal(SERVER, &Act::Unstake { total: free }),
+        room.refusal(SERVER, &Transaction::Unstake { total: free }),
         Refusal::NotBonded { .. }
     ));
     room.wait(SETTINGS.challenge_window_ms);

@@ -1,19 +1,19 @@
 //! What an account says that its party must stay online for.
 
-use tollgate_protocol::{Act, Done, Manifest, Obligation, Order};
+use tollgate_protocol::{Effect, Manifest, Obligation, Order, Transaction};
 use tollgate_vm::Image;
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 /// Answers and games, for each model.
-fn open(room: &Courtroom, party: Party) -> Vec<(u64, u64)> {
+fn open(room: &Harness, party: Party) -> Vec<(u64, u64)> {
     room.account(party).obligations.iter().map(|it| (it.answers, it.games)).collect()
 }
 
 #[test]
 fn an_answer_is_an_obligation_until_it_is_settled_and_a_game_until_it_is_over() {
-    let (mut room, honest, lying) = (Courtroom::new(), Run::honest(), Run::lying(7, 3));
+    let (mut room, honest, lying) = (Harness::new(), Run::honest(), Run::lying(7, 3));
     let [right, wrong] = [&honest, &lying].map(|run| room.sell(run));
     room.challenge(WATCHER, right);
     room.challenge(WATCHER, wrong);
@@ -38,11 +38,15 @@ fn an_answer_is_an_obligation_until_it_is_settled_and_a_game_until_it_is_over() 
 
 #[test]
 fn obligations_are_counted_apart_for_each_model() {
-    let (mut room, run) = (Courtroom::new(), Run::honest());
+    let (mut room, run) = (Harness::new(), Run::honest());
     let image = Image { root: tollgate_vm::tokens_root(&[1]), ..TOY.manifest.image };
     room.must(
         OPERATOR,
-        Act::Register(Box::new(Manifest { name: "other".into(), image, ..TOY.manifest.clone() })),
+        Transaction::Register(Box::new(Manifest {
+            name: "other".into(),
+            image,
+            ..TOY.manifest.clone()
+        })),
     );
     room.sell(&run);
     room.wait(1000);
@@ -50,7 +54,8 @@ fn obligations_are_counted_apart_for_each_model() {
     room.wait(1000);
     let mut claim = claim(Order { model: image.root, ..room.order(task()) }, &OUTPUT, &run);
     claim.root = image.final_root(&task(), claim.output_len, claim.output_root, claim.cache_root);
-    let Done::Claimed(receipt) = room.must(SERVER, claim.pieces(&PROMPT, &OUTPUT).remove(0)) else {
+    let Effect::Claimed(receipt) = room.must(SERVER, claim.pieces(&PROMPT, &OUTPUT).remove(0))
+    else {
         panic!("no receipt")
     };
 

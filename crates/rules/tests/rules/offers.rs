@@ -1,34 +1,34 @@
 //! What the judge tells buyers about servers.
 
 use tollgate_protocol::{
-    Act, AnswerRef, Credits, Offer, PartyKey, Query, RecentSales, Refusal, Reply, Tariff,
+    AnswerRef, Credits, Offer, PartyKey, Query, RecentSales, Refusal, Reply, Tariff, Transaction,
 };
 
-use crate::courtroom::{Courtroom, Party, RIVAL, SERVER, SETTINGS, STAKE, WATCHER, ask};
+use crate::harness::{Harness, Party, RIVAL, SERVER, SETTINGS, STAKE, WATCHER, ask};
 use crate::toy::{Run, TOY};
 
-fn offer(version: u64) -> Act {
+fn offer(version: u64) -> Transaction {
     let offer = Offer {
         name: "acme".into(),
         endpoint: "http://acme.example".into(),
         model: TOY.manifest.root(),
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
     };
-    Act::Offer { version, offer: Some(offer.into()) }
+    Transaction::Offer { version, offer: Some(offer.into()) }
 }
 
-fn listed(room: &Courtroom) -> Vec<PartyKey> {
+fn listed(room: &Harness) -> Vec<PartyKey> {
     ask!(room, Offers { from: 0 }).items.iter().map(|account| account.key).collect()
 }
 
-fn recent(room: &Courtroom) -> (u32, u32) {
+fn recent(room: &Harness) -> (u32, u32) {
     let RecentSales { sold, challenged } = room.account(SERVER).recent;
     (sold, challenged)
 }
 
 #[test]
 fn an_offer_is_listed_for_its_lifetime_and_only_its_server_can_renew_it() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.must(SERVER, offer(1));
     room.wait(room.overview().terms.offer_lifetime_ms - 1);
     room.restart();
@@ -43,23 +43,23 @@ fn an_offer_is_listed_for_its_lifetime_and_only_its_server_can_renew_it() {
 
 #[test]
 fn an_offer_is_listed_only_while_its_server_has_the_least_stake() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let min_stake = room.overview().terms.min_stake;
     room.must(SERVER, offer(1));
-    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake });
     assert_eq!(listed(&room), [SERVER.key()]);
 
-    room.must(SERVER, Act::Unstake { total: STAKE - min_stake + Credits(1) });
+    room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake + Credits(1) });
     assert_eq!(listed(&room), []);
     assert_eq!(room.refusal(SERVER, &offer(2)), Refusal::NotBonded { min_stake });
 }
 
 #[test]
 fn lapsed_offers_do_not_make_one_page_dearer() {
-    let mut room = Courtroom::with(SETTINGS, 3000);
+    let mut room = Harness::with(SETTINGS, 3000);
     for party in (SERVER.0..3000).map(Party) {
         room.must(party, offer(1));
-        room.must(party, Act::Unstake { total: STAKE });
+        room.must(party, Transaction::Unstake { total: STAKE });
     }
     let page = ask!(room, Offers { from: 0 });
     assert!(page.items.is_empty() && page.next.is_some());
@@ -67,7 +67,7 @@ fn lapsed_offers_do_not_make_one_page_dearer() {
 
 #[test]
 fn a_challenged_answer_counts_once_and_only_while_a_game_on_it_is_open() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(4, 4));
     let (right, wrong) = (room.sell(&honest), room.sell(&lie));
     room.challenge(WATCHER, right);
@@ -87,9 +87,9 @@ fn a_challenged_answer_counts_once_and_only_while_a_game_on_it_is_open() {
 
 #[test]
 fn only_selling_for_a_while_makes_sales_cease_to_be_recent() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let honest = Run::honest();
-    let sell = |room: &mut Courtroom, count| (0..count).map(|_| room.sell(&honest)).last().unwrap();
+    let sell = |room: &mut Harness, count| (0..count).map(|_| room.sell(&honest)).last().unwrap();
     sell(&mut room, 200);
     room.wait(600_000);
     assert_eq!(recent(&room), (200, 0));
@@ -103,7 +103,7 @@ fn only_selling_for_a_while_makes_sales_cease_to_be_recent() {
 
 #[test]
 fn a_purchase_is_found_by_the_id_of_any_of_its_orders() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     let mut other = room.answer(answer).receipt.id;
     other.0[31] ^= 1;
@@ -116,16 +116,16 @@ fn a_purchase_is_found_by_the_id_of_any_of_its_orders() {
 
 #[test]
 fn it_takes_no_stake_to_withdraw_an_offer() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     room.must(SERVER, offer(1));
-    room.must(SERVER, Act::Unstake { total: STAKE });
-    room.must(SERVER, Act::Offer { version: 2, offer: None });
+    room.must(SERVER, Transaction::Unstake { total: STAKE });
+    room.must(SERVER, Transaction::Offer { version: 2, offer: None });
     assert_eq!(room.account(SERVER).offer, None);
 }
 
 #[test]
 fn many_offers_come_a_page_at_a_time_and_each_comes_once() {
-    let mut room = Courtroom::with(SETTINGS, 1000);
+    let mut room = Harness::with(SETTINGS, 1000);
     let sellers = (SERVER.0..1000).map(Party);
     sellers.clone().for_each(|party| _ = room.must(party, offer(1)));
     room.sell(&Run::honest());
@@ -138,10 +138,10 @@ fn many_offers_come_a_page_at_a_time_and_each_comes_once() {
 
 #[test]
 fn every_claim_game_and_outcome_is_counted_once_for_its_party_and_once_in_all() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let [defended, abandoned, _] = [(); 3].map(|()| room.sell(&Run::honest()));
     room.challenge(RIVAL, defended);
-    room.refusal(RIVAL, &Act::challenge(defended));
+    room.refusal(RIVAL, &Transaction::challenge(defended));
     room.make_move(SERVER, defended, &Run::honest());
     room.challenge(WATCHER, abandoned);
     room.wait(SETTINGS.challenge_window_ms);

@@ -4,7 +4,7 @@ use tollgate_protocol::{AnswerNo, Query, Reply, Scope, Status, Task};
 use tollgate_vm::tokens_root;
 
 use crate::counting::Inspector;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, Run, task};
 
 const PAGE_UNITS: u64 = 2048;
@@ -16,8 +16,8 @@ fn again_and_again(answer: AnswerNo) -> Scope {
 }
 
 /// An answer on which each of a crowd has a game of its own.
-fn crowded(crowd: u32) -> (Courtroom, AnswerNo) {
-    let mut room = Courtroom::with(SETTINGS, RIVAL.0 + crowd);
+fn crowded(crowd: u32) -> (Harness, AnswerNo) {
+    let mut room = Harness::with(SETTINGS, RIVAL.0 + crowd);
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     room.stop_following();
@@ -27,7 +27,7 @@ fn crowded(crowd: u32) -> (Courtroom, AnswerNo) {
 
 #[test]
 fn a_transcript_takes_four_units_of_a_page_and_one_for_every_32_tokens() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let prompt = [1; 62];
     let order = room.order(Task { prompt_len: 62, prompt_root: tokens_root(&prompt), ..task() });
     room.must(SERVER, claim(order, &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT).remove(0));
@@ -36,11 +36,14 @@ fn a_transcript_takes_four_units_of_a_page_and_one_for_every_32_tokens() {
 }
 
 #[test]
-fn an_answer_takes_a_unit_of_a_page_of_duties_a_duty_another_and_a_picks_roots_eight() {
-    let mut room = Courtroom::new();
+fn an_answer_takes_a_unit_of_a_page_of_pending_moves_a_pending_move_another_and_a_picks_roots_eight()
+ {
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
-    let read = |room: &Courtroom, party: Party| {
-        ask!(room, Duties { party: party.key(), scope: again_and_again(answer) }).next.unwrap()
+    let read = |room: &Harness, party: Party| {
+        ask!(room, PendingMoves { party: party.key(), scope: again_and_again(answer) })
+            .next
+            .unwrap()
     };
     room.challenge(WATCHER, answer);
     assert_eq!([read(&room, RIVAL), read(&room, SERVER)], [PAGE_UNITS, PAGE_UNITS / 2]);
@@ -50,7 +53,7 @@ fn an_answer_takes_a_unit_of_a_page_of_duties_a_duty_another_and_a_picks_roots_e
 
 #[test]
 fn a_tick_pays_for_32_answers_and_prunes_32() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     (0..100).for_each(|_| _ = room.sell(&Run::honest()));
     room.wait(SETTINGS.challenge_window_ms - 1);
     room.rules.tick(1);
@@ -74,13 +77,13 @@ fn a_tick_ends_128_overdue_games_and_fewer_once_their_dispute_has_256_pages() {
 }
 
 #[test]
-fn nobody_has_a_duty_on_an_answer_that_has_fallen_while_its_games_are_still_being_undone() {
+fn nobody_has_a_pending_move_on_an_answer_that_has_fallen_while_its_games_are_still_being_undone() {
     let (mut room, answer) = crowded(CROWD);
     room.wait_until(room.deadline(SERVER, answer));
     room.rules.tick(1);
-    assert!(room.rules.has_chores() && room.status(answer) != Status::Pending);
+    assert!(room.rules.has_deferred() && room.status(answer) != Status::Pending);
     for party in [SERVER, Party(CROWD)] {
-        assert_eq!(room.duties(party, answer), []);
+        assert_eq!(room.pending_moves(party, answer), []);
     }
 }
 
@@ -90,21 +93,21 @@ fn a_game_that_moves_before_it_is_told_to_gets_its_deadline_wherever_it_has_got_
     for party in [SERVER, WATCHER, SERVER] {
         assert!(room.make_move(party, answer, &Run::honest()));
     }
-    assert_eq!(room.duties(WATCHER, answer)[0].deadline, None);
+    assert_eq!(room.pending_moves(WATCHER, answer)[0].deadline, None);
     room.wait(0);
-    assert_eq!(room.duties(WATCHER, answer)[0].round, 1);
+    assert_eq!(room.pending_moves(WATCHER, answer)[0].round, 1);
     assert_eq!(room.account(WATCHER).owed_moves, 1);
 }
 
 #[test]
-fn each_chore_that_an_act_does_is_a_check_of_its_own() {
-    let mut room = Courtroom::new();
+fn each_deferred_work_that_a_transaction_does_is_a_check_of_its_own() {
+    let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     room.stop_following();
     room.challenge(RIVAL, answer);
     let dissection = room.next_move(SERVER, answer, &Run::honest()).unwrap();
     let mut inspector = Inspector::start();
-    room.rules.act_observed(SERVER.key(), &dissection, &mut inspector).unwrap();
+    room.rules.transact_observed(SERVER.key(), &dissection, &mut inspector).unwrap();
     assert_eq!(inspector.costs_ns.len(), 1 + 2);
 }

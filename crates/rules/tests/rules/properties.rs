@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollgate_protocol::{Act, AnswerNo, Interval, LogTime, Status};
+use tollgate_protocol::{AnswerNo, Interval, LogTime, Status, Transaction};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{NODES, Run};
 
 const PARTIES: u32 = 7;
@@ -20,7 +20,7 @@ enum Step {
     Moves(u8, u64),
     Pick(Party, u64, u8, u8),
     Wait(u64),
-    /// A tick alone, which may leave chores undone.
+    /// A tick alone, which may leave deferred steps undone.
     Tick,
     Restart,
 }
@@ -39,7 +39,7 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 struct World {
-    room: Courtroom,
+    room: Harness,
     sold: Vec<Run>,
     /// The first is the truth, which [`WATCHER`] believes.
     beliefs: Vec<Run>,
@@ -49,7 +49,7 @@ impl World {
     fn new() -> Self {
         let lies = (4..PARTIES).map(|party| Run::lying(party * 2, party));
         let beliefs = [Run::honest()].into_iter().chain(lies).collect();
-        Self { room: Courtroom::with(SETTINGS, PARTIES), sold: vec![], beliefs }
+        Self { room: Harness::with(SETTINGS, PARTIES), sold: vec![], beliefs }
     }
 
     fn take(&mut self, step: &Step) {
@@ -59,16 +59,20 @@ impl World {
                 self.sold.push(lie.map_or_else(Run::honest, |node| Run::lying(node, 1)));
                 room.sell(self.sold.last().unwrap());
             }
-            Step::Challenge(party, no) => _ = room.act(party, &Act::challenge(AnswerNo(no))),
+            Step::Challenge(party, no) => {
+                _ = room.transact(party, &Transaction::challenge(AnswerNo(no)))
+            }
             Step::Moves(who, no) => {
                 let runs = self.sold.get(no as usize).into_iter().chain(&self.beliefs);
                 for (party, run) in (2..).zip(runs).filter(|(party, _)| who >> party & 1 == 1) {
-                    let act = room.next_move(Party(party), AnswerNo(no), run);
-                    let _ = act.map(|act| room.act(Party(party), &act));
+                    let transaction = room.next_move(Party(party), AnswerNo(no), run);
+                    let _ =
+                        transaction.map(|transaction| room.transact(Party(party), &transaction));
                 }
             }
             Step::Pick(party, no, round, segment) => {
-                let _ = room.act(party, &Act::Pick { answer: AnswerNo(no), round, segment });
+                let _ = room
+                    .transact(party, &Transaction::Pick { answer: AnswerNo(no), round, segment });
             }
             Step::Wait(ms) => room.wait(ms),
             Step::Tick => room.rules.tick(7),
@@ -90,7 +94,7 @@ struct Past {
 
 impl Past {
     /// It was last called at `before`. A follower's clock can have started at any time since.
-    fn check(&mut self, room: &Courtroom, answer: AnswerNo, before: LogTime) {
+    fn check(&mut self, room: &Harness, answer: AnswerNo, before: LogTime) {
         let view = room.answer(answer);
         if view.status != Status::Pending || self.settled.contains_key(&answer) {
             assert_eq!(*self.settled.entry(answer).or_insert(view.status), view.status);
@@ -100,13 +104,17 @@ impl Past {
             assert!(view.games.items.iter().all(|game| game.verdict.is_some()));
         }
         for party in 2..PARTIES {
-            for duty in room.duties(Party(party), answer) {
-                let Some(deadline) = duty.deadline else { continue };
-                let key =
-                    (party, answer, duty.interval, duty.turn == tollgate_protocol::Turn::Dissect);
+            for pending_move in room.pending_moves(Party(party), answer) {
+                let Some(deadline) = pending_move.deadline else { continue };
+                let key = (
+                    party,
+                    answer,
+                    pending_move.interval,
+                    pending_move.turn == tollgate_protocol::Turn::Dissect,
+                );
                 let first = self.deadlines.entry(key).or_insert_with(|| {
-                    let is_first_pick =
-                        duty.round == 0 && duty.turn != tollgate_protocol::Turn::Dissect;
+                    let is_first_pick = pending_move.round == 0
+                        && pending_move.turn != tollgate_protocol::Turn::Dissect;
                     let set_at = if is_first_pick { before } else { view.now };
                     assert!(deadline.since(set_at) >= SETTINGS.response_window_ms);
                     deadline

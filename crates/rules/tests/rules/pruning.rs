@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerView, By, Page, Query, Refusal, Reply, Scope, Settings, Status,
+    AnswerNo, AnswerView, By, GameParams, Page, Query, Refusal, Reply, Scope, Status, Transaction,
 };
 use tollgate_rules::{FIRST_GAMES, MemoryStore, Rules, Store, Table};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 const CAUGHT: AnswerNo = AnswerNo(0);
 const UPHELD: AnswerNo = AnswerNo(1);
-const PRUNE: Act = Act::Prune { before: AnswerNo(2) };
+const PRUNE: Transaction = Transaction::Prune { before: AnswerNo(2) };
 
 /// A store that may forget every row below the mark, and so lets none of them be read.
 struct Forgetful(MemoryStore);
@@ -37,17 +37,19 @@ impl Store for Forgetful {
     }
 }
 
-/// One answer that has fallen and one that has stood, both past their windows, and every act that led there.
-fn settled() -> (Courtroom, Vec<(Party, Act)>) {
-    let (mut room, mut acts) = (Courtroom::new(), Vec::new());
-    room.must(OPERATOR, Act::Issue { to: WATCHER.key(), total: STAKE.times(2) });
+/// One answer that has fallen and one that has stood, both past their windows, and every
+/// transaction that led there.
+fn settled() -> (Harness, Vec<(Party, Transaction)>) {
+    let (mut room, mut transactions) = (Harness::new(), Vec::new());
+    room.must(OPERATOR, Transaction::Issue { to: WATCHER.key(), total: STAKE.times(2) });
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     for (answer, server, challenger) in [(CAUGHT, &lie, &honest), (UPHELD, &honest, &lie)] {
         let piece = claim(room.order(task()), &OUTPUT, server).pieces(&PROMPT, &OUTPUT).remove(0);
-        let mut next = vec![(WATCHER, Act::Challenge { answer, refunds: true }), (SERVER, piece)];
-        while let Some((party, act)) = next.pop() {
-            room.must(party, act.clone());
-            acts.push((party, act));
+        let mut next =
+            vec![(WATCHER, Transaction::Challenge { answer, refunds: true }), (SERVER, piece)];
+        while let Some((party, transaction)) = next.pop() {
+            room.must(party, transaction.clone());
+            transactions.push((party, transaction));
             let players = [(SERVER, server), (WATCHER, challenger)].into_iter();
             next.extend(
                 players.filter_map(|(by, run)| Some((by, room.next_move(by, answer, run)?))),
@@ -55,7 +57,7 @@ fn settled() -> (Courtroom, Vec<(Party, Act)>) {
         }
     }
     room.wait(SETTINGS.challenge_window_ms);
-    (room, acts)
+    (room, transactions)
 }
 
 #[test]
@@ -65,32 +67,34 @@ fn a_pruned_answer_loses_its_games_and_nothing_else() {
     assert_eq!([before[0].status, before[1].status], [Status::Overturned(By::Step), Status::Final]);
     assert!(before.iter().all(|it| it.refunded_by.is_some() && it.games.items.len() == 1));
 
-    room.must(OPERATOR, Act::Prune { before: UPHELD });
+    room.must(OPERATOR, Transaction::Prune { before: UPHELD });
     assert_eq!(room.answer(UPHELD), before[1]);
     room.must(OPERATOR, PRUNE);
     for view in before {
         let (answer, games) = (view.receipt.answer, Page { items: vec![], next: None });
         assert_eq!(room.answer(answer), AnswerView { games, is_pruned: true, ..view });
-        assert_eq!(ask!(room, Story { answer, challenger: WATCHER.key() }), None);
+        assert_eq!(ask!(room, GameHistory { answer, challenger: WATCHER.key() }), None);
     }
 }
 
 #[test]
-fn every_act_has_the_same_outcome_after_pruning_and_changes_nothing() {
-    let (mut room, acts) = settled();
-    let outcomes = Vec::from_iter(acts.iter().map(|(party, act)| room.act(*party, act)));
+fn every_transaction_has_the_same_outcome_after_pruning_and_changes_nothing() {
+    let (mut room, transactions) = settled();
+    let outcomes = Vec::from_iter(
+        transactions.iter().map(|(party, transaction)| room.transact(*party, transaction)),
+    );
     room.must(OPERATOR, PRUNE);
     let rows = room.rows();
     let mut rules = Rules::open(Forgetful(rows.clone()), &room.genesis).unwrap();
-    for ((party, act), outcome) in acts.iter().zip(outcomes) {
-        assert_eq!(rules.act(party.key(), act), outcome, "{act:?}");
+    for ((party, transaction), outcome) in transactions.iter().zip(outcomes) {
+        assert_eq!(rules.transact(party.key(), transaction), outcome, "{transaction:?}");
     }
     assert_eq!(
-        rules.act(RIVAL.key(), &Act::challenge(UPHELD)),
+        rules.transact(RIVAL.key(), &Transaction::challenge(UPHELD)),
         Err(Refusal::Settled(Status::Final))
     );
-    assert_eq!(rules.act(OPERATOR.key(), &PRUNE), Err(Refusal::Repeated));
-    rules.query(&Query::Story { answer: CAUGHT, challenger: WATCHER.key() });
+    assert_eq!(rules.transact(OPERATOR.key(), &PRUNE), Err(Refusal::Repeated));
+    rules.query(&Query::GameHistory { answer: CAUGHT, challenger: WATCHER.key() });
     rules.tick(0);
     rules.save();
     assert!(rules.store().0 == rows && rules.events().is_empty());
@@ -98,10 +102,10 @@ fn every_act_has_the_same_outcome_after_pruning_and_changes_nothing() {
 
 #[test]
 fn only_the_operator_prunes_and_only_what_can_never_be_disputed_again() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let [quiet, disputed] = [(); 2].map(|()| room.sell(&Run::honest()));
-    let is_early = |room: &mut Courtroom, before| {
-        matches!(room.refusal(OPERATOR, &Act::Prune { before }), Refusal::Malformed(_))
+    let is_early = |room: &mut Harness, before| {
+        matches!(room.refusal(OPERATOR, &Transaction::Prune { before }), Refusal::Malformed(_))
     };
     assert!(is_early(&mut room, quiet.next()));
 
@@ -110,20 +114,23 @@ fn only_the_operator_prunes_and_only_what_can_never_be_disputed_again() {
     room.wait(2000);
     assert_eq!(room.overview().prunable_before, disputed);
     assert!(is_early(&mut room, disputed.next()) && is_early(&mut room, AnswerNo(u64::MAX)));
-    assert_eq!(room.refusal(SERVER, &Act::Prune { before: disputed }), Refusal::NotOperator);
-    room.must(OPERATOR, Act::Prune { before: disputed });
+    assert_eq!(
+        room.refusal(SERVER, &Transaction::Prune { before: disputed }),
+        Refusal::NotOperator
+    );
+    room.must(OPERATOR, Transaction::Prune { before: disputed });
 
     room.wait_until(room.deadline(SERVER, disputed).after(1));
-    room.must(OPERATOR, Act::Prune { before: disputed.next() });
-    assert_eq!(room.refusal(OPERATOR, &Act::Prune { before: disputed }), Refusal::Repeated);
+    room.must(OPERATOR, Transaction::Prune { before: disputed.next() });
+    assert_eq!(room.refusal(OPERATOR, &Transaction::Prune { before: disputed }), Refusal::Repeated);
     room.assert_at_rest();
 }
 
 #[test]
 fn answers_of_a_week_ago_can_be_replayed_defended_and_overturned() {
     const WEEK_MS: u64 = 7 * 24 * 3_600_000;
-    let settings = Settings { challenge_window_ms: WEEK_MS, max_tick_ms: 1_000_000, ..SETTINGS };
-    let (mut room, truth, lie) = (Courtroom::with(settings, 4), Run::honest(), Run::lying(4, 4));
+    let settings = GameParams { challenge_window_ms: WEEK_MS, max_tick_ms: 1_000_000, ..SETTINGS };
+    let (mut room, truth, lie) = (Harness::with(settings, 4), Run::honest(), Run::lying(4, 4));
     let [right, wrong] = [&truth, &lie].map(|run| room.sell(run));
     room.wait(WEEK_MS - 1);
     room.restart();

@@ -1,18 +1,20 @@
-//! The rules of one dispute, said again as plainly as they can be: no pages, queues or chores, and no
-//! roots. It knows the step at which the server lies, and so what every proof must show.
+//! The rules of one dispute, said again as plainly as they can be: no pages, queues or deferred
+//! steps, and no roots. It knows the step at which the server lies, and so what every proof must
+//! show.
 //!
 //! The judge may put off what follows from a move, so this does not say when a game is dismissed.
-//! It says that none is dismissed without cause, and that none is left once the chores are done.
+//! It says that none is dismissed without cause, and that none is left once the deferred steps are
+//! done.
 
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    Act, By, Course, Credits, Done, Event, Interval, LogTime, PartyKey, Refusal, SequenceNo,
-    Settings, Status,
+    Bisection, By, Credits, Effect, Event, GameParams, Interval, LogTime, PartyKey, Refusal,
+    SequenceNo, Status, Transaction,
 };
 use tollgate_rules::Quote;
 
-use crate::courtroom::{PRICE, SERVER, USER};
+use crate::harness::{PRICE, SERVER, USER};
 use crate::toy::{LENGTHS, TOY};
 
 /// What the judge's clock and terms are at the moment.
@@ -27,15 +29,15 @@ pub struct Day {
 }
 
 pub struct Reference {
-    course: Course<'static>,
+    bisection: Bisection<'static>,
     response_window_ms: u64,
     lie: Option<Interval>,
     window_closes_at: LogTime,
     collateral: Credits,
     settled: Status,
-    /// The settlement that an act has just called for.
+    /// The settlement that a transaction has just called for.
     due: Option<By>,
-    pub spots: BTreeMap<Interval, Spot>,
+    pub subgames: BTreeMap<Interval, Subgame>,
     pub games: BTreeMap<PartyKey, Game>,
     pub gains: BTreeMap<PartyKey, i64>,
     fees: BTreeMap<PartyKey, Credits>,
@@ -47,10 +49,10 @@ pub struct Reference {
     payer: PartyKey,
 }
 
-pub struct Spot {
+pub struct Subgame {
     pub picks: Vec<u8>,
     arrivals: u32,
-    /// While the server owes it: its deadline, and then how many spots are older.
+    /// While the server owes it: its deadline, and then how many subgames are older.
     pub demand: Option<(LogTime, usize)>,
     /// Since when a challenger can move from here.
     open_since: Option<LogTime>,
@@ -66,16 +68,16 @@ pub struct Game {
 }
 
 impl Reference {
-    pub fn new(settings: &Settings, lie: Option<Interval>, day: Day) -> Self {
+    pub fn new(settings: &GameParams, lie: Option<Interval>, day: Day) -> Self {
         Self {
-            course: Course::new(&TOY.manifest.graph, settings.arity),
+            bisection: Bisection::new(&TOY.manifest.graph, settings.arity),
             response_window_ms: settings.response_window_ms,
             lie,
             window_closes_at: day.now.after(settings.challenge_window_ms),
             collateral: day.quote.collateral(PRICE),
             settled: Status::Pending,
             due: None,
-            spots: BTreeMap::new(),
+            subgames: BTreeMap::new(),
             games: BTreeMap::new(),
             gains: BTreeMap::new(),
             fees: BTreeMap::new(),
@@ -90,34 +92,37 @@ impl Reference {
         if self.settled == Status::Pending && is_over { Status::Final } else { self.settled }
     }
 
-    /// What must become of an act whose roots or proof are those of the server's run. `is_late` says
-    /// whether the judge has shown its sender a deadline for a pick, and that has passed.
-    pub fn act(
+    /// What must become of a transaction whose roots or proof are those of the server's run.
+    /// `is_late` says whether the judge has shown its sender a deadline for a pick, and that has
+    /// passed.
+    pub fn transact(
         &mut self,
         day: Day,
         by: PartyKey,
-        act: &Act,
+        transaction: &Transaction,
         is_late: bool,
-    ) -> Result<Done, Refusal> {
-        match (self.status(day.now), act) {
-            (Status::Pending, &Act::Challenge { refunds, .. }) => {
+    ) -> Result<Effect, Refusal> {
+        match (self.status(day.now), transaction) {
+            (Status::Pending, &Transaction::Challenge { refunds, .. }) => {
                 return self.challenge(day, by, refunds);
             }
-            (Status::Pending, &Act::Pick { round, segment, .. }) => {
+            (Status::Pending, &Transaction::Pick { round, segment, .. }) => {
                 return self.pick(day, by, round.into(), segment, is_late);
             }
-            (Status::Pending, &Act::Dissect { interval, .. }) => self.dissect(day, by, interval)?,
-            (Status::Pending, &Act::Prove { node, step, .. }) => {
+            (Status::Pending, &Transaction::Dissect { interval, .. }) => {
+                self.dissect(day, by, interval)?
+            }
+            (Status::Pending, &Transaction::Prove { node, step, .. }) => {
                 self.prove(Interval::of_step(node, step))?;
             }
             (Status::Pending, _) => self.due = Some(By::Contradiction),
             (status, _) => return Err(Refusal::Settled(status)),
         }
-        Ok(Done::Accepted)
+        Ok(Effect::Accepted)
     }
 
     /// Whoever offers a refund must be able to pay it.
-    fn challenge(&mut self, day: Day, by: PartyKey, refunds: bool) -> Result<Done, Refusal> {
+    fn challenge(&mut self, day: Day, by: PartyKey, refunds: bool) -> Result<Effect, Refusal> {
         match self.games.get(&by) {
             Some(game) if game.is_lost => Err(Refusal::GameOver),
             Some(_) => Err(Refusal::Repeated),
@@ -128,13 +133,14 @@ impl Reference {
                 if refunds && self.payer == USER.key() {
                     self.payer = by;
                 }
-                let arrived = self.arrive(day, by, day.quote, self.course.whole(LENGTHS), vec![]);
+                let arrived =
+                    self.arrive(day, by, day.quote, self.bisection.whole(LENGTHS), vec![]);
                 let ahead = self.challengers.len() as u32 - 1;
                 if ahead == 0 {
                     self.leaders_terms = Some(day.terms_version);
                 } else if ahead < 512 && self.leaders_terms == Some(day.terms_version) {
                     self.games.get_mut(&by).unwrap().is_following = true;
-                    return Ok(Done::Following { ahead });
+                    return Ok(Effect::Following { ahead });
                 }
                 Ok(arrived)
             }
@@ -143,11 +149,11 @@ impl Reference {
 
     fn dissect(&mut self, day: Day, by: PartyKey, interval: Interval) -> Result<(), Refusal> {
         let may = by == SERVER.key() && interval.lone_step().is_none();
-        let spot = self.spots.get_mut(&interval).filter(|_| may).ok_or(Refusal::OutOfTurn)?;
-        if day.now > spot.demand.ok_or(Refusal::Repeated)?.0 {
+        let subgame = self.subgames.get_mut(&interval).filter(|_| may).ok_or(Refusal::OutOfTurn)?;
+        if day.now > subgame.demand.ok_or(Refusal::Repeated)?.0 {
             return Err(Refusal::Late);
         }
-        (spot.demand, spot.open_since) = (None, Some(day.now));
+        (subgame.demand, subgame.open_since) = (None, Some(day.now));
         Ok(())
     }
 
@@ -158,9 +164,9 @@ impl Reference {
         round: usize,
         segment: u8,
         is_late: bool,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Effect, Refusal> {
         let &Game { at, quote, is_lost, .. } = self.games.get(&by).ok_or(Refusal::OutOfTurn)?;
-        let Spot { picks, demand, .. } = &self.spots[&at];
+        let Subgame { picks, demand, .. } = &self.subgames[&at];
         if is_lost {
             return Err(Refusal::GameOver);
         } else if picks.get(round) == Some(&segment) {
@@ -170,20 +176,20 @@ impl Reference {
         } else if is_late {
             return Err(Refusal::Late);
         }
-        let to = self.course.segment(at, segment);
+        let to = self.bisection.segment(at, segment);
         let to = to.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
         let picks = [&picks[..], &[segment]].concat();
-        if !self.spots.contains_key(&to) && to.lone_step().is_none() {
+        if !self.subgames.contains_key(&to) && to.lone_step().is_none() {
             self.charge(by, quote.fee);
         }
         Ok(self.arrive(day, by, quote, to, picks))
     }
 
     fn prove(&mut self, step: Interval) -> Result<(), Refusal> {
-        let spot = self.spots.get_mut(&step).ok_or(Refusal::OutOfTurn)?;
+        let subgame = self.subgames.get_mut(&step).ok_or(Refusal::OutOfTurn)?;
         if self.lie == Some(step) {
             self.due = Some(By::Step);
-        } else if std::mem::replace(&mut spot.is_upheld, true) {
+        } else if std::mem::replace(&mut subgame.is_upheld, true) {
             return Err(Refusal::Repeated);
         }
         Ok(())
@@ -196,17 +202,20 @@ impl Reference {
         quote: Quote,
         at: Interval,
         picks: Vec<u8>,
-    ) -> Done {
+    ) -> Effect {
         self.games.insert(
             by,
             Game { at, arrived_at: day.now, quote, is_lost: false, is_following: false },
         );
         let open_since = at.lone_step().map(|_| day.now);
-        let new = Spot { picks, arrivals: 0, demand: None, open_since, is_upheld: false };
-        let spot = self.spots.entry(at).or_insert(new);
-        spot.arrivals += 1;
-        let is_owed = spot.open_since.is_some() && !spot.is_upheld;
-        Done::Arrived { ahead: spot.arrivals - 1, sequence: is_owed.then_some(day.next_sequence) }
+        let new = Subgame { picks, arrivals: 0, demand: None, open_since, is_upheld: false };
+        let subgame = self.subgames.entry(at).or_insert(new);
+        subgame.arrivals += 1;
+        let is_owed = subgame.open_since.is_some() && !subgame.is_upheld;
+        Effect::Arrived {
+            ahead: subgame.arrivals - 1,
+            sequence: is_owed.then_some(day.next_sequence),
+        }
     }
 
     /// Checks that the judge had cause for `event`, and moves the credits that it calls for.
@@ -214,8 +223,8 @@ impl Reference {
         match *event {
             Event::Demanded { interval, deadline, .. } => {
                 assert!(deadline.since(day.now) >= self.response_window_ms);
-                let demand = Some((deadline, self.spots.len()));
-                self.spots.get_mut(&interval).unwrap().demand = demand;
+                let demand = Some((deadline, self.subgames.len()));
+                self.subgames.get_mut(&interval).unwrap().demand = demand;
             }
             Event::Called { .. } => {
                 assert!(self.leaders_terms.take().is_some(), "followers are called once");
@@ -244,7 +253,9 @@ impl Reference {
 
     /// For how long a game has had a move to make.
     fn owed_ms(&self, day: Day, game: &Game) -> u64 {
-        self.spots[&game.at].open_since.map_or(0, |since| day.now.since(since.max(game.arrived_at)))
+        self.subgames[&game.at]
+            .open_since
+            .map_or(0, |since| day.now.since(since.max(game.arrived_at)))
     }
 
     /// Whether anyone may still be following, if all clocks had been started on the `earlier` day.
@@ -260,8 +271,8 @@ impl Reference {
         let owed_ms = self.owed_ms(day, &self.games[&challenger]);
         let game = self.games.get_mut(&challenger).unwrap();
         assert!(self.settled == Status::Pending && !std::mem::replace(&mut game.is_lost, true));
-        let (spot, bond) = (&self.spots[&game.at], game.quote.bond);
-        assert!(if by == By::Step { spot.is_upheld } else { owed_ms > self.response_window_ms });
+        let (subgame, bond) = (&self.subgames[&game.at], game.quote.bond);
+        assert!(if by == By::Step { subgame.is_upheld } else { owed_ms > self.response_window_ms });
         self.lose(challenger, bond);
         self.fees.remove(&challenger);
         self.win(SERVER.key(), bond - bond.percent(day.burn_percent));
@@ -269,7 +280,8 @@ impl Reference {
 
     fn overturn(&mut self, day: Day, by: By) {
         let cause = self.due.take().unwrap_or_else(|| {
-            let (deadline, _) = self.spots.values().filter_map(|spot| spot.demand).min().unwrap();
+            let (deadline, _) =
+                self.subgames.values().filter_map(|subgame| subgame.demand).min().unwrap();
             assert!(deadline < day.now);
             By::Timeout
         });

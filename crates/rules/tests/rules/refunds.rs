@@ -1,27 +1,27 @@
 //! A challenger buys the purchase.
 
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, Credits, Event, LONGEST_AUDIT_WAIT_MS, Status,
+    AnswerNo, AuditStatus, Credits, Event, LONGEST_AUDIT_WAIT_MS, Status, Transaction,
 };
 
 use crate::auditing::{LONG_TICKS, THIRD, audited, audited_with, pass, permit};
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::least_stake::{contradict, with_least_stake};
 use crate::toy::Run;
 
-fn balance(room: &Courtroom, party: Party) -> Credits {
+fn balance(room: &Harness, party: Party) -> Credits {
     room.account(party).funds.balance
 }
 
 /// `party` challenges with `purse` in its balance, and offers a refund.
-fn offer(room: &mut Courtroom, party: Party, purse: Credits, answer: AnswerNo) {
-    room.must(party, Act::Unstake { total: purse });
-    room.must(party, Act::Challenge { answer, refunds: true });
+fn offer(room: &mut Harness, party: Party, purse: Credits, answer: AnswerNo) {
+    room.must(party, Transaction::Unstake { total: purse });
+    room.must(party, Transaction::Challenge { answer, refunds: true });
 }
 
 #[test]
 fn the_user_has_the_price_back_with_the_challenge_and_the_challenger_when_the_answer_falls() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::lying(4, 4));
     assert!(!room.answer(answer).is_refunded());
     offer(&mut room, WATCHER, PRICE, answer);
@@ -45,10 +45,10 @@ fn the_user_has_the_price_back_with_the_challenge_and_the_challenger_when_the_an
 #[test]
 fn a_right_server_is_paid_as_ever_and_by_the_false_challenger() {
     let gains = |refunds| {
-        let (mut room, honest) = (Courtroom::new(), Run::honest());
+        let (mut room, honest) = (Harness::new(), Run::honest());
         let answer = room.sell(&honest);
-        room.must(RIVAL, Act::Unstake { total: PRICE });
-        room.must(RIVAL, Act::Challenge { answer, refunds });
+        room.must(RIVAL, Transaction::Unstake { total: PRICE });
+        room.must(RIVAL, Transaction::Challenge { answer, refunds });
         room.play_out(answer, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
         room.restart();
         room.wait(SETTINGS.challenge_window_ms);
@@ -63,10 +63,10 @@ fn a_right_server_is_paid_as_ever_and_by_the_false_challenger() {
 
 #[test]
 fn only_the_first_that_offers_and_can_afford_it_pays() {
-    let mut room = Courtroom::with(SETTINGS, 7);
+    let mut room = Harness::with(SETTINGS, 7);
     let (unwilling, poor, late) = (RIVAL, Party(5), Party(6));
     let answer = room.sell(&Run::lying(4, 4));
-    room.must(unwilling, Act::Unstake { total: PRICE });
+    room.must(unwilling, Transaction::Unstake { total: PRICE });
     room.challenge(unwilling, answer);
     offer(&mut room, poor, PRICE - Credits(1), answer);
     offer(&mut room, WATCHER, PRICE, answer);
@@ -77,18 +77,18 @@ fn only_the_first_that_offers_and_can_afford_it_pays() {
 
 #[test]
 fn a_challenge_that_is_refused_refunds_nobody() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::lying(4, 4));
-    room.must(RIVAL, Act::Unstake { total: STAKE });
-    room.refusal(RIVAL, &Act::Challenge { answer, refunds: true });
+    room.must(RIVAL, Transaction::Unstake { total: STAKE });
+    room.refusal(RIVAL, &Transaction::Challenge { answer, refunds: true });
 }
 
 #[test]
 fn a_user_who_challenges_does_not_shut_out_its_own_refund() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let answer = room.sell(&Run::lying(4, 4));
-    room.must(USER, Act::Stake { total: STAKE.percent(50) });
-    room.must(USER, Act::Challenge { answer, refunds: true });
+    room.must(USER, Transaction::Stake { total: STAKE.percent(50) });
+    room.must(USER, Transaction::Challenge { answer, refunds: true });
     offer(&mut room, WATCHER, PRICE, answer);
     assert_eq!(room.answer(answer).refunded_by, Some(WATCHER.key()));
 }
@@ -101,7 +101,7 @@ fn a_cheater_who_buys_its_own_lies_gets_no_credit_from_a_watcher_and_ties_up_no_
     let quote = room.quote();
     let answers = [(); 3].map(|()| room.sell(&lie));
     for answer in answers {
-        room.must(WATCHER, Act::Challenge { answer, refunds: true });
+        room.must(WATCHER, Transaction::Challenge { answer, refunds: true });
     }
     let free = room.account(WATCHER).funds.stake;
     assert_eq!(free, before.stake - (quote.bond + quote.reserve).times(3));
@@ -116,7 +116,7 @@ fn a_cheater_who_buys_its_own_lies_gets_no_credit_from_a_watcher_and_ties_up_no_
 
 #[test]
 fn a_challenger_that_loses_its_game_still_owns_the_escrow() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     let lie = Run::lying(4, 4);
     let answer = room.sell(&lie);
     offer(&mut room, RIVAL, PRICE, answer);
@@ -184,7 +184,7 @@ fn an_accomplice_cannot_pass_a_lie_at_the_cost_of_the_watcher_that_refunded_it()
 const PURSE: Credits = Credits(100_000);
 
 /// `RIVAL` has refunded a purchase of `run` and its audit.
-fn refunded_by_its_auditor(run: &Run) -> (Courtroom, AnswerNo) {
+fn refunded_by_its_auditor(run: &Run) -> (Harness, AnswerNo) {
     let mut room = audited_with(LONG_TICKS, &[RIVAL]);
     let answer = room.sell_with_audit_ordered(run);
     room.draw();

@@ -7,17 +7,17 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{
-    Act, AnswerNo, Event, Interval, LogTime, Manifest, SequenceNo, Settings, Status, Turn,
+    AnswerNo, Event, GameParams, Interval, LogTime, Manifest, SequenceNo, Status, Transaction, Turn,
 };
 use tollgate_rules::MemoryStore;
 
-use crate::courtroom::*;
 use crate::deadlines::{FLOOR, SERVER_MS, SLOW};
+use crate::harness::*;
 use crate::toy::{Run, TOY};
 
 const STANDBY: Party = Party(5);
-const SETTINGS: Settings =
-    Settings { allowance_ms: 60_000, challenge_window_ms: 1_000_000, ..SLOW };
+const SETTINGS: GameParams =
+    GameParams { allowance_ms: 60_000, challenge_window_ms: 1_000_000, ..SLOW };
 /// One turn of each player. The standby's move takes a whole one.
 const TURN_MS: u64 = SERVER_MS;
 const TURNS: u64 = 600;
@@ -36,7 +36,7 @@ struct Demand {
 }
 
 struct Siege {
-    room: Courtroom,
+    room: Harness,
     rng: ChaCha8Rng,
     honest: Run,
     owed: BTreeMap<Move, Demand>,
@@ -72,11 +72,11 @@ impl Siege {
     }
 
     fn dissect(&mut self, party: Party, (answer, interval): Move) {
-        let roots = self.honest.roots(self.room.course(), interval);
-        _ = self.room.act(party, &Act::Dissect { answer, interval, roots });
+        let roots = self.honest.roots(self.room.bisection(), interval);
+        _ = self.room.transact(party, &Transaction::Dissect { answer, interval, roots });
     }
 
-    /// Any that the most urgent move can wait for, as in the advocate's scheduler.
+    /// Any that the most urgent move can wait for, as in the player runtime's scheduler.
     fn standbys_choice(&mut self) -> Option<Move> {
         let now = self.room.rules.now();
         let ready = || self.owed.iter().filter(|(_, it)| it.standby_at <= now && !it.is_lodged);
@@ -87,22 +87,22 @@ impl Siege {
 
     fn challengers_move(&mut self, answer: AnswerNo) {
         let party = *[WATCHER, RIVAL, Party(6)].choose(&mut self.rng).unwrap();
-        let act = match self.room.duties(party, answer).pop() {
-            None => Act::challenge(answer),
-            Some(duty) => {
-                let Turn::Pick(roots) = duty.turn else { return };
+        let transaction = match self.room.pending_moves(party, answer).pop() {
+            None => Transaction::challenge(answer),
+            Some(pending_move) => {
+                let Turn::Pick(roots) = pending_move.turn else { return };
                 let segment = self.rng.random_range(0..=roots.len() as u8);
-                Act::Pick { answer, round: duty.round, segment }
+                Transaction::Pick { answer, round: pending_move.round, segment }
             }
         };
-        _ = self.room.act(party, &act);
+        _ = self.room.transact(party, &transaction);
     }
 }
 
 fn play(seed: u64) {
     let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
-    let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), SETTINGS, 7);
-    room.must(SERVER, Act::NameStandby { version: 1, standby: Some(STANDBY.key()) });
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), SETTINGS, 7);
+    room.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(STANDBY.key()) });
     let (mut rng, honest) = (ChaCha8Rng::seed_from_u64(seed), Run::honest());
     let answers = Vec::from_iter((0..rng.random_range(1..100)).map(|_| room.sell(&honest)));
     let lost_at = LogTime(rng.random_range(0..TURNS * TURN_MS * 2 / 3));

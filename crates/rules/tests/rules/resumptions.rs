@@ -1,27 +1,29 @@
 //! A challenger that has timed out takes its game up again.
 
 use tollgate_meter::{LIMIT_NS, Meter};
-use tollgate_protocol::{Act, AnswerNo, AuditStatus, By, LogTime, Refusal, Settings, Status};
+use tollgate_protocol::{
+    AnswerNo, AuditStatus, By, GameParams, LogTime, Refusal, Status, Transaction,
+};
 
 use crate::auditing::audited;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::scatterers::Dearest;
 use crate::toy::Run;
 
-const LONG_WINDOW: Settings = Settings { challenge_window_ms: 86_400_000, ..SETTINGS };
+const LONG_WINDOW: GameParams = GameParams { challenge_window_ms: 86_400_000, ..SETTINGS };
 
-fn resume(room: &Courtroom, answer: AnswerNo) -> Act {
-    Act::Resume { answer, refunds: true, at: room.rules.now() }
+fn resume(room: &Harness, answer: AnswerNo) -> Transaction {
+    Transaction::Resume { answer, refunds: true, at: room.rules.now() }
 }
 
-fn time_out(room: &mut Courtroom, party: Party, answer: AnswerNo) {
+fn time_out(room: &mut Harness, party: Party, answer: AnswerNo) {
     room.wait_until(room.deadline(party, answer).after(1));
     assert_eq!(room.verdict(party, answer).unwrap().by, By::Timeout);
 }
 
 #[test]
 fn a_lie_falls_though_its_challenger_times_out_before_every_move() {
-    let (mut room, lie) = (Courtroom::with(LONG_WINDOW, 5), Run::lying(7, 2));
+    let (mut room, lie) = (Harness::with(LONG_WINDOW, 5), Run::lying(7, 2));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let mut losses = 0;
@@ -43,35 +45,35 @@ fn a_lie_falls_though_its_challenger_times_out_before_every_move() {
 }
 
 #[test]
-fn nobody_can_spend_another_bond_of_an_absent_challenger_by_replaying_its_acts() {
-    let (mut room, lie) = (Courtroom::with(LONG_WINDOW, 5), Run::lying(7, 2));
+fn nobody_can_spend_another_bond_of_an_absent_challenger_by_replaying_its_transactions() {
+    let (mut room, lie) = (Harness::with(LONG_WINDOW, 5), Run::lying(7, 2));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     room.make_move(SERVER, answer, &lie);
     assert_eq!(room.refusal(WATCHER, &resume(&room, answer)), Refusal::Repeated);
     time_out(&mut room, WATCHER, answer);
-    let early = Act::Resume { answer, refunds: true, at: LogTime(u64::MAX) };
+    let early = Transaction::Resume { answer, refunds: true, at: LogTime(u64::MAX) };
     assert_eq!(room.refusal(WATCHER, &early), Refusal::OutOfTurn);
-    let act = resume(&room, answer);
-    assert_eq!(room.refusal(RIVAL, &act), Refusal::OutOfTurn);
-    room.must(WATCHER, act.clone());
-    assert_eq!(room.refusal(WATCHER, &act), Refusal::Repeated);
+    let transaction = resume(&room, answer);
+    assert_eq!(room.refusal(RIVAL, &transaction), Refusal::OutOfTurn);
+    room.must(WATCHER, transaction.clone());
+    assert_eq!(room.refusal(WATCHER, &transaction), Refusal::Repeated);
     time_out(&mut room, WATCHER, answer);
-    assert_eq!(room.refusal(WATCHER, &act), Refusal::Repeated);
-    assert_eq!(room.refusal(WATCHER, &Act::challenge(answer)), Refusal::GameOver);
+    assert_eq!(room.refusal(WATCHER, &transaction), Refusal::Repeated);
+    assert_eq!(room.refusal(WATCHER, &Transaction::challenge(answer)), Refusal::GameOver);
 }
 
 #[test]
 fn a_false_challenger_pays_a_bond_each_time_and_cannot_resume_after_the_window() {
-    let (mut room, truth) = (Courtroom::with(LONG_WINDOW, 5), Run::honest());
+    let (mut room, truth) = (Harness::with(LONG_WINDOW, 5), Run::honest());
     let answer = room.sell(&truth);
     room.challenge(RIVAL, answer);
     room.make_move(SERVER, answer, &truth);
     time_out(&mut room, RIVAL, answer);
     let (first, damages) = (room.gain(RIVAL), room.gain(SERVER));
     room.wait_until(LogTime(room.answer(answer).receipt.window_closes_at.0 - 1));
-    let act = Act::Resume { answer, refunds: false, at: room.rules.now() };
-    room.must(RIVAL, act);
+    let transaction = Transaction::Resume { answer, refunds: false, at: room.rules.now() };
+    room.must(RIVAL, transaction);
     time_out(&mut room, RIVAL, answer);
     assert_eq!(room.gain(RIVAL), first - room.quote().bond.0 as i64);
     assert_eq!(room.gain(SERVER), 2 * damages + PRICE.0 as i64);
@@ -82,7 +84,7 @@ fn a_false_challenger_pays_a_bond_each_time_and_cannot_resume_after_the_window()
 #[test]
 fn a_game_that_has_no_hope_is_not_resumed_and_does_not_disturb_the_others_at_its_step() {
     for resumes_first in [false, true] {
-        let (mut room, truth) = (Courtroom::with(LONG_WINDOW, 5), Run::honest());
+        let (mut room, truth) = (Harness::with(LONG_WINDOW, 5), Run::honest());
         let (answer, lie) = (room.sell(&truth), Run::lying(7, 2));
         room.stop_following();
         room.challenge(RIVAL, answer);
@@ -128,7 +130,7 @@ fn the_only_seat_overturns_a_lie_that_it_timed_out_on_though_the_window_has_clos
 #[test]
 fn a_game_that_starts_or_is_resumed_later_does_not_take_the_reward_of_one_that_was_resumed() {
     for is_resumed in [false, true] {
-        let (mut room, lie) = (Courtroom::with(LONG_WINDOW, 5), Run::lying(7, 2));
+        let (mut room, lie) = (Harness::with(LONG_WINDOW, 5), Run::lying(7, 2));
         let (answer, first, later) = (room.sell(&lie), RIVAL, WATCHER);
         room.challenge(first, answer);
         room.make_move(SERVER, answer, &lie);
@@ -139,7 +141,10 @@ fn a_game_that_starts_or_is_resumed_later_does_not_take_the_reward_of_one_that_w
         }
         let before = room.gain(later);
         room.must(first, resume(&room, answer));
-        room.must(later, if is_resumed { resume(&room, answer) } else { Act::challenge(answer) });
+        room.must(
+            later,
+            if is_resumed { resume(&room, answer) } else { Transaction::challenge(answer) },
+        );
         room.play_out(answer, &[(SERVER, &lie), (first, &Run::honest())]);
         room.wait(1);
         assert_eq!(room.gain(later), before, "the later challenger has the reward");
@@ -153,9 +158,9 @@ fn a_crowd_that_times_out_and_resumes_twice_gets_the_same_from_a_judge_that_keep
     let (lie, truth) = (Run::lying(7, 2), Run::honest());
     let crowd = Vec::from_iter((3..900).map(Party));
     let [steady, forgetful] = [false, true].map(|forgets| {
-        let mut room = Courtroom::with(LONG_WINDOW, 900);
+        let mut room = Harness::with(LONG_WINDOW, 900);
         let answer = room.sell(&truth);
-        let forget = |room: &mut Courtroom| {
+        let forget = |room: &mut Harness| {
             if forgets {
                 room.rules.save();
                 room.rules.shed(0);
@@ -166,7 +171,7 @@ fn a_crowd_that_times_out_and_resumes_twice_gets_the_same_from_a_judge_that_keep
             for _ in 0..party.0 % 12 {
                 room.make_move(SERVER, answer, &truth);
                 match room.next_move(party, answer, &lie) {
-                    Some(pick @ Act::Pick { .. }) => _ = room.must(party, pick),
+                    Some(pick @ Transaction::Pick { .. }) => _ = room.must(party, pick),
                     _ => break,
                 }
             }
@@ -178,8 +183,9 @@ fn a_crowd_that_times_out_and_resumes_twice_gets_the_same_from_a_judge_that_keep
             }
             for &party in crowd.iter().rev() {
                 forget(&mut room);
-                let (act, mut dearest) = (resume(&room, answer), Dearest(Meter::start(), 0));
-                room.rules.act_observed(party.key(), &act, &mut dearest).unwrap();
+                let (transaction, mut dearest) =
+                    (resume(&room, answer), Dearest(Meter::start(), 0));
+                room.rules.transact_observed(party.key(), &transaction, &mut dearest).unwrap();
                 assert!(dearest.1 <= LIMIT_NS, "a check costs {} ns", dearest.1);
             }
         }

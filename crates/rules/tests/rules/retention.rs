@@ -1,10 +1,10 @@
 //! W45. An answer's tokens are kept for the retention after it is settled, however late that is.
 
-use tollgate_protocol::{AnswerNo, AuditStatus, By, Query, Reply, Scope, Settings, Status};
+use tollgate_protocol::{AnswerNo, AuditStatus, By, GameParams, Query, Reply, Scope, Status};
 use tollgate_rules::{Store, Table};
 
 use crate::auditing::{LONG_TICKS, audited, audited_with, pass};
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run};
 
 const WINDOW_MS: u64 = SETTINGS.challenge_window_ms;
@@ -12,12 +12,12 @@ const RETENTION_MS: u64 = SETTINGS.retention_ms;
 /// How long after its window an answer is settled: at once, and on each side of the retention's end.
 const DELAYS_MS: [u64; 5] = [0, 1, RETENTION_MS - 1, RETENTION_MS, RETENTION_MS + 1];
 
-fn has_tokens(room: &Courtroom, answer: AnswerNo) -> bool {
+fn has_tokens(room: &Harness, answer: AnswerNo) -> bool {
     let found = ask!(room, Transcripts(Scope::Only(vec![answer]))).items;
     found.iter().any(|it| it.prompt == PROMPT && it.output == OUTPUT)
 }
 
-fn spared_rows(room: &Courtroom) -> usize {
+fn spared_rows(room: &Harness) -> usize {
     let mut rows = 0;
     room.rules.store().scan(Table::KeptTokens, |_| rows += 1);
     rows
@@ -25,7 +25,7 @@ fn spared_rows(room: &Courtroom) -> usize {
 
 /// The tokens stay for just the retention from now, through restarts, and then leave no row.
 #[track_caller]
-fn assert_retained_from_now(room: &mut Courtroom, answer: AnswerNo) {
+fn assert_retained_from_now(room: &mut Harness, answer: AnswerNo) {
     room.restart();
     room.wait(RETENTION_MS - 1);
     room.restart();
@@ -68,7 +68,7 @@ fn so_does_one_that_stands_or_falls_in_a_long_game() {
     let endings = [(&truth, &lie, Status::Final), (&lie, &truth, Status::Overturned(By::Step))];
     for (server, challenger, status) in endings {
         for delay_ms in DELAYS_MS {
-            let mut room = Courtroom::new();
+            let mut room = Harness::new();
             let answer = room.sell(server);
             room.wait(WINDOW_MS - 1);
             room.challenge(WATCHER, answer);
@@ -82,7 +82,7 @@ fn so_does_one_that_stands_or_falls_in_a_long_game() {
 
 #[test]
 fn so_does_one_that_is_settled_before_the_payment_cursor_comes_to_it() {
-    let (mut room, truth) = (Courtroom::new(), Run::honest());
+    let (mut room, truth) = (Harness::new(), Run::honest());
     let answer = (0..100).map(|_| room.sell(&truth)).max().unwrap();
     room.wait(WINDOW_MS - 1);
     room.challenge(WATCHER, answer);
@@ -108,7 +108,7 @@ fn an_answer_that_was_audited_in_time_is_not_spared_though_it_is_paid_for_later(
 
 #[test]
 fn tokens_that_were_spared_only_until_a_payment_are_pruned_too() {
-    let mut room = audited_with(Settings { retention_ms: 0, ..SETTINGS }, &[WATCHER]);
+    let mut room = audited_with(GameParams { retention_ms: 0, ..SETTINGS }, &[WATCHER]);
     let answer = room.sell_and_draw(&Run::honest());
     room.must(WATCHER, pass(answer, &Run::honest()));
     room.close_windows();
@@ -117,7 +117,7 @@ fn tokens_that_were_spared_only_until_a_payment_are_pruned_too() {
 
 #[test]
 fn tokens_that_fall_due_before_the_pruning_cursor_comes_to_them_are_pruned_too() {
-    let mut room = Courtroom::with(Settings { retention_ms: 0, ..SETTINGS }, 5);
+    let mut room = Harness::with(GameParams { retention_ms: 0, ..SETTINGS }, 5);
     let (truth, lie) = (Run::honest(), Run::lying(4, 4));
     let answer = (0..200).map(|_| room.sell(&lie)).max().unwrap();
     room.wait(WINDOW_MS - 1);
@@ -131,7 +131,7 @@ fn tokens_that_fall_due_before_the_pruning_cursor_comes_to_them_are_pruned_too()
 
 #[test]
 fn late_answers_are_pruned_in_the_order_in_which_they_were_settled_and_32_in_a_tick() {
-    let (mut room, truth, lie) = (Courtroom::new(), Run::honest(), Run::lying(4, 4));
+    let (mut room, truth, lie) = (Harness::new(), Run::honest(), Run::lying(4, 4));
     let answers = Vec::from_iter((0..40).map(|_| room.sell(&lie)));
     room.wait(WINDOW_MS - 1);
     answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
@@ -142,7 +142,7 @@ fn late_answers_are_pruned_in_the_order_in_which_they_were_settled_and_32_in_a_t
     room.wait(RETENTION_MS - 1);
     room.rules.tick(1);
     let kept = answers.iter().filter(|&&answer| has_tokens(&room, answer));
-    assert!(kept.eq(&answers[..40 - 32]) && room.rules.has_chores());
+    assert!(kept.eq(&answers[..40 - 32]) && room.rules.has_deferred());
     room.wait(0);
     assert_eq!(spared_rows(&room), 0);
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tollgate_protocol::{By, Status};
 use tollgate_rules::{MemoryStore, Store, Table};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 /// Notes the table of each row that is written or deleted.
@@ -36,11 +36,11 @@ impl Store for Recording {
     }
 }
 
-fn room() -> Courtroom<Recording> {
-    Courtroom::over(Recording { is_readable: true, ..Recording::default() }, SETTINGS, 5)
+fn room() -> Harness<Recording> {
+    Harness::over(Recording { is_readable: true, ..Recording::default() }, SETTINGS, 5)
 }
 
-fn take_written(room: &mut Courtroom<Recording>) -> Vec<Table> {
+fn take_written(room: &mut Harness<Recording>) -> Vec<Table> {
     let mut written = std::mem::take(&mut room.rules.store_mut().written);
     written.retain(|table| !matches!(table, Table::Singles | Table::Accounts));
     written.sort();

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_protocol::{
-    Act, AnswerNo, Claim, Course, Lengths, Root, Settings, Status, Task, Work,
+    AnswerNo, Bisection, Claim, GameParams, Lengths, Root, Status, Task, Transaction, Work,
 };
 use tollgate_rules::{MemoryStore, Observer};
 use tollgate_vm::{Stage, StepBound, tokens_root};
 
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{TOY, task};
 
 pub struct Dearest(pub Meter, pub u64);
@@ -28,9 +28,9 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
     let nodes = vec![StepBound { base: 1 << 22, per_position: 0 }];
     let mut manifest = TOY.manifest.clone();
     manifest.graph.stages = vec![Stage { repeat: 293, nodes }];
-    let (course, lengths) = (Course::new(&manifest.graph, arity), Lengths::plain(1020, 129));
-    let settings = Settings { arity, ..SETTINGS };
-    let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), settings, 3 + crowd);
+    let (bisection, lengths) = (Bisection::new(&manifest.graph, arity), Lengths::plain(1020, 129));
+    let settings = GameParams { arity, ..SETTINGS };
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 3 + crowd);
     let (prompt, output) = ([5; 1020], [0; 129]);
     let prompt_root = tokens_root(&prompt);
     let order = room.order(Task { prompt_len: 1020, prompt_root, max_tokens: 129, ..task() });
@@ -41,9 +41,9 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
 
     let (answer, mut dissected) = (AnswerNo(0), BTreeSet::new());
     for (count, party) in (1..).zip((3..3 + crowd).map(Party)) {
-        let mut make = |party: Party, act: Act| {
+        let mut make = |party: Party, transaction: Transaction| {
             let mut dearest = Dearest(Meter::start(), 0);
-            room.rules.act_observed(party.key(), &act, &mut dearest).unwrap();
+            room.rules.transact_observed(party.key(), &transaction, &mut dearest).unwrap();
             room.rules.events();
             assert!(
                 dearest.1 <= LIMIT_NS,
@@ -51,24 +51,24 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
                 dearest.1
             );
         };
-        make(party, Act::challenge(answer));
-        let (mut interval, mut round, mut turns) = (course.whole(lengths), 0, party.0);
+        make(party, Transaction::challenge(answer));
+        let (mut interval, mut round, mut turns) = (bisection.whole(lengths), 0, party.0);
         while interval.lone_step().is_none() {
             if dissected.insert(interval) {
-                let roots = course.cuts(interval).map(|_| root).collect();
-                make(SERVER, Act::Dissect { answer, interval, roots });
+                let roots = bisection.cuts(interval).map(|_| root).collect();
+                make(SERVER, Transaction::Dissect { answer, interval, roots });
             }
-            let segments = u32::from(course.segments(interval));
+            let segments = u32::from(bisection.segments(interval));
             let segment = (turns % segments) as u8;
-            make(party, Act::Pick { answer, round, segment });
-            interval = course.segment(interval, segment).unwrap();
+            make(party, Transaction::Pick { answer, round, segment });
+            interval = bisection.segment(interval, segment).unwrap();
             (round, turns) = (round + 1, turns / segments);
         }
     }
 
     // Nobody proves a step. So every game is found overdue and lost, and then all is undone.
     room.restart();
-    while room.status(answer) == Status::Pending || room.rules.has_chores() {
+    while room.status(answer) == Status::Pending || room.rules.has_deferred() {
         let mut dearest = Dearest(Meter::start(), 0);
         room.rules.tick_observed(u64::MAX, &mut dearest);
         room.rules.events();

@@ -1,13 +1,13 @@
 //! What a cheater can do with seats of its own. Some of these attacks work, and their tests state the price.
 
-use tollgate_protocol::{Act, AnswerNo, Credits, Settings, Speed, Status};
+use tollgate_protocol::{AnswerNo, Credits, GameParams, Speed, Status, Transaction};
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 /// [`RIVAL`] has challenged two answers as their auditor, and has then been barred.
-fn barred_in_mid_game(claimed: &Run) -> (Courtroom, [AnswerNo; 2]) {
+fn barred_in_mid_game(claimed: &Run) -> (Harness, [AnswerNo; 2]) {
     let mut room = audited(&[RIVAL]);
     let answers = [(); 2].map(|()| room.sell_and_draw(claimed));
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
@@ -46,7 +46,7 @@ fn a_barred_auditor_that_was_right_has_its_bond_back_with_its_last_win() {
 /// The cure is the operator's: a ration of 0, and permits.
 #[test]
 fn open_seats_can_be_taken_for_one_draw_at_no_cost_unless_the_ration_is_0() {
-    let mut room = Courtroom::with(SETTINGS, 67);
+    let mut room = Harness::with(SETTINGS, 67);
     room.sit(WATCHER);
     let (accomplices, lie) = (Vec::from_iter((RIVAL.0..67).map(Party)), Run::lying(7, 2));
     let lies = Vec::from_iter((0..200).map(|_| room.sell_with_audit_ordered(&lie)));
@@ -56,23 +56,23 @@ fn open_seats_can_be_taken_for_one_draw_at_no_cost_unless_the_ration_is_0() {
     for &party in &accomplices {
         room.leave(party);
         for &answer in &lies {
-            passed += usize::from(room.act(party, &pass(answer, &lie)).is_ok());
+            passed += usize::from(room.transact(party, &pass(answer, &lie)).is_ok());
         }
         assert_eq!(room.account(party).funds.stake, STAKE);
     }
     assert!(passed > 190 && room.staffing().seats == 1, "{passed}");
 
     room.amend(|terms| terms.seat_ration = 0);
-    assert!(room.act(RIVAL, &room.seat_act(RIVAL, true)).is_err());
+    assert!(room.transact(RIVAL, &room.seat_transaction(RIVAL, true)).is_err());
 }
 
 /// A seat's games pay no fees, and go on when it is lost. The server's deadlines count them all.
 #[test]
 fn each_seat_that_is_thrown_away_buys_its_server_up_to_a_horizon_of_owed_work() {
-    let settings = Settings { horizon_ms: 20_000, ..SETTINGS };
+    let settings = GameParams { horizon_ms: 20_000, ..SETTINGS };
     let (mut room, truth) = (audited_with(settings, &[]), Run::honest());
     let mut answers = vec![];
-    let has_room = |room: &Courtroom, sold: u64| {
+    let has_room = |room: &Harness, sold: u64| {
         room.account(SERVER).load.0 / sold.max(1) * (sold + 1) <= settings.cap(Speed::FLOOR).0
     };
     while has_room(&room, answers.len() as u64) {
@@ -87,7 +87,7 @@ fn each_seat_that_is_thrown_away_buys_its_server_up_to_a_horizon_of_owed_work() 
             if segment == 0 {
                 room.make_move(SERVER, answer, &truth);
             }
-            room.must(party, Act::Pick { answer, round: 0, segment });
+            room.must(party, Transaction::Pick { answer, round: 0, segment });
         }
         room.challenge(party, thrown);
         room.play_out(thrown, &[(SERVER, &truth), (party, &Run::lying(2, 1))]);

@@ -1,30 +1,30 @@
 //! Taking, leaving and losing a seat.
 
 use tollgate_protocol::{
-    Act, AuditStatus, Credits, Fund, MILLION, MOST_SEATS, Offer, Refusal, Root, Speed, Status,
-    Terms,
+    AuditStatus, Credits, Economics, Fund, MILLION, MOST_SEATS, Offer, Refusal, Root, Speed,
+    Status, Transaction,
 };
 use tollgate_vm::{Depths, Image};
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
-fn offer(room: &Courtroom, version: u64) -> Act {
+fn offer(room: &Harness, version: u64) -> Transaction {
     let model = TOY.manifest.root();
     let tariff = tollgate_rules::default_tariff(room.overview().terms, &TOY.manifest);
     let offer = Offer { name: String::new(), endpoint: String::new(), model, tariff };
-    Act::Offer { version, offer: Some(offer.into()) }
+    Transaction::Offer { version, offer: Some(offer.into()) }
 }
 
 #[test]
 fn a_seat_locks_its_bond_and_takes_a_bonded_key_that_can_afford_it() {
     let mut room = audited(&[]);
-    let take = room.seat_act(WATCHER, true);
+    let take = room.seat_transaction(WATCHER, true);
     let not_bonded = Refusal::NotBonded { min_stake: room.overview().terms.min_stake };
     assert_eq!(room.refusal(USER, &take), not_bonded);
     assert_eq!(room.refusal(STRANGER, &take), not_bonded);
-    let unknown = Act::Seat { version: 1, model: Root::from([9; 32]), is_taken: true };
+    let unknown = Transaction::Seat { version: 1, model: Root::from([9; 32]), is_taken: true };
     assert_eq!(room.refusal(WATCHER, &unknown), Refusal::UnknownModel);
 
     room.must(WATCHER, take.clone());
@@ -48,8 +48,8 @@ fn nobody_can_take_a_seat_for_a_model_whose_cache_has_no_children() {
     let (depths, root) = (Depths { cache: 0, ..manifest.image.depths }, Root::from([9; 32]));
     manifest.image = Image::new(depths, root, root);
     manifest.name = "other".into();
-    let take = Act::Seat { version: 1, model: manifest.root(), is_taken: true };
-    room.must(OPERATOR, Act::Register(manifest.into()));
+    let take = Transaction::Seat { version: 1, model: manifest.root(), is_taken: true };
+    room.must(OPERATOR, Transaction::Register(manifest.into()));
     assert!(matches!(room.refusal(WATCHER, &take), Refusal::Malformed(_)));
 }
 
@@ -58,10 +58,13 @@ fn no_key_both_sells_and_holds_a_seat() {
     let mut room = audited(&[WATCHER]);
     assert_eq!(room.refusal(WATCHER, &offer(&room, 1)), Refusal::SellerAndAuditor);
     room.must(RIVAL, offer(&room, 1));
-    assert_eq!(room.refusal(RIVAL, &room.seat_act(RIVAL, true)), Refusal::SellerAndAuditor);
+    assert_eq!(room.refusal(RIVAL, &room.seat_transaction(RIVAL, true)), Refusal::SellerAndAuditor);
 
     let answer = room.sell_and_draw(&Run::honest());
-    assert_eq!(room.refusal(SERVER, &room.seat_act(SERVER, true)), Refusal::SellerAndAuditor);
+    assert_eq!(
+        room.refusal(SERVER, &room.seat_transaction(SERVER, true)),
+        Refusal::SellerAndAuditor
+    );
     room.leave(WATCHER);
     assert_eq!(room.refusal(WATCHER, &offer(&room, 1)), Refusal::SellerAndAuditor);
     room.must(WATCHER, pass(answer, &Run::honest()));
@@ -78,7 +81,7 @@ fn no_key_both_sells_and_holds_a_seat() {
 fn the_operator_rations_seats_and_may_permit_more() {
     let mut room = audited(&[WATCHER]);
     room.amend(|terms| terms.seat_ration = 1);
-    assert_eq!(room.refusal(RIVAL, &room.seat_act(RIVAL, true)), Refusal::NoSeat);
+    assert_eq!(room.refusal(RIVAL, &room.seat_transaction(RIVAL, true)), Refusal::NoSeat);
     assert_eq!(room.refusal(RIVAL, &permit(RIVAL, 1, true)), Refusal::NotOperator);
     assert!(matches!(room.refusal(OPERATOR, &permit(STRANGER, 1, true)), Refusal::Malformed(_)));
     room.must(OPERATOR, permit(RIVAL, 1, true));
@@ -92,13 +95,13 @@ fn the_operator_rations_seats_and_may_permit_more() {
 
 #[test]
 fn terms_that_no_audit_could_follow_are_refused() {
-    let usual = Terms::default();
-    let most = Terms { audit_share_ppm: MILLION, seat_ration: MOST_SEATS, ..usual };
+    let usual = Economics::default();
+    let most = Economics { audit_share_ppm: MILLION, seat_ration: MOST_SEATS, ..usual };
     assert_eq!(most.check(), Ok(()));
     for terms in [
-        Terms { audit_share_ppm: MILLION + 1, ..usual },
-        Terms { seat_ration: MOST_SEATS + 1, ..usual },
-        Terms { audit_wait_ms: usual.audit_wait_ms + 1, ..usual },
+        Economics { audit_share_ppm: MILLION + 1, ..usual },
+        Economics { seat_ration: MOST_SEATS + 1, ..usual },
+        Economics { audit_wait_ms: usual.audit_wait_ms + 1, ..usual },
     ] {
         assert!(terms.check().is_err(), "{terms:?}");
     }
@@ -110,9 +113,9 @@ fn a_barred_auditor_has_its_bond_back_and_its_audits_are_drawn_again() {
     let answer = room.sell_and_draw(&Run::honest());
     room.sit(RIVAL);
     room.must(OPERATOR, permit(WATCHER, 1, false));
-    assert!(room.duties(WATCHER, answer).is_empty() && room.rules.has_chores());
+    assert!(room.pending_moves(WATCHER, answer).is_empty() && room.rules.has_deferred());
     assert_eq!(room.refusal(WATCHER, &pass(answer, &Run::honest())), Refusal::OutOfTurn);
-    assert_eq!(room.refusal(WATCHER, &room.seat_act(WATCHER, true)), Refusal::NoSeat);
+    assert_eq!(room.refusal(WATCHER, &room.seat_transaction(WATCHER, true)), Refusal::NoSeat);
     room.wait(0);
     room.draw();
     assert!(room.is_auditor(RIVAL, answer));
@@ -123,14 +126,14 @@ fn a_barred_auditor_has_its_bond_back_and_its_audits_are_drawn_again() {
 #[test]
 fn a_seat_that_is_left_gets_no_new_audit_and_keeps_its_bond_until_the_old_are_done() {
     let mut room = audited(&[WATCHER]);
-    room.must(WATCHER, Act::Declare { version: 1, speed: Speed::new(2) });
+    room.must(WATCHER, Transaction::Declare { version: 1, speed: Speed::new(2) });
     let (truth, lie) = (Run::honest(), Run::lying(7, 2));
     let [right, wrong] = [&truth, &lie].map(|run| room.sell_and_draw(run));
     room.leave(WATCHER);
     room.restart();
     let later = room.sell_and_draw(&truth);
     assert_eq!(room.audit_status(later), AuditStatus::Waiting);
-    let slower = Act::Declare { version: 2, speed: Speed::FLOOR };
+    let slower = Transaction::Declare { version: 2, speed: Speed::FLOOR };
     assert!(matches!(room.refusal(WATCHER, &slower), Refusal::SpeedInUse { .. }));
 
     room.must(WATCHER, pass(right, &truth));
@@ -162,9 +165,9 @@ fn to_leave_is_no_way_out_of_an_audit() {
 }
 
 #[test]
-fn a_replayed_act_takes_no_seat_that_was_left_or_lost() {
+fn a_replayed_transaction_takes_no_seat_that_was_left_or_lost() {
     let mut room = audited(&[]);
-    let take = room.seat_act(WATCHER, true);
+    let take = room.seat_transaction(WATCHER, true);
     for party in [WATCHER, RIVAL] {
         room.must(party, take.clone());
     }
@@ -216,17 +219,17 @@ fn a_seat_that_is_being_left_is_not_taken_again_past_the_ration() {
     room.sell_and_draw(&Run::honest());
     room.leave(WATCHER);
     room.sit(RIVAL);
-    assert_eq!(room.refusal(WATCHER, &room.seat_act(WATCHER, true)), Refusal::NoSeat);
+    assert_eq!(room.refusal(WATCHER, &room.seat_transaction(WATCHER, true)), Refusal::NoSeat);
 }
 
 #[test]
 fn no_permit_takes_a_model_past_the_most_seats() {
     let last = Party(WATCHER.0 + MOST_SEATS);
-    let mut room = Courtroom::with(SETTINGS, last.0 + 1);
+    let mut room = Harness::with(SETTINGS, last.0 + 1);
     room.amend(|terms| terms.seat_ration = MOST_SEATS);
     (WATCHER.0..last.0).for_each(|party| room.sit(Party(party)));
     room.must(OPERATOR, permit(last, 1, true));
-    assert_eq!(room.refusal(last, &room.seat_act(last, true)), Refusal::NoSeat);
+    assert_eq!(room.refusal(last, &room.seat_transaction(last, true)), Refusal::NoSeat);
 }
 
 #[test]

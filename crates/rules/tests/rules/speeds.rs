@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Act, AnswerNo, Duty, Manifest, Refusal, Settings, Speed, Turn, Work};
+use tollgate_protocol::{
+    AnswerNo, GameParams, Manifest, PendingMove, Refusal, Speed, Transaction, Turn, Work,
+};
 use tollgate_rules::{MemoryStore, Outlook};
 
-use crate::courtroom::*;
 use crate::deadlines::*;
+use crate::harness::*;
 use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
 
-fn declaration(version: u64, floors: u64) -> Act {
-    Act::Declare { version, speed: Speed::new(floors) }
+fn declaration(version: u64, floors: u64) -> Transaction {
+    Transaction::Declare { version, speed: Speed::new(floors) }
 }
 
 fn worst_ms(replay_ms: u64) -> u64 {
@@ -18,24 +20,24 @@ fn worst_ms(replay_ms: u64) -> u64 {
 }
 
 /// One whose horizon holds exactly two answers at floor speed.
-fn capped_room() -> Courtroom {
+fn capped_room() -> Harness {
     room_with_horizon(2 * worst_ms(SERVER_MS))
 }
 
-fn room_with_horizon(horizon_ms: u64) -> Courtroom {
-    Courtroom::for_model(&manifest(), MemoryStore::default(), Settings { horizon_ms, ..SLOW }, 5)
+fn room_with_horizon(horizon_ms: u64) -> Harness {
+    Harness::for_model(&manifest(), MemoryStore::default(), GameParams { horizon_ms, ..SLOW }, 5)
 }
 
 fn manifest() -> Manifest {
     Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() }
 }
 
-fn next_claim(room: &mut Courtroom) -> Act {
+fn next_claim(room: &mut Harness) -> Transaction {
     claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0)
 }
 
 /// A server of this speed, with five answers that are all challenged at once.
-fn besieged(floors: u64) -> (Courtroom, [AnswerNo; 5]) {
+fn besieged(floors: u64) -> (Harness, [AnswerNo; 5]) {
     let mut room = room_at(FLOOR);
     room.must(SERVER, declaration(1, floors));
     let answers = [(); 5].map(|()| room.sell(&Run::honest()));
@@ -113,7 +115,7 @@ fn a_server_that_was_cut_off_trails_its_schedule_by_all_that_it_owes_less_the_ti
 
 #[test]
 fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
-    let (settings, manifest) = (Settings { arity: 32, ..SLOW }, manifest());
+    let (settings, manifest) = (GameParams { arity: 32, ..SLOW }, manifest());
     let outlook = Outlook::new(&settings, &manifest, LENGTHS, 1000, Some(Speed::FLOOR)).unwrap();
     let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 32).0;
     let work_ms = manifest.longest_stretch().ms() + 1001 * worst_ms(SERVER_MS) + delivery_ms;
@@ -131,17 +133,18 @@ fn a_cheater_that_challenges_its_own_lies_stalls_no_longer_than_the_outlook() {
         picks.keys().for_each(|&answer| room.challenge(party, answer));
     }
     loop {
-        let duties = picks.keys().flat_map(|&answer| room.duties(SERVER, answer));
-        let owed = duties.filter(|duty| duty.turn == Turn::Dissect);
-        let Some(Duty { answer, interval, deadline, .. }) = owed.min_by_key(|it| it.deadline)
+        let pending_moves = picks.keys().flat_map(|&answer| room.pending_moves(SERVER, answer));
+        let owed = pending_moves.filter(|pending_move| pending_move.turn == Turn::Dissect);
+        let Some(PendingMove { answer, interval, deadline, .. }) =
+            owed.min_by_key(|it| it.deadline)
         else {
             break;
         };
         room.wait_until(deadline.unwrap());
         let pick = picks.get_mut(&answer).unwrap();
-        pick.iter().for_each(|pick| _ = room.act(SERVER, pick));
-        let roots = lie.roots(room.course(), interval);
-        room.must(SERVER, Act::Dissect { answer, interval, roots });
+        pick.iter().for_each(|pick| _ = room.transact(SERVER, pick));
+        let roots = lie.roots(room.bisection(), interval);
+        room.must(SERVER, Transaction::Dissect { answer, interval, roots });
         *pick = room.next_move(WATCHER, answer, &truth);
         while room.make_move(WATCHER, answer, &truth) {}
     }

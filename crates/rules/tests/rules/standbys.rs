@@ -6,26 +6,27 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tollgate_protocol::{
-    Act, AnswerNo, By, Done, Event, LogTime, Manifest, Refusal, Root, Settings, Status, Turn,
+    AnswerNo, By, Effect, Event, GameParams, LogTime, Manifest, Refusal, Root, Status, Transaction,
+    Turn,
 };
 use tollgate_rules::{MemoryStore, Store, Table};
 
 use crate::auditing::LONG_TICKS;
 use crate::counting::{Counting, Inspector};
-use crate::courtroom::*;
 use crate::deadlines::{FLOOR, SERVER_MS, SLOW};
+use crate::harness::*;
 use crate::toy::{Run, TOY};
 
 const STANDBY: Party = Party(5);
 const SUCCESSOR: Party = Party(6);
 
-fn name(version: u64, standby: Option<Party>) -> Act {
-    Act::NameStandby { version, standby: standby.map(Party::key) }
+fn name(version: u64, standby: Option<Party>) -> Transaction {
+    Transaction::NameStandby { version, standby: standby.map(Party::key) }
 }
 
 /// An answer whose server has a standby, just challenged by [`RIVAL`].
-fn challenged(run: &Run) -> (Courtroom, AnswerNo) {
-    let mut room = Courtroom::with(SETTINGS, 7);
+fn challenged(run: &Run) -> (Harness, AnswerNo) {
+    let mut room = Harness::with(SETTINGS, 7);
     room.must(SERVER, name(1, Some(STANDBY)));
     let answer = room.sell(run);
     room.challenge(RIVAL, answer);
@@ -33,33 +34,33 @@ fn challenged(run: &Run) -> (Courtroom, AnswerNo) {
 }
 
 /// The dissection that the server owes, with roots that belong to no run.
-fn lie<S: Store>(room: &Courtroom<S>, answer: AnswerNo) -> Act {
-    let interval = room.duties(SERVER, answer)[0].interval;
-    let roots = room.course().cuts(interval).map(|_| Root::from([7; 32])).collect();
-    Act::Dissect { answer, interval, roots }
+fn lie<S: Store>(room: &Harness<S>, answer: AnswerNo) -> Transaction {
+    let interval = room.pending_moves(SERVER, answer)[0].interval;
+    let roots = room.bisection().cuts(interval).map(|_| Root::from([7; 32])).collect();
+    Transaction::Dissect { answer, interval, roots }
 }
 
-fn truth<S: Store>(room: &Courtroom<S>, answer: AnswerNo) -> Act {
+fn truth<S: Store>(room: &Harness<S>, answer: AnswerNo) -> Transaction {
     room.next_move(SERVER, answer, &Run::honest()).unwrap()
 }
 
-fn miss_deadline(room: &mut Courtroom, answer: AnswerNo) {
+fn miss_deadline(room: &mut Harness, answer: AnswerNo) {
     room.wait_until(room.deadline(SERVER, answer).after(1));
 }
 
-fn roots_in_force(room: &Courtroom, answer: AnswerNo) -> Option<Arc<[Root]>> {
-    match room.duties(RIVAL, answer).remove(0).turn {
+fn roots_in_force(room: &Harness, answer: AnswerNo) -> Option<Arc<[Root]>> {
+    match room.pending_moves(RIVAL, answer).remove(0).turn {
         Turn::Pick(roots) => Some(roots),
         _ => None,
     }
 }
 
-fn roots_of(act: &Act) -> Option<Arc<[Root]>> {
-    let Act::Dissect { roots, .. } = act else { return None };
+fn roots_of(transaction: &Transaction) -> Option<Arc<[Root]>> {
+    let Transaction::Dissect { roots, .. } = transaction else { return None };
     Some(roots.clone())
 }
 
-fn last_standby_at(room: &mut Courtroom) -> LogTime {
+fn last_standby_at(room: &mut Harness) -> LogTime {
     let at = |event| match event {
         Event::Demanded { standby_at, .. } => Some(standby_at),
         _ => None,
@@ -67,7 +68,7 @@ fn last_standby_at(room: &mut Courtroom) -> LogTime {
     room.rules.events().into_iter().filter_map(at).next_back().unwrap()
 }
 
-fn assert_all_is_cleared_away<S: Store + Clone>(room: &mut Courtroom<S>) {
+fn assert_all_is_cleared_away<S: Store + Clone>(room: &mut Harness<S>) {
     room.wait(SETTINGS.challenge_window_ms);
     room.assert_at_rest();
     room.rows().scan(Table::Dissections, |_| panic!("a dissection is left"));
@@ -79,7 +80,7 @@ fn a_lost_servers_answer_waits_out_one_deadline_and_then_its_standby_plays_at_on
     let (mut room, answer) = challenged(&honest);
     assert_eq!(last_standby_at(&mut room), LogTime(SETTINGS.allowance_ms / 2));
     let first = truth(&room, answer);
-    assert_eq!(room.must(STANDBY, first.clone()), Done::Lodged);
+    assert_eq!(room.must(STANDBY, first.clone()), Effect::Lodged);
     assert_eq!(room.refusal(STANDBY, &first), Refusal::Repeated);
     room.restart();
     room.wait_until(room.deadline(SERVER, answer));
@@ -91,9 +92,9 @@ fn a_lost_servers_answer_waits_out_one_deadline_and_then_its_standby_plays_at_on
     // However far the allowance has grown back.
     room.wait(SETTINGS.response_window_ms);
     while room.make_move(RIVAL, answer, &liar) {
-        if let Some(act) = room.next_move(SERVER, answer, &honest) {
+        if let Some(transaction) = room.next_move(SERVER, answer, &honest) {
             assert_eq!(last_standby_at(&mut room), room.rules.now());
-            assert_eq!(room.must(STANDBY, act), Done::Accepted);
+            assert_eq!(room.must(STANDBY, transaction), Effect::Accepted);
         }
     }
     assert_all_is_cleared_away(&mut room);
@@ -105,14 +106,14 @@ fn a_lying_standby_changes_nothing_while_its_server_meets_its_deadlines() {
     let (honest, liar) = (Run::honest(), Run::lying(9, 20));
     let [with_lies, without] = [true, false].map(|lies| {
         let (mut room, answer) = challenged(&honest);
-        while let Some(act) = room.next_move(SERVER, answer, &honest) {
+        while let Some(transaction) = room.next_move(SERVER, answer, &honest) {
             if lies {
-                assert_eq!(room.must(STANDBY, lie(&room, answer)), Done::Lodged);
+                assert_eq!(room.must(STANDBY, lie(&room, answer)), Effect::Lodged);
                 room.restart();
             }
             room.rules.events();
             room.wait_until(room.deadline(SERVER, answer));
-            room.must(SERVER, act);
+            room.must(SERVER, transaction);
             room.make_move(RIVAL, answer, &liar);
         }
         assert!(room.make_move(RIVAL, answer, &liar));
@@ -130,7 +131,7 @@ fn a_takeover_of_one_answer_gives_a_standby_no_say_on_another() {
     room.must(STANDBY, lie(&room, lost));
     miss_deadline(&mut room, lost);
     room.challenge(RIVAL, other);
-    assert_eq!(room.must(STANDBY, lie(&room, other)), Done::Lodged);
+    assert_eq!(room.must(STANDBY, lie(&room, other)), Effect::Lodged);
 }
 
 #[test]
@@ -152,9 +153,9 @@ fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
     let (honest, wrong) = (Run::honest(), Run::lying(9, 20));
     let [alone, through_standby] = [SERVER, STANDBY].map(|mover| {
         let (mut room, answer) = challenged(&wrong);
-        while let Some(act) = room.next_move(SERVER, answer, &wrong) {
+        while let Some(transaction) = room.next_move(SERVER, answer, &wrong) {
             room.wait_until(room.deadline(SERVER, answer));
-            if room.must(mover, act) == Done::Lodged {
+            if room.must(mover, transaction) == Effect::Lodged {
                 room.wait(1);
             }
             room.make_move(RIVAL, answer, &honest);
@@ -168,7 +169,7 @@ fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
 }
 
 /// What the next move on `answer` is given beyond a response window.
-fn time_in_hand_ms(room: &Courtroom, answer: AnswerNo) -> u64 {
+fn time_in_hand_ms(room: &Harness, answer: AnswerNo) -> u64 {
     room.deadline(SERVER, answer).since(room.rules.now()) - SETTINGS.response_window_ms
 }
 
@@ -181,12 +182,12 @@ fn a_standby_may_be_away_for_half_an_allowance_in_any_round_from_the_takeover_on
         miss_deadline(&mut room, answer);
         let mut round = 0;
         while room.make_move(RIVAL, answer, &liar) {
-            let Some(act) = room.next_move(SERVER, answer, &honest) else { continue };
+            let Some(transaction) = room.next_move(SERVER, answer, &honest) else { continue };
             if round == away_in_round {
                 room.restart();
                 room.wait(SETTINGS.allowance_ms / 2 + SETTINGS.response_window_ms);
             }
-            assert_eq!(room.must(STANDBY, act), Done::Accepted);
+            assert_eq!(room.must(STANDBY, transaction), Effect::Accepted);
             round += 1;
         }
         assert!(round > away_in_round);
@@ -197,19 +198,19 @@ fn a_standby_may_be_away_for_half_an_allowance_in_any_round_from_the_takeover_on
 
 /// Two challengers have each demanded a dissection, a second apart, and the standby has lodged both.
 /// The first has counted. Gives the second, and its deadline.
-fn taken_over_with_a_move_still_lodged() -> (Courtroom, AnswerNo, Act, LogTime) {
+fn taken_over_with_a_move_still_lodged() -> (Harness, AnswerNo, Transaction, LogTime) {
     let (mut room, answer) = challenged(&Run::honest());
     room.challenge(WATCHER, answer);
     room.must(SERVER, truth(&room, answer));
-    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.must(RIVAL, Transaction::Pick { answer, round: 0, segment: 0 });
     room.wait(1000);
-    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
+    room.must(WATCHER, Transaction::Pick { answer, round: 0, segment: 1 });
     let [(_, first), (second, deadline)] = [0, 1].map(|index| {
-        let duty = room.duties(SERVER, answer).remove(index);
-        let roots = Run::honest().roots(room.course(), duty.interval);
-        let act = Act::Dissect { answer, interval: duty.interval, roots };
-        assert_eq!(room.must(STANDBY, act.clone()), Done::Lodged);
-        (act, duty.deadline.unwrap())
+        let pending_move = room.pending_moves(SERVER, answer).remove(index);
+        let roots = Run::honest().roots(room.bisection(), pending_move.interval);
+        let transaction = Transaction::Dissect { answer, interval: pending_move.interval, roots };
+        assert_eq!(room.must(STANDBY, transaction.clone()), Effect::Lodged);
+        (transaction, pending_move.deadline.unwrap())
     });
     room.wait_until(first.after(1));
     room.restart();
@@ -225,7 +226,7 @@ fn a_move_from_before_a_takeover_takes_nothing_from_the_standbys_allowance() {
             room.must(SERVER, second);
         }
         room.wait(1);
-        room.must(WATCHER, Act::Pick { answer, round: 1, segment: 0 });
+        room.must(WATCHER, Transaction::Pick { answer, round: 1, segment: 0 });
         assert!(time_in_hand_ms(&room, answer) >= SETTINGS.allowance_ms / 2);
     }
 }
@@ -235,30 +236,30 @@ fn an_answer_is_given_the_standbys_allowance_only_once() {
     let (mut room, answer) = challenged(&Run::honest());
     room.challenge(WATCHER, answer);
     room.must(SERVER, truth(&room, answer));
-    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.must(RIVAL, Transaction::Pick { answer, round: 0, segment: 0 });
     room.must(STANDBY, truth(&room, answer));
     let first = room.deadline(SERVER, answer);
     room.wait_until(first);
-    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
-    let late = room.duties(SERVER, answer).remove(1);
-    let roots = Run::honest().roots(room.course(), late.interval);
-    room.must(STANDBY, Act::Dissect { answer, interval: late.interval, roots });
+    room.must(WATCHER, Transaction::Pick { answer, round: 0, segment: 1 });
+    let late = room.pending_moves(SERVER, answer).remove(1);
+    let roots = Run::honest().roots(room.bisection(), late.interval);
+    room.must(STANDBY, Transaction::Dissect { answer, interval: late.interval, roots });
     room.wait(1);
 
     // The standby's allowance is spent in one game, before the lodged move counts in the other.
-    room.must(RIVAL, Act::Pick { answer, round: 1, segment: 0 });
-    let next = room.duties(SERVER, answer).remove(1);
+    room.must(RIVAL, Transaction::Pick { answer, round: 1, segment: 0 });
+    let next = room.pending_moves(SERVER, answer).remove(1);
     assert!(next.deadline < late.deadline);
     room.wait_until(next.deadline.unwrap());
-    let roots = Run::honest().roots(room.course(), next.interval);
-    room.must(STANDBY, Act::Dissect { answer, interval: next.interval, roots });
-    room.must(RIVAL, Act::Pick { answer, round: 2, segment: 0 });
-    let last = room.duties(SERVER, answer).remove(1);
-    let roots = Run::honest().roots(room.course(), last.interval);
+    let roots = Run::honest().roots(room.bisection(), next.interval);
+    room.must(STANDBY, Transaction::Dissect { answer, interval: next.interval, roots });
+    room.must(RIVAL, Transaction::Pick { answer, round: 2, segment: 0 });
+    let last = room.pending_moves(SERVER, answer).remove(1);
+    let roots = Run::honest().roots(room.bisection(), last.interval);
     room.wait_until(last.deadline.unwrap().min(late.deadline.unwrap()));
-    room.must(STANDBY, Act::Dissect { answer, interval: last.interval, roots });
+    room.must(STANDBY, Transaction::Dissect { answer, interval: last.interval, roots });
     room.wait_until(late.deadline.unwrap().after(1));
-    room.must(WATCHER, Act::Pick { answer, round: 1, segment: 0 });
+    room.must(WATCHER, Transaction::Pick { answer, round: 1, segment: 0 });
     assert!(time_in_hand_ms(&room, answer) < 1000);
 }
 
@@ -281,8 +282,8 @@ fn a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_o
     let second = truth(&room, answer);
     room.wait(SETTINGS.allowance_ms / 2);
     assert_eq!(
-        room.act(STANDBY, &second),
-        Ok(Done::Accepted),
+        room.transact(STANDBY, &second),
+        Ok(Effect::Accepted),
         "the server has spent its standby's time"
     );
     room.play_out(answer, &[(SERVER, &Run::honest()), (RIVAL, &Run::lying(9, 20))]);
@@ -291,7 +292,7 @@ fn a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_o
 }
 
 /// The server has made its first move with a tenth of its allowance left, and owes its second.
-fn nearly_spent(run: &Run, rival: &Run) -> (Courtroom, AnswerNo) {
+fn nearly_spent(run: &Run, rival: &Run) -> (Harness, AnswerNo) {
     let (mut room, answer) = challenged(run);
     room.wait(SETTINGS.response_window_ms + SETTINGS.allowance_ms * 9 / 10);
     room.make_move(SERVER, answer, run);
@@ -299,7 +300,7 @@ fn nearly_spent(run: &Run, rival: &Run) -> (Courtroom, AnswerNo) {
     (room, answer)
 }
 
-fn grace_ms(room: &Courtroom) -> u64 {
+fn grace_ms(room: &Harness) -> u64 {
     SETTINGS.allowance_ms / 2 - room.account(SERVER).allowance_ms
 }
 
@@ -309,10 +310,10 @@ fn a_standby_may_split_its_absence_between_the_move_that_its_server_missed_and_t
     for first_ms in (0..=5).map(|fifths| half_ms * fifths / 5) {
         let (mut room, answer) = nearly_spent(&honest, &liar);
         for away_ms in [first_ms, half_ms - first_ms] {
-            let act = truth(&room, answer);
+            let transaction = truth(&room, answer);
             room.wait(SETTINGS.response_window_ms + away_ms);
             room.restart();
-            if room.must(STANDBY, act) == Done::Lodged {
+            if room.must(STANDBY, transaction) == Effect::Lodged {
                 miss_deadline(&mut room, answer);
             }
             room.make_move(RIVAL, answer, &liar);
@@ -327,7 +328,7 @@ fn an_answer_falls_at_the_servers_deadline_if_it_has_no_standby_and_otherwise_at
     for has_standby in [false, true] {
         let (mut room, answer) = nearly_spent(&Run::honest(), &Run::lying(9, 20));
         room.must(SERVER, name(2, has_standby.then_some(STANDBY)));
-        assert_eq!(room.duties(SERVER, answer)[0].grace_ms, grace_ms(&room));
+        assert_eq!(room.pending_moves(SERVER, answer)[0].grace_ms, grace_ms(&room));
         let grace_ms = if has_standby { grace_ms(&room) } else { 0 };
         room.wait_until(room.deadline(SERVER, answer).after(grace_ms));
         assert_eq!(room.status(answer), Status::Pending);
@@ -343,9 +344,9 @@ fn a_cheater_that_uses_the_grace_stalls_no_longer_than_the_standbys_allowance() 
     let fall = |late_ms: Option<u64>| {
         let (mut room, answer) = nearly_spent(&wrong, &honest);
         let mut extra_ms = late_ms.unwrap_or(0);
-        while let Some(act) = room.next_move(SERVER, answer, &wrong) {
+        while let Some(transaction) = room.next_move(SERVER, answer, &wrong) {
             room.wait_until(room.deadline(SERVER, answer).after(std::mem::take(&mut extra_ms)));
-            room.must(if late_ms.is_some() { STANDBY } else { SERVER }, act);
+            room.must(if late_ms.is_some() { STANDBY } else { SERVER }, transaction);
             room.make_move(RIVAL, answer, &honest);
         }
         room.make_move(RIVAL, answer, &honest);
@@ -366,23 +367,26 @@ fn every_move_from_before_a_takeover_keeps_its_grace() {
     room.challenge(WATCHER, answer);
     room.wait_until(room.deadline(SERVER, answer));
     room.must(SERVER, truth(&room, answer));
-    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.must(RIVAL, Transaction::Pick { answer, round: 0, segment: 0 });
     room.wait(1000);
-    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
-    let owed = room.duties(SERVER, answer);
+    room.must(WATCHER, Transaction::Pick { answer, round: 0, segment: 1 });
+    let owed = room.pending_moves(SERVER, answer);
     room.wait(SETTINGS.allowance_ms / 2);
     assert_eq!(owed.len(), 2);
-    for interval in owed.into_iter().map(|duty| duty.interval) {
-        let roots = Run::honest().roots(room.course(), interval);
-        assert_eq!(room.must(STANDBY, Act::Dissect { answer, interval, roots }), Done::Accepted);
+    for interval in owed.into_iter().map(|pending_move| pending_move.interval) {
+        let roots = Run::honest().roots(room.bisection(), interval);
+        assert_eq!(
+            room.must(STANDBY, Transaction::Dissect { answer, interval, roots }),
+            Effect::Accepted
+        );
     }
 }
 
 /// A tick ends only so many games, so a move may come after its deadline and before its grace is added.
 #[test]
 fn a_grace_holds_while_the_ticks_are_behind_and_is_no_longer_for_that() {
-    for (past_the_end_ms, outcome) in [(0, Ok(Done::Accepted)), (1, Err(Refusal::Late))] {
-        let (mut room, liar) = (Courtroom::with(LONG_TICKS, 300), Run::lying(9, 20));
+    for (past_the_end_ms, outcome) in [(0, Ok(Effect::Accepted)), (1, Err(Refusal::Late))] {
+        let (mut room, liar) = (Harness::with(LONG_TICKS, 300), Run::lying(9, 20));
         room.must(SERVER, name(1, Some(STANDBY)));
         let answer = room.sell(&Run::honest());
         room.challenge(RIVAL, answer);
@@ -394,11 +398,11 @@ fn a_grace_holds_while_the_ticks_are_behind_and_is_no_longer_for_that() {
         room.wait_until(room.deadline(RIVAL, answer));
         room.make_move(RIVAL, answer, &liar);
 
-        let owed = room.duties(SERVER, answer);
+        let owed = room.pending_moves(SERVER, answer);
         let end = room.deadline(SERVER, answer).after(owed[0].grace_ms);
         room.rules.tick(end.since(room.rules.now()) + past_the_end_ms);
-        assert!(owed[0].grace_ms > 0 && room.duties(SERVER, answer) == owed);
-        assert_eq!(room.act(STANDBY, &truth(&room, answer)), outcome);
+        assert!(owed[0].grace_ms > 0 && room.pending_moves(SERVER, answer) == owed);
+        assert_eq!(room.transact(STANDBY, &truth(&room, answer)), outcome);
         room.wait(0);
         room.play_out(answer, &[(SERVER, &Run::honest()), (RIVAL, &liar)]);
         assert_all_is_cleared_away(&mut room);
@@ -414,20 +418,23 @@ fn an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance()
         let (mut room, answer) = challenged(&wrong);
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &wrong);
-        let last = room.course().segments(room.duties(RIVAL, answer)[0].interval) - 1;
-        let Some(Act::Pick { segment, .. }) = room.next_move(RIVAL, answer, &honest) else {
+        let last = room.bisection().segments(room.pending_moves(RIVAL, answer)[0].interval) - 1;
+        let Some(Transaction::Pick { segment, .. }) = room.next_move(RIVAL, answer, &honest) else {
             panic!("it owes a pick");
         };
         let segment = if segment == 0 { last } else { 0 };
-        room.must(WATCHER, Act::Pick { answer, round: 0, segment });
+        room.must(WATCHER, Transaction::Pick { answer, round: 0, segment });
         room.wait(SETTINGS.response_window_ms);
         room.make_move(RIVAL, answer, &honest);
-        while let Some(duty) = room.duties(SERVER, answer).into_iter().min_by_key(|it| it.deadline)
+        while let Some(pending_move) =
+            room.pending_moves(SERVER, answer).into_iter().min_by_key(|it| it.deadline)
         {
-            room.wait_until(duty.deadline.unwrap());
-            let roots = wrong.roots(room.course(), duty.interval);
-            if room.must(mover, Act::Dissect { answer, interval: duty.interval, roots })
-                == Done::Lodged
+            room.wait_until(pending_move.deadline.unwrap());
+            let roots = wrong.roots(room.bisection(), pending_move.interval);
+            if room.must(
+                mover,
+                Transaction::Dissect { answer, interval: pending_move.interval, roots },
+            ) == Effect::Lodged
             {
                 room.wait(1);
             }
@@ -444,7 +451,7 @@ fn an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance()
 
 /// A lost server, and a standby with exactly its speed that starts each move when it is told to.
 struct Relief {
-    room: Courtroom,
+    room: Harness,
     /// By the end of the grace, each with the time from which it is the standby's.
     owed: BTreeMap<(LogTime, AnswerNo), LogTime>,
     /// It begins no move in this time.
@@ -452,12 +459,12 @@ struct Relief {
 }
 
 impl Relief {
-    const SETTINGS: Settings =
-        Settings { allowance_ms: 60_000, challenge_window_ms: 1_000_000, ..SLOW };
+    const SETTINGS: GameParams =
+        GameParams { allowance_ms: 60_000, challenge_window_ms: 1_000_000, ..SLOW };
 
     fn new() -> Self {
         let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
-        let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), Self::SETTINGS, 7);
+        let mut room = Harness::for_model(&manifest, MemoryStore::default(), Self::SETTINGS, 7);
         room.must(SERVER, name(1, Some(STANDBY)));
         Self { room, owed: BTreeMap::new(), away: LogTime(0)..LogTime(0) }
     }
@@ -471,7 +478,7 @@ impl Relief {
     /// Has a new challenger demand a second dissection.
     fn press(&mut self, answer: AnswerNo) {
         self.room.challenge(WATCHER, answer);
-        self.room.must(WATCHER, Act::Pick { answer, round: 0, segment: 0 });
+        self.room.must(WATCHER, Transaction::Pick { answer, round: 0, segment: 0 });
     }
 
     fn work_for(&mut self, ms: u64) {
@@ -488,8 +495,8 @@ impl Relief {
             self.room.wait(next.map_or(100, |_| SERVER_MS));
             if let Some(((_, answer), _)) = next {
                 assert_eq!(self.room.status(answer), Status::Pending, "the standby is late");
-                let act = truth(&self.room, answer);
-                self.room.must(STANDBY, act);
+                let transaction = truth(&self.room, answer);
+                self.room.must(STANDBY, transaction);
             }
         }
     }
@@ -535,7 +542,7 @@ fn nor_is_it_late_in_a_siege_whose_answers_its_server_has_left_no_allowance() {
         }
         room.rules.events();
         for &answer in &answers {
-            room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+            room.must(RIVAL, Transaction::Pick { answer, round: 0, segment: 0 });
         }
         let leaves_at = room.rules.now().after(leaves_at_ms);
         relief.away = leaves_at..leaves_at.after(Relief::SETTINGS.allowance_ms / 2);
@@ -600,10 +607,10 @@ fn a_new_standby_replaces_what_the_old_one_lodged_and_the_old_one_has_no_more_sa
     let (lie, truth) = (lie(&room, answer), truth(&room, answer));
     assert_eq!(room.refusal(SUCCESSOR, &truth), Refusal::OutOfTurn);
     room.must(STANDBY, lie.clone());
-    assert!(room.duties(SERVER, answer)[0].is_lodged);
+    assert!(room.pending_moves(SERVER, answer)[0].is_lodged);
     room.must(SERVER, name(2, Some(SUCCESSOR)));
-    assert!(!room.duties(SERVER, answer)[0].is_lodged);
-    assert_eq!(room.must(SUCCESSOR, truth.clone()), Done::Lodged);
+    assert!(!room.pending_moves(SERVER, answer)[0].is_lodged);
+    assert_eq!(room.must(SUCCESSOR, truth.clone()), Effect::Lodged);
     assert_eq!(room.refusal(STANDBY, &lie), Refusal::OutOfTurn);
     assert_eq!(room.refusal(SERVER, &name(1, Some(STANDBY))), Refusal::Repeated);
 
@@ -628,7 +635,7 @@ fn what_an_old_standby_has_lodged_does_not_take_the_grace_from_a_new_one() {
         room.restart();
         assert_eq!(roots_in_force(&room, answer), None, "the old standby's word has counted");
         if is_replaced {
-            assert_eq!(room.must(SUCCESSOR, truth.clone()), Done::Accepted);
+            assert_eq!(room.must(SUCCESSOR, truth.clone()), Effect::Accepted);
         }
         room.wait(1);
         assert_eq!(roots_in_force(&room, answer), roots_of(&truth));
@@ -640,7 +647,7 @@ fn what_an_old_standby_has_lodged_does_not_take_the_grace_from_a_new_one() {
 
 #[test]
 fn a_standby_is_another_key_and_is_named_by_one_with_an_account() {
-    let mut room = Courtroom::new();
+    let mut room = Harness::new();
     assert!(matches!(room.refusal(SERVER, &name(1, Some(SERVER))), Refusal::Malformed(_)));
     assert!(matches!(room.refusal(STRANGER, &name(1, Some(SERVER))), Refusal::NotBonded { .. }));
 }
@@ -650,36 +657,43 @@ fn what_is_lodged_on_an_answer_that_falls_is_cleared_away() {
     let (mut room, answer) = challenged(&Run::honest());
     room.challenge(WATCHER, answer);
     room.must(SERVER, truth(&room, answer));
-    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.must(RIVAL, Transaction::Pick { answer, round: 0, segment: 0 });
     room.wait(1000);
-    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
-    let interval = room.duties(WATCHER, answer)[0].interval;
-    let roots = Run::honest().roots(room.course(), interval);
-    room.must(STANDBY, Act::Dissect { answer, interval, roots });
+    room.must(WATCHER, Transaction::Pick { answer, round: 0, segment: 1 });
+    let interval = room.pending_moves(WATCHER, answer)[0].interval;
+    let roots = Run::honest().roots(room.bisection(), interval);
+    room.must(STANDBY, Transaction::Dissect { answer, interval, roots });
     assert_all_is_cleared_away(&mut room);
     assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
 }
 
-/// Makes an act, with nothing in memory if `forgets`. Gives its outcome and what its checks cost.
-fn inspect(room: &mut Courtroom<Counting>, forgets: bool, party: Party, act: &Act) -> String {
+/// Makes a transaction, with nothing in memory if `forgets`. Gives its outcome and what its checks
+/// cost.
+fn inspect(
+    room: &mut Harness<Counting>,
+    forgets: bool,
+    party: Party,
+    transaction: &Transaction,
+) -> String {
     room.rules.shed(if forgets { 0 } else { usize::MAX });
     let mut inspector = Inspector::start();
-    let outcome = room.rules.act_observed(party.key(), act, &mut inspector);
+    let outcome = room.rules.transact_observed(party.key(), transaction, &mut inspector);
     format!("{outcome:?} {:?}", inspector.costs_ns)
 }
 
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(24) })]
 
-    /// So many deadlines pass in one tick that acts arrive while chores are still to be done.
+    /// So many deadlines pass in one tick that transactions arrive while deferred steps are still
+    /// to be done.
     #[test]
     fn a_scattering_crowd_wins_nothing_from_a_lost_server_whatever_the_judge_has_in_memory(
         segments: [u8; 31],
         rounds_before_loss in 0..3,
     ) {
         let [steady, forgetful] = [false, true].map(|forgets| {
-            let settings = Settings { max_tick_ms: 1000, ..SETTINGS };
-            let (mut room, honest) = (Courtroom::over(Counting::default(), settings, 20), Run::honest());
+            let settings = GameParams { max_tick_ms: 1000, ..SETTINGS };
+            let (mut room, honest) = (Harness::over(Counting::default(), settings, 20), Run::honest());
             room.must(SERVER, name(1, Some(STANDBY)));
             let answers = Vec::from_iter((0..40).map(|_| room.sell(&honest)));
             let (crowd, mut segments, mut told) = (6..12, segments.iter().cycle(), vec![]);
@@ -688,18 +702,18 @@ proptest! {
             }
             for round in 0.. {
                 for &answer in answers.iter().rev() {
-                    for interval in room.duties(SERVER, answer).into_iter().map(|it| it.interval) {
-                        let roots = honest.roots(room.course(), interval);
+                    for interval in room.pending_moves(SERVER, answer).into_iter().map(|it| it.interval) {
+                        let roots = honest.roots(room.bisection(), interval);
                         let mover = if round < rounds_before_loss { SERVER } else { STANDBY };
-                        let act = Act::Dissect { answer, interval, roots };
-                        told.push(inspect(&mut room, forgets, mover, &act));
+                        let transaction = Transaction::Dissect { answer, interval, roots };
+                        told.push(inspect(&mut room, forgets, mover, &transaction));
                     }
                     for party in crowd.clone().map(Party) {
-                        let Some(duty) = room.duties(party, answer).pop() else { continue };
-                        let Turn::Pick(roots) = duty.turn else { continue };
+                        let Some(pending_move) = room.pending_moves(party, answer).pop() else { continue };
+                        let Turn::Pick(roots) = pending_move.turn else { continue };
                         let segment = segments.next().unwrap() % (roots.len() as u8 + 1);
-                        let act = Act::Pick { answer, round: duty.round, segment };
-                        told.push(inspect(&mut room, forgets, party, &act));
+                        let transaction = Transaction::Pick { answer, round: pending_move.round, segment };
+                        told.push(inspect(&mut room, forgets, party, &transaction));
                     }
                 }
                 room.rules.shed(if forgets { 0 } else { usize::MAX });

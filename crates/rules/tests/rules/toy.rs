@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
-    Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, StepIndex, Task,
+    Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, StepIndex, Task,
     Token,
 };
 use tollgate_vm::{
@@ -147,12 +147,12 @@ impl Run {
         roots.root()
     }
 
-    pub fn roots(&self, course: Course<'_>, interval: Interval) -> Arc<[Root]> {
+    pub fn roots(&self, bisection: Bisection<'_>, interval: Interval) -> Arc<[Root]> {
         let root = |cut| match interval {
             Interval::Nodes { .. } => self.memory_root(cut),
             Interval::Steps { node, .. } => self.at(node, cut).root(TOY.rom()),
         };
-        course.cuts(interval).map(root).collect()
+        bisection.cuts(interval).map(root).collect()
     }
 
     pub fn prove(&self, node: NodeIndex, step: StepIndex) -> Arc<[u8]> {

@@ -1,16 +1,16 @@
 //! Promises that the documents make and the rules do not keep yet. Each is in the README's known issues.
 
-use tollgate_protocol::{Act, AnswerNo, Credits, Settings};
+use tollgate_protocol::{AnswerNo, Credits, GameParams, Transaction};
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::Run;
 
 /// X8. An ordinary challenger pays a credit for each millisecond that it adds to a server's deadlines.
 #[test]
 #[should_panic(expected = "a seat has bought delay below its price")]
 fn delay_costs_a_seat_what_it_costs_any_other_challenger() {
-    let settings = Settings { horizon_ms: Settings::default().horizon_ms, ..SETTINGS };
+    let settings = GameParams { horizon_ms: GameParams::default().horizon_ms, ..SETTINGS };
     let (mut room, truth) = (audited_with(settings, &[RIVAL]), Run::honest());
     let answers = Vec::from_iter((0..20_000).map(|_| room.sell_and_draw(&truth)));
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
@@ -24,11 +24,11 @@ fn delay_costs_a_seat_what_it_costs_any_other_challenger() {
 }
 
 /// A seat with no stake but its bond challenges 20,000 answers. Gives the time that their server is given for that.
-fn challenge_with_only_a_bond(claimed: &Run) -> (Courtroom, u64) {
-    let settings = Settings { horizon_ms: Settings::default().horizon_ms, ..SETTINGS };
+fn challenge_with_only_a_bond(claimed: &Run) -> (Harness, u64) {
+    let settings = GameParams { horizon_ms: GameParams::default().horizon_ms, ..SETTINGS };
     let mut room = audited_with(settings, &[RIVAL]);
     room.amend(|terms| terms.min_stake = Credits(1));
-    room.must(RIVAL, Act::Unstake { total: STAKE - room.seat_bond() });
+    room.must(RIVAL, Transaction::Unstake { total: STAKE - room.seat_bond() });
     let answers = Vec::from_iter((0..20_000).map(|_| room.sell_and_draw(claimed)));
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
     let given_ms = room.account(SERVER).owed_work.ms();

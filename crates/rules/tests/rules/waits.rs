@@ -6,22 +6,22 @@ use std::sync::LazyLock;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, Credits, Done, Duty, FloorSpeed, LONGEST_AUDIT_WAIT_MS, LogTime,
-    MILLION, MOST_SEAT_LOAD_MS, Manifest, Order, Query, Reply, Root, Scope, Settings, Speed,
-    Status, Turn,
+    AnswerNo, AuditStatus, Credits, Effect, FloorSpeed, GameParams, LONGEST_AUDIT_WAIT_MS, LogTime,
+    MILLION, MOST_SEAT_LOAD_MS, Manifest, Order, PendingMove, Query, Reply, Root, Scope, Speed,
+    Status, Transaction, Turn,
 };
 use tollgate_rules::MemoryStore;
 use tollgate_vm::Image;
 
 use crate::auditing::*;
-use crate::courtroom::*;
+use crate::harness::*;
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 const HOUR_MS: u64 = 3_600_000;
 const WEEK_MS: u64 = LONGEST_AUDIT_WAIT_MS;
 /// Seven audits or games swamp a seat.
 const REPLAY_MS: u64 = 13 * HOUR_MS;
-const SLOW: Settings = Settings {
+const SLOW: GameParams = GameParams {
     challenge_window_ms: HOUR_MS,
     response_window_ms: HOUR_MS,
     allowance_ms: 4 * HOUR_MS,
@@ -42,27 +42,27 @@ static MODELS: LazyLock<[Manifest; 2]> = LazyLock::new(|| {
 });
 
 /// It audits every answer.
-fn slow_market() -> Courtroom {
-    let mut room = Courtroom::for_model(&MODELS[0], MemoryStore::default(), SLOW, 8);
-    room.must(OPERATOR, Act::Register(MODELS[1].clone().into()));
+fn slow_market() -> Harness {
+    let mut room = Harness::for_model(&MODELS[0], MemoryStore::default(), SLOW, 8);
+    room.must(OPERATOR, Transaction::Register(MODELS[1].clone().into()));
     room.amend(|terms| terms.audit_share_ppm = MILLION);
     let plenty = Credits(1 << 50);
     for party in (SERVER.0..8).map(Party) {
-        room.must(OPERATOR, Act::Issue { to: party.key(), total: plenty });
-        room.must(party, Act::Stake { total: plenty });
+        room.must(OPERATOR, Transaction::Issue { to: party.key(), total: plenty });
+        room.must(party, Transaction::Stake { total: plenty });
     }
-    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(10_000) });
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(10_000) });
     room
 }
 
-impl Courtroom {
+impl Harness {
     fn sell_on(&mut self, model: usize, run: &Run) -> AnswerNo {
         let order = Order { model: MODELS[model].root(), ..self.order(task()) };
         let mut claim = claim(order, &OUTPUT, run);
         let image = MODELS[model].image;
         claim.root = image.final_root(&task(), 3, claim.output_root, claim.cache_root);
         let piece = claim.pieces(&PROMPT, &OUTPUT).remove(0);
-        let Done::Claimed(receipt) = self.must(SERVER, piece) else { panic!("no receipt") };
+        let Effect::Claimed(receipt) = self.must(SERVER, piece) else { panic!("no receipt") };
         self.draw();
         receipt.answer
     }
@@ -77,19 +77,20 @@ impl Courtroom {
     /// Whether the judge lets it.
     fn set_seat(&mut self, party: Party, model: usize, is_taken: bool) -> bool {
         let version = self.account(party).seats.iter().map(|it| it.version).max().unwrap_or(0) + 1;
-        self.act(party, &Act::Seat { version, model: MODELS[model].root(), is_taken }).is_ok()
+        self.transact(party, &Transaction::Seat { version, model: MODELS[model].root(), is_taken })
+            .is_ok()
     }
 
     fn is_swamped(&self, party: Party) -> bool {
         self.account(party).load.ms() > MOST_SEAT_LOAD_MS
     }
 
-    fn all_duties(&self, party: Party) -> Vec<Duty> {
-        ask!(self, Duties { party: party.key(), scope: Scope::From(AnswerNo(0)) }).items
+    fn all_pending_moves(&self, party: Party) -> Vec<PendingMove> {
+        ask!(self, PendingMoves { party: party.key(), scope: Scope::From(AnswerNo(0)) }).items
     }
 
-    fn oldest_audit(&self, party: Party) -> Option<Duty> {
-        let audits = self.all_duties(party).into_iter().filter(|it| it.turn == Turn::Audit);
+    fn oldest_audit(&self, party: Party) -> Option<PendingMove> {
+        let audits = self.all_pending_moves(party).into_iter().filter(|it| it.turn == Turn::Audit);
         audits.min_by_key(|it| it.sequence)
     }
 
@@ -116,7 +117,7 @@ impl Courtroom {
 #[test]
 fn an_audit_does_not_wait_for_a_seat_that_can_never_take_it() {
     let hour_ms = 3_600_000;
-    let settings = Settings { response_window_ms: 10 * hour_ms, ..LONG_TICKS };
+    let settings = GameParams { response_window_ms: 10 * hour_ms, ..LONG_TICKS };
     let (mut room, truth) = (audited_with(settings, &[]), Run::honest());
     let answer = room.sell_and_draw(&truth);
     room.challenge(RIVAL, answer);
@@ -172,7 +173,7 @@ fn a_flood_does_not_keep_a_deferred_lie_from_a_swamped_seat() {
 }
 
 /// [`RIVAL`] has left its seat for the first model while audits of the second swamp it.
-fn swamped_elsewhere() -> (Courtroom, AnswerNo) {
+fn swamped_elsewhere() -> (Harness, AnswerNo) {
     let mut room = slow_market();
     assert!(room.set_seat(RIVAL, 0, true) && room.set_seat(RIVAL, 1, true));
     (0..7).for_each(|_| _ = room.sell_on(1, &TRUTH));
@@ -217,7 +218,7 @@ fn nor_by_sitting_and_leaving_between_two_draws() {
 #[test]
 fn a_flood_on_one_model_buries_no_lie_on_another_while_their_auditor_sits_for_both() {
     let mut room = slow_market();
-    let sit = |room: &mut Courtroom| [1, 0].map(|model| room.set_seat(WATCHER, model, true));
+    let sit = |room: &mut Harness| [1, 0].map(|model| room.set_seat(WATCHER, model, true));
     sit(&mut room);
     (0..27).for_each(|_| _ = room.sell_on(1, &TRUTH));
     let lie = room.sell_on(0, &LIE);
@@ -272,7 +273,7 @@ fn a_former_seat_that_swamps_itself_with_games_burns_half_a_weeks_replays_each_t
             room.wait(HOUR_MS);
         }
         assert_eq!(room.audit_status(answer), AuditStatus::Waiting);
-        room.all_duties(RIVAL).iter().for_each(|it| {
+        room.all_pending_moves(RIVAL).iter().for_each(|it| {
             room.play_out(it.answer, &[(SERVER, &TRUTH), (RIVAL, &LIE)]);
         });
         assert!(room.overview().burned - burned >= price);
@@ -360,7 +361,7 @@ fn habit() -> impl Strategy<Value = Option<Habit>> {
 }
 
 struct Market {
-    room: Courtroom,
+    room: Harness,
     /// The models for which [`WATCHER`] sits whenever it may. It has just the speed that it has declared.
     honest: Vec<usize>,
     is_busy_until: LogTime,
@@ -372,7 +373,7 @@ impl Market {
     fn new(honest: Vec<usize>, wait_ms: u64) -> Self {
         let mut room = slow_market();
         room.amend(|terms| terms.audit_wait_ms = wait_ms);
-        room.must(OPERATOR, Act::Issue { to: USER.key(), total: Credits(1 << 50) });
+        room.must(OPERATOR, Transaction::Issue { to: USER.key(), total: Credits(1 << 50) });
         let mut market = Self { room, honest, is_busy_until: LogTime(0), answers: vec![] };
         market.review_seats();
         market
@@ -416,12 +417,14 @@ impl Market {
                 self.room.draw();
             }
             Step::Pass(party) | Step::Challenge(party) => {
-                let Some(Duty { answer, .. }) = self.room.oldest_audit(party) else { return };
-                let act = match step {
-                    Step::Pass(_) => pass(answer, self.claimed(answer)),
-                    _ => Act::challenge(answer),
+                let Some(PendingMove { answer, .. }) = self.room.oldest_audit(party) else {
+                    return;
                 };
-                self.room.must(party, act);
+                let transaction = match step {
+                    Step::Pass(_) => pass(answer, self.claimed(answer)),
+                    _ => Transaction::challenge(answer),
+                };
+                self.room.must(party, transaction);
             }
             Step::Bar(party) => {
                 let version = self.room.account(party).permit.map_or(0, |it| it.version);
@@ -443,20 +446,23 @@ impl Market {
     fn pass_an_hour(&mut self) {
         self.review_seats();
         self.room.draw();
-        for Duty { answer, .. } in self.room.all_duties(SERVER) {
+        for PendingMove { answer, .. } in self.room.all_pending_moves(SERVER) {
             if self.answers[answer.0 as usize].1 {
                 self.room.make_move(SERVER, answer, &TRUTH);
             }
         }
-        for duty in self.room.all_duties(WATCHER).iter().filter(|it| it.turn != Turn::Audit) {
-            self.room.make_move(WATCHER, duty.answer, &TRUTH);
+        for pending_move in
+            self.room.all_pending_moves(WATCHER).iter().filter(|it| it.turn != Turn::Audit)
+        {
+            self.room.make_move(WATCHER, pending_move.answer, &TRUTH);
         }
         if self.room.rules.now() >= self.is_busy_until
-            && let Some(Duty { answer, .. }) = self.room.oldest_audit(WATCHER)
+            && let Some(PendingMove { answer, .. }) = self.room.oldest_audit(WATCHER)
         {
             let is_right = self.answers[answer.0 as usize].1;
-            let act = if is_right { pass(answer, &TRUTH) } else { Act::challenge(answer) };
-            self.room.must(WATCHER, act);
+            let transaction =
+                if is_right { pass(answer, &TRUTH) } else { Transaction::challenge(answer) };
+            self.room.must(WATCHER, transaction);
             self.is_busy_until = self.room.rules.now().after(REPLAY_MS);
         }
         self.room.wait(HOUR_MS);
@@ -464,7 +470,7 @@ impl Market {
 
     fn keep(&mut self, party: Party, habit: Habit) {
         let soon = self.room.rules.now().after(2 * HOUR_MS);
-        let mut audits = self.room.all_duties(party);
+        let mut audits = self.room.all_pending_moves(party);
         audits.retain(|it| it.turn == Turn::Audit);
         let due = Vec::from_iter(audits.iter().filter(|it| it.deadline <= Some(soon)));
         due.iter()
@@ -486,8 +492,9 @@ impl Market {
             (0..2).for_each(|model| _ = self.room.set_seat(party, model, false));
         }
         // Seats have this long for what they hold now, which they have paid for if it is over a week.
-        let duties = (WATCHER.0..ROGUES.end).flat_map(|party| self.room.all_duties(Party(party)));
-        let held_until = duties.filter_map(|it| it.deadline).max().unwrap_or_default();
+        let pending_moves =
+            (WATCHER.0..ROGUES.end).flat_map(|party| self.room.all_pending_moves(Party(party)));
+        let held_until = pending_moves.filter_map(|it| it.deadline).max().unwrap_or_default();
         let looks_ms = 2 * (wait_ms / 100).max(SLOW.response_window_ms) + SLOW.response_window_ms;
         let turn_ms = WEEK_MS + SLOW.allowance_ms + 5 * (looks_ms + SLOW.allowance_ms);
         let mut due = self.room.rules.now().max(held_until).after(wait_ms + turn_ms);

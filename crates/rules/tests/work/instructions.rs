@@ -10,8 +10,8 @@ use std::{env, fs};
 use tollgate_meter::INSTRUCTIONS_PER_NS;
 
 use crate::counting::Inspector;
-use crate::ordeal::Meter;
-use crate::{maze, ordeal};
+use crate::worst_cases::Meter;
+use crate::{maze, worst_cases};
 
 /// Half a millisecond, at one instruction a cycle and 2 GHz.
 const MOST_INSTRUCTIONS: u64 = 1_000_000;
@@ -39,7 +39,7 @@ fn end_count() {
 }
 
 fn play(meter: Meter) {
-    ordeal::run(100_000, meter);
+    worst_cases::run(100_000, meter);
     maze::run(2, meter);
 }
 

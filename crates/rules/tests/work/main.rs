@@ -5,21 +5,21 @@
 
 #[path = "../rules/counting.rs"]
 mod counting;
-#[path = "../rules/courtroom.rs"]
+#[path = "../rules/harness.rs"]
 #[expect(dead_code, unused_imports, reason = "the other tests use the rest")]
-mod courtroom;
+mod harness;
 mod instructions;
 mod maze;
-mod ordeal;
 #[path = "../rules/toy.rs"]
 mod toy;
+mod worst_cases;
 
 use std::collections::BTreeMap;
 
 use tollgate_vm::{MAX_TOKENS, Token};
 
 use crate::counting::{Inspector, MOST_ROWS, reads};
-use crate::ordeal::Meter;
+use crate::worst_cases::Meter;
 
 /// The most that any check of one kind did.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +39,7 @@ const MOST_FREED_BLOCKS: u64 = 1024;
 
 #[test]
 fn among_a_million_games_no_check_moves_frees_or_reads_much() {
-    assert_little_work(|meter| ordeal::run(1_000_000, meter));
+    assert_little_work(|meter| worst_cases::run(1_000_000, meter));
 }
 
 #[test]

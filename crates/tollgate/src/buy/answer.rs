@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde::Serialize;
-use tollgate_catalog::Catalog;
 use tollgate_client::Client;
+use tollgate_evidence::{Legend, SavedStep, precedence, settlement};
+use tollgate_model_import::Catalog;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameView, LogTime,
-    Manifest, PartyKey, Side, Status, Story, Token,
+    AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameHistory, GameView,
+    LogTime, Manifest, PartyKey, Side, Status, Token,
 };
-use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
 use super::{Place, evidence, look_up};
 use crate::output::{Output, harmless, rough_span};
@@ -200,7 +200,7 @@ impl fmt::Display for Audit {
 }
 
 impl Game {
-    fn new(id: AnswerId, manifest: &Manifest, view: GameView, story: Option<Story>) -> Self {
+    fn new(id: AnswerId, manifest: &Manifest, view: GameView, story: Option<GameHistory>) -> Self {
         let step = story.as_ref().and_then(|story| SavedStep::of(id, manifest, story));
         let (rounds, proof) = story.map(|story| (story.rounds, story.proof)).unwrap_or_default();
         let legend = Legend::new(manifest);

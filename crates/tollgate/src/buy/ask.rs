@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tollgate_cluster::{Layout, Roster};
+use tollgate_devnet::{Layout, Roster};
 use tollgate_protocol::AnswerId;
 
 use super::{Place, evidence};

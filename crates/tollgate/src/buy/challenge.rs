@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tollgate_advocate::{Advocate, Setup, check_fitness};
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_node::say;
 use tollgate_player::{Honest, Strategy, Trace};
+use tollgate_player_runtime::{PlayerRuntime, Setup, check_fitness};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Outcome, Refusal, Scope, Status,
-    Total, Transcript, Turn,
+    AnswerNo, AnswerRef, Credits, Funds, Manifest, Outcome, PendingMove, Refusal, Scope, Status,
+    Total, Transaction, Transcript, Turn,
 };
 use tollgate_rules::Quote;
+use tollgate_service::say;
 
 use super::stake::withdrawable;
 use crate::output::rough_span;
@@ -38,7 +38,7 @@ pub async fn challenge(
     let (client, answer) = (party.client(), transcript.answer);
     let terms = patiently(client, client.overview()).await?.terms;
     let mut before = Outset { funds: funds(party).await?, own: Credits::ZERO };
-    if patiently(client, duty(party, answer)).await?.is_none() {
+    if patiently(client, pending_move(party, answer)).await?.is_none() {
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
         let server = patiently(client, client.account(transcript.server)).await?;
@@ -51,7 +51,7 @@ pub async fn challenge(
     }
     // It asks the judge which games are open, and plays them until it is dropped.
     let setup = Setup::new(manifest, Arc::new(OneBond(Honest(engine))));
-    let _advocate = Advocate::prosecute(client, vec![party.clone()], setup);
+    let _player_runtime = PlayerRuntime::prosecute(client, vec![party.clone()], setup);
     follow(party, answer).await;
     take_back(party, before, terms.min_stake).await?;
     let view = patiently(client, client.answer(AnswerRef::No(answer))).await?;
@@ -106,12 +106,12 @@ async fn enter(
 
 /// Starts a game, or resumes one that an earlier command has let time out.
 async fn begin(party: &Party, answer: AnswerNo) -> Outcome {
-    let outcome = however_long(party, party.act(Act::challenge(answer))).await;
+    let outcome = however_long(party, party.transact(Transaction::challenge(answer))).await;
     if outcome != Err(Refusal::GameOver) {
         return outcome;
     }
     let at = however_long(party, party.client().overview()).await.now;
-    however_long(party, party.act(Act::Resume { answer, refunds: false, at })).await
+    however_long(party, party.transact(Transaction::Resume { answer, refunds: false, at })).await
 }
 
 /// The judge's reply, once a game may be open.
@@ -147,7 +147,9 @@ async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
     say(format!("A server that falls silent loses, but only after {allowance} or more."));
     let mut told = String::new();
-    while let Some(Duty { round, turn, .. }) = however_long(party, duty(party, answer)).await {
+    while let Some(PendingMove { round, turn, .. }) =
+        however_long(party, pending_move(party, answer)).await
+    {
         let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
         let news = format!("Round {round}: {mover} is to move.");
         if news != told {
@@ -191,9 +193,9 @@ impl Outset {
 }
 
 /// None unless the party has a game open on `answer`.
-async fn duty(party: &Party, answer: AnswerNo) -> Option<Duty> {
-    let duties = party.client().duties(party.key(), Scope::Only(vec![answer])).await;
-    duties.into_iter().find(|duty| duty.turn != Turn::Dissect)
+async fn pending_move(party: &Party, answer: AnswerNo) -> Option<PendingMove> {
+    let pending_moves = party.client().pending_moves(party.key(), Scope::Only(vec![answer])).await;
+    pending_moves.into_iter().find(|pending_move| pending_move.turn != Turn::Dissect)
 }
 
 async fn funds(party: &Party) -> anyhow::Result<Funds> {
@@ -259,7 +261,7 @@ mod tests {
 
     use tollgate_client::Client;
     use tollgate_judge::LocalJudge;
-    use tollgate_protocol::{Done, Settings, Terms};
+    use tollgate_protocol::{Economics, Effect, GameParams};
 
     use super::*;
 
@@ -272,14 +274,15 @@ mod tests {
         check: impl AsyncFn(&Party, u32) -> Outcome,
     ) -> (anyhow::Result<()>, Credits, u32) {
         let data = tempfile::tempdir().unwrap();
-        let judge = LocalJudge::start(data.path(), Settings::default(), Terms::default()).unwrap();
+        let judge =
+            LocalJudge::start(data.path(), GameParams::default(), Economics::default()).unwrap();
         judge.ready().await;
         let client = Client::connect(judge.cluster());
         let party = client.party(tollgate_wire::new_identity());
         client.party(judge.operator().clone()).issue(party.key(), Credits(1 << 40)).await.unwrap();
         party.stake(staked).await.unwrap();
 
-        let (min_stake, tries) = (Terms::default().min_stake, Cell::new(0));
+        let (min_stake, tries) = (Economics::default().min_stake, Cell::new(0));
         let begin = async || check(&party, tries.replace(tries.get() + 1)).await;
         let played = match enter(&party, min_stake, AT_RISK, begin).await {
             Ok(outset) => take_back(&party, outset, min_stake).await,
@@ -291,14 +294,14 @@ mod tests {
     /// X31. The other command has put in all that this one needs, or nearly all, and takes it back.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_challenge_whose_stake_another_command_has_taken_back_is_staked_for_again() {
-        let min_stake = Terms::default().min_stake;
+        let min_stake = Economics::default().min_stake;
         for others in [min_stake + AT_RISK, min_stake] {
             let check = async |party: &Party, number| {
                 if number == 0 {
                     party.unstake(others).await.unwrap();
                 }
                 let is_bonded = party.client().account(party.key()).await.unwrap().is_bonded;
-                is_bonded.then_some(Done::Accepted).ok_or(Refusal::NotBonded { min_stake })
+                is_bonded.then_some(Effect::Accepted).ok_or(Refusal::NotBonded { min_stake })
             };
             let (played, left, tries) = play(others, check).await;
             played.unwrap();
@@ -309,10 +312,10 @@ mod tests {
     /// X31. One command has locked the stake, and a third has made it up again by the time that this one looks.
     #[tokio::test(flavor = "multi_thread")]
     async fn so_is_one_whose_stake_a_third_command_has_made_up_since() {
-        let min_stake = Terms::default().min_stake;
+        let min_stake = Economics::default().min_stake;
         let check = async |party: &Party, number| {
             if number > 0 {
-                return Ok(Done::Accepted);
+                return Ok(Effect::Accepted);
             }
             party.stake(min_stake + AT_RISK + AT_RISK).await.unwrap();
             Err(Refusal::NotBonded { min_stake })
@@ -323,7 +326,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_challenge_that_is_refused_with_its_stake_in_place_is_not_made_again() {
-        let min_stake = Terms::default().min_stake;
+        let min_stake = Economics::default().min_stake;
         let refuse = async |_: &Party, _| Err(Refusal::NotBonded { min_stake });
         let (played, left, tries) = play(Credits(7), refuse).await;
         assert_eq!(played.unwrap_err().to_string(), "the judge refused the challenge");

@@ -8,8 +8,8 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::Serialize;
 use serde_json::Value;
+use tollgate_evidence::{Ruling, SavedReceipt, SavedStep};
 use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime};
-use tollgate_story::{Ruling, SavedReceipt, SavedStep};
 use tollgate_wire::{Cluster, Founding};
 
 use super::Place;

@@ -12,9 +12,9 @@ pub mod verify;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tollgate_catalog::ModelName;
 use tollgate_client::Client;
-use tollgate_cluster::Layout;
+use tollgate_devnet::Layout;
+use tollgate_model_import::ModelName;
 use tollgate_protocol::{AnswerRef, AnswerView, Identity, Manifest};
 use tollgate_wire::{Founding, read_key};
 

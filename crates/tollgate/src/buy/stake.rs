@@ -61,7 +61,7 @@ impl Args {
     fn transfer(
         &self,
         output: Output,
-        act: impl AsyncFnOnce(&Party) -> anyhow::Result<()>,
+        transaction: impl AsyncFnOnce(&Party) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let identity = read_key(&self.key)?;
         self.place.visit_as(Some(identity.clone()), async |client| {
@@ -69,7 +69,7 @@ impl Args {
             patiently(client, client.account(party.key())).await?.with_context(|| {
                 format!("{} has no account; ask the operator to issue credits to it", party.key())
             })?;
-            act(&party).await?;
+            transaction(&party).await?;
             balance::show(client, party.key(), output).await.context(MOVED)
         })
     }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
 use tollgate_model::{Engine, Replay};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
 use tollgate_wire::Founding;
 
@@ -78,9 +78,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     loop {
         match args.place.visit_as(challenger.clone(), command)? {
             Some(report) => return output.print(&report),
-            None => {
-                tollgate_node::say("The judge has begun a new epoch. Looking the answer up again.")
-            }
+            None => tollgate_service::say(
+                "The judge has begun a new epoch. Looking the answer up again.",
+            ),
         }
     }
 }
@@ -141,7 +141,7 @@ async fn verify(
 fn agrees() -> anyhow::Result<bool> {
     let mut reply = String::new();
     if stdin().is_terminal() {
-        tollgate_node::flush_stderr();
+        tollgate_service::flush_stderr();
         eprint!("This answer is wrong. Stake a bond and challenge it? [y/N] ");
         stdin().read_line(&mut reply)?;
     }

@@ -4,15 +4,15 @@ use std::fmt::{self, Display, Formatter};
 
 use tollgate_adversary::Edit;
 use tollgate_adversary::{Checks, Chronicle, Round};
+use tollgate_evidence::Legend;
 use tollgate_model::Shape;
-use tollgate_protocol::{By, Course, Interval, Lengths, NodeIndex, Side};
-use tollgate_story::Legend;
+use tollgate_protocol::{Bisection, By, Interval, Lengths, NodeIndex, Side};
 use tollgate_vm::describe_step;
 
 pub struct Commentary<'a> {
     pub shape: &'a Shape,
     pub legend: Legend,
-    pub course: Course<'a>,
+    pub bisection: Bisection<'a>,
     pub lengths: Lengths,
     /// The claimed output.
     pub text: &'a str,
@@ -75,7 +75,7 @@ impl Commentary<'_> {
         let (whole, segments) = (self.legend.span(round.interval), round.roots.len() + 1);
         writeln!(f, "Round {number:<2}  The server cuts {whole} into {segments}.")?;
         let pick =
-            round.segment.and_then(|n| Some((n + 1, self.course.segment(round.interval, n)?)));
+            round.segment.and_then(|n| Some((n + 1, self.bisection.segment(round.interval, n)?)));
         match pick {
             Some((nth, Interval::Steps { node, .. }))
                 if matches!(round.interval, Interval::Nodes { .. }) =>
@@ -116,7 +116,7 @@ impl Commentary<'_> {
                 "The server wins: the answer stands, and the challenger loses its bond."
             }
         };
-        let (rounds, bound) = (self.game.rounds.len(), self.course.round_bound(self.lengths));
+        let (rounds, bound) = (self.game.rounds.len(), self.bisection.round_bound(self.lengths));
         let Checks { largest_bytes, slowest } = self.checks;
         writeln!(f, "{outcome}\n{consequence}\n")?;
         write!(

@@ -8,11 +8,11 @@ use anyhow::Context;
 use clap::ValueEnum;
 use serde::Serialize;
 use tollgate_adversary::{Arena, Assignment, Cheat, Duellist, Lie, Mob, Play, Plot};
-use tollgate_catalog::{Catalog, Message, ModelName};
+use tollgate_evidence::Legend;
 use tollgate_model::{Engine, Model};
+use tollgate_model_import::{Catalog, Message, ModelName};
 use tollgate_player::{Honest, Strategy, manifest};
-use tollgate_protocol::{Course, Interval, Settings};
-use tollgate_story::Legend;
+use tollgate_protocol::{Bisection, GameParams, Interval};
 use tollgate_vm::describe_step;
 
 use self::commentary::Commentary;
@@ -34,8 +34,8 @@ pub struct Args {
     liar: Liar,
 
     /// The most segments in a dissection; 2 is the textbook game
-    #[arg(long, value_name = "K", default_value_t = Settings::default().arity)]
-    #[arg(value_parser = clap::value_parser!(u8).range(2..=i64::from(Settings::MAX_ARITY)))]
+    #[arg(long, value_name = "K", default_value_t = GameParams::default().arity)]
+    #[arg(value_parser = clap::value_parser!(u8).range(2..=i64::from(GameParams::MAX_ARITY)))]
     arity: u8,
 
     /// What the user asks
@@ -77,7 +77,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let model = Arc::new(catalog.model(&args.model)?);
     let task = greedy_task(&model, &tokenizer, &prompt, args.max_tokens)?;
 
-    let settings = Settings { arity: args.arity, ..Settings::default() };
+    let settings = GameParams { arity: args.arity, ..GameParams::default() };
     let manifest = manifest(&model, "duel");
     let (legend, mut arena) = (Legend::new(&manifest), Arena::new(manifest, settings));
     let (seller, accuser) = (arena.enlist("server"), arena.enlist("challenger"));
@@ -101,10 +101,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let challenger = &mut Duellist { identity: accuser, strategy: attack, trace, play };
     let game = arena.duel(&transcript, server, challenger).context("the challenge failed")?;
 
-    let (course, lengths) = (Course::new(model.graph(), args.arity), transcript.lengths());
+    let (bisection, lengths) = (Bisection::new(model.graph(), args.arity), transcript.lengths());
     let (shape, checks) = (model.shape(), arena.checks);
     let commentary =
-        Commentary { shape, legend, course, lengths, text: &text, edit, game: &game, checks };
+        Commentary { shape, legend, bisection, lengths, text: &text, edit, game: &game, checks };
     let node = match game.end {
         Interval::Steps { node, .. } => Some(node),
         Interval::Nodes { .. } => None,
@@ -117,7 +117,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         step: game.end.lone_step().map(|(_, step)| step.0),
         instruction: game.proof.as_deref().map(describe_step),
         rounds: game.rounds.len(),
-        round_bound: course.round_bound(lengths),
+        round_bound: bisection.round_bound(lengths),
         largest_check_bytes: checks.largest_bytes,
         slowest_check_us: checks.slowest.as_micros(),
         commentary: commentary.to_string(),

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use tollgate_protocol::{Credits, MILLION, Overview, Refusal, Terms};
+use tollgate_protocol::{Credits, Economics, MILLION, Overview, Refusal};
 
 use super::Office;
 use crate::output::{Output, span};
@@ -60,9 +60,9 @@ pub fn parse_share(text: &str) -> Result<u32, String> {
 }
 
 impl Args {
-    fn applied_to(&self, old: Terms) -> Terms {
+    fn applied_to(&self, old: Economics) -> Economics {
         let wait_ms = self.wait.map(|wait| wait.as_millis().try_into().unwrap_or(u64::MAX));
-        Terms {
+        Economics {
             audit_share_ppm: self.share.unwrap_or(old.audit_share_ppm),
             seat_ration: self.ration.unwrap_or(old.seat_ration),
             seat_bond_replays: self.bond_replays.unwrap_or(old.seat_bond_replays),

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use tollgate_protocol::{ClusterId, Settings, Terms};
+use tollgate_protocol::{ClusterId, Economics, GameParams};
 use tollgate_wire::{Addresses, Founding};
 
 use super::{USUAL_SHARE, hosts, parse_host, parse_share, replicas};
@@ -28,11 +28,11 @@ pub struct Args {
     challenge_window: Option<humantime::Duration>,
 
     /// The least time given for a move
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().response_window_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(GameParams::default().response_window_ms))]
     response_window: humantime::Duration,
 
     /// The longest cut-off that a party survives
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().allowance_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(GameParams::default().allowance_ms))]
     allowance: humantime::Duration,
 
     /// The most that a server's pending answers may take to replay at its declared speed. A shorter
@@ -41,15 +41,15 @@ pub struct Args {
     horizon: Option<humantime::Duration>,
 
     /// The most log time that one tick adds; keep it above twice the time that a disk takes to flush
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().max_tick_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(GameParams::default().max_tick_ms))]
     max_tick: humantime::Duration,
 
     /// How long an answer's tokens are kept once its window has closed and it is settled; the rest of it is kept for good
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(GameParams::default().retention_ms))]
     retention: humantime::Duration,
 
     /// The most segments in a dissection
-    #[arg(long, value_name = "K", default_value_t = Settings::default().arity)]
+    #[arg(long, value_name = "K", default_value_t = GameParams::default().arity)]
     arity: u8,
 }
 
@@ -76,18 +76,18 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         hosts::refuse_shared(at, replicas().zip(&args.hosts).take(count))?;
     }
     // A cheater with many accounts could take nearly all open seats, and pass its own lies.
-    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
+    let terms = Economics { audit_share_ppm: args.audit_share, ..Economics::default() };
     let window_ms = args.challenge_window.map(|it| it.as_millis().try_into()).transpose()?;
     let challenge_window_ms = window_ms.unwrap_or(terms.usual_challenge_window_ms());
     let horizon_ms = args.horizon.map(|horizon| horizon.as_millis().try_into()).transpose()?;
-    let settings = Settings {
+    let settings = GameParams {
         arity: args.arity,
         challenge_window_ms,
         response_window_ms: args.response_window.as_millis().try_into()?,
         allowance_ms: args.allowance.as_millis().try_into()?,
         max_tick_ms: args.max_tick.as_millis().try_into()?,
         retention_ms: args.retention.as_millis().try_into()?,
-        horizon_ms: horizon_ms.unwrap_or(Settings::usual_horizon_ms(challenge_window_ms)),
+        horizon_ms: horizon_ms.unwrap_or(GameParams::usual_horizon_ms(challenge_window_ms)),
     };
     let founding = tollgate_wire::found(args.hosts, settings, terms)?;
     founding.write(dir)?;

@@ -1,4 +1,5 @@
-//! `tollgate operator`: founding a cluster, looking after its replicas, and the operator's acts.
+//! `tollgate operator`: founding a cluster, looking after its replicas, and the operator's
+//! transactions.
 
 mod audits;
 mod backup;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::Context;
 use tollgate_client::Client;
-use tollgate_protocol::{Act, AnswerNo, AnswerRef, Overview, Refusal};
+use tollgate_protocol::{AnswerNo, AnswerRef, Overview, Refusal, Transaction};
 
 use super::Office;
 use crate::output::Output;
@@ -36,7 +36,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let age_ms = args.older_than.as_millis().try_into().unwrap_or(u64::MAX);
     let first_young = first_young(operator.client(), &overview, age_ms).await?;
     let before = first_young.min(overview.prunable_before);
-    match patiently(operator.client(), operator.act(Act::Prune { before })).await? {
+    match patiently(operator.client(), operator.transact(Transaction::Prune { before })).await? {
         Ok(_) | Err(Refusal::Repeated) => {}
         Err(refusal) => return Err(refusal.into()),
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tollgate_catalog::ModelName;
+use tollgate_model_import::ModelName;
 
 use super::Office;
 use crate::output::Output;

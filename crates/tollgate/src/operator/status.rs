@@ -13,7 +13,7 @@ use super::{Office, replicas};
 use crate::output::Output;
 
 /// A status takes no disk and no peer, so a replica that is slower than this is paused or cut off.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 pub struct Report {
@@ -141,7 +141,7 @@ pub fn occupant(cluster: &Cluster, at: &Addresses) -> Option<Occupant> {
 
 fn status(http: &str) -> Option<Status> {
     let request = ureq::get(format!("http://{http}/v1/status"));
-    let response = request.config().proxy(None).timeout_global(Some(PATIENCE)).build().call();
+    let response = request.config().proxy(None).timeout_global(Some(TIMEOUT)).build().call();
     serde_json::from_reader(response.ok()?.into_body().into_reader()).ok()
 }
 

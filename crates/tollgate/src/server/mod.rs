@@ -11,14 +11,14 @@ use anyhow::Context;
 use futures::FutureExt;
 use futures::future::try_join;
 use tokio::sync::mpsc;
-use tollgate_advocate::{Advocate, Notice, Setup};
-use tollgate_catalog::ModelName;
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_node::Probes;
-use tollgate_player::Docket;
+use tollgate_model_import::ModelName;
+use tollgate_player::GameTracker;
+use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Side, Status};
 use tollgate_server::{Batcher, Confinement, Provider};
+use tollgate_service::Probes;
 use tollgate_wire::read_key;
 
 use self::sales::{Meters, Sales, withdraw_offer};
@@ -84,7 +84,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let directory = link::directory(&args.cluster, Some(&args.data))?;
     let (identity, endpoint) = (read_key(&args.key)?, args.endpoint()?);
     let directory = directory.as_party(&identity);
-    tollgate_node::run_probed(args.http, async |probes, stop| {
+    tollgate_service::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
         let client = hooks.connect(&directory);
         link::restart_at_a_restore(&client, stop.clone());
@@ -96,9 +96,9 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };
         obligations.check(&manifest, args.retire).await?;
 
-        let has_duties = async || obligations.open().await.is_some();
+        let has_pending_moves = async || obligations.open().await.is_some();
         let (engine, setup) =
-            args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
+            args.hardware.open(model.clone(), &manifest, has_pending_moves, probes).await?;
 
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
         let Conduct { runner, mut setup, speeds, cheats } =
@@ -107,8 +107,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         if !cheats {
             setup.notify = Arc::new(listener(soundness.clone(), fallen));
         }
-        let advocate = Advocate::defend(&client, vec![party.clone()], setup);
-        publish_defence(probes, &advocate);
+        let player_runtime = PlayerRuntime::defend(&client, vec![party.clone()], setup);
+        publish_defence(probes, &player_runtime);
         // A claim of the key's last process may have been on its way at the first check.
         let sold = (!args.retire).then(|| manifest.root());
         let confined_at =
@@ -122,7 +122,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
         let sales = (!args.retire).then(|| Sales {
             meters: Meters::publish(probes, account.clone(), engine.clone()),
-            advocate: advocate.clone(),
+            player_runtime: player_runtime.clone(),
             listen: args.listen,
             data: args.data.clone(),
             client,
@@ -139,7 +139,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         });
         let probes = probes.clone();
         Ok(async move {
-            let _defending = advocate;
+            let _defending = player_runtime;
             let work = async {
                 match sales {
                     Some(sales) => sales.run(&party, &obligations, stop.clone()).await,
@@ -229,10 +229,13 @@ pub fn log(notice: Notice) {
     }
 }
 
-pub fn publish_defence<D: Docket + 'static>(probes: &Probes, advocate: &Advocate<D>) {
+pub fn publish_defence<D: GameTracker + 'static>(
+    probes: &Probes,
+    player_runtime: &PlayerRuntime<D>,
+) {
     let stats = || {
-        let advocate = advocate.clone();
-        move || advocate.stats()
+        let player_runtime = player_runtime.clone();
+        move || player_runtime.stats()
     };
     let (replays, backlog, open, cached) = (stats(), stats(), stats(), stats());
     probes.counter("replays", "Runs re-executed for a game", move || replays().replays);

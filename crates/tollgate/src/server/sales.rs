@@ -13,13 +13,13 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
 use tollgate_client::Client;
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_node::{Probes, Stop, in_bulkhead};
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
 use tollgate_protocol::{Manifest, Side};
 use tollgate_server::{Config, Confinement, FileOutbox, Filing, Limits, Provider, Runner, Server};
+use tollgate_service::{Probes, Stop, in_bulkhead};
 
 use crate::account::Account;
 use crate::device;
@@ -38,7 +38,7 @@ pub struct Sales {
     pub engine: Engine,
     pub manifest: Manifest,
     pub runner: Arc<dyn Runner>,
-    pub advocate: Advocate<Defence>,
+    pub player_runtime: PlayerRuntime<Defender>,
     pub account: Account,
     pub listen: SocketAddr,
     pub endpoint: String,
@@ -75,9 +75,9 @@ impl Sales {
             let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
             let mut minder = JoinSet::new();
             if sales.speeds.is_none() {
-                let (engine, setup) = (sales.engine.clone(), sales.advocate.setup().clone());
+                let (engine, setup) = (sales.engine.clone(), sales.player_runtime.setup().clone());
                 let trial = move || Speeds::measure(&engine, &setup, Side::Server).by_clock;
-                minder.spawn(sales.advocate.clone().mind_speed(trial));
+                minder.spawn(sales.player_runtime.clone().mind_speed(trial));
             }
             while sales.engine.device_failure().is_none() {
                 let selling = sales.clone().sell(speeds, stop.clone());
@@ -130,8 +130,12 @@ impl Sales {
             return speeds;
         }
         let has_standby = self.confinement.standby.is_some();
-        let speeds @ Speeds { measured, most, .. } =
-            Speeds::to_declare(&self.engine, self.advocate.setup(), Side::Server, has_standby);
+        let speeds @ Speeds { measured, most, .. } = Speeds::to_declare(
+            &self.engine,
+            self.player_runtime.setup(),
+            Side::Server,
+            has_standby,
+        );
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
         speeds
     }
@@ -143,7 +147,7 @@ impl Sales {
     }
 
     async fn sell(self: Arc<Self>, speeds: Speeds, stop: Stop) -> anyhow::Result<()> {
-        let orders = tollgate_node::listen(self.listen)?;
+        let orders = tollgate_service::listen(self.listen)?;
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
         let config = Config {
@@ -151,7 +155,7 @@ impl Sales {
             manifest: self.manifest.clone(),
             endpoint: self.endpoint.clone(),
             runner: self.runner.clone(),
-            advocate: self.advocate.clone(),
+            player_runtime: self.player_runtime.clone(),
             outbox: Arc::new(outbox),
             limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
             on_filing: self.meters.on_filing(self.hooks.clone()),

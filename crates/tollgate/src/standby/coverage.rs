@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tollgate_client::Party;
-use tollgate_node::Probes;
 use tollgate_protocol::{AccountView, PartyKey, Root};
+use tollgate_service::Probes;
 
 const POLL: Duration = Duration::from_secs(2);
 

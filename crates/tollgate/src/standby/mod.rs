@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use tokio::task::block_in_place;
-use tollgate_advocate::{Advocate, Notice, Speeds};
-use tollgate_catalog::ModelName;
-use tollgate_node::{Probes, Stop};
+use tollgate_model_import::ModelName;
 use tollgate_player::{Honest, Vouching};
+use tollgate_player_runtime::{Notice, PlayerRuntime, Speeds};
 use tollgate_protocol::{Credits, PartyKey, Side, Status};
+use tollgate_service::{Probes, Stop};
 use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
@@ -57,7 +57,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         "a standby defends one server, since a busy judge guarantees a key only one server's rate \
          of moves; run a standby for each server, each with a key of its own"
     );
-    tollgate_node::run_probed(args.http, async |probes, stop| {
+    tollgate_service::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
         let (obligations, standing_by) = start(args, probes, &*hooks, stop.clone()).await?;
         Ok(async move {
@@ -87,9 +87,9 @@ async fn start(
     pledge::check(&party, server).await?;
 
     let obligations = Obligations { client: client.clone(), key: server, side: Side::Server };
-    let has_duties = async || obligations.open().await.is_some();
+    let has_pending_moves = async || obligations.open().await.is_some();
     let (engine, mut setup) =
-        args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
+        args.hardware.open(model.clone(), &manifest, has_pending_moves, probes).await?;
 
     // Deadlines may be running, so defence starts before anything can fail or wait.
     setup.strategy = Arc::new(Vouching(Honest(engine.clone())));
@@ -102,8 +102,8 @@ async fn start(
         }
         log(notice);
     });
-    let advocate = Advocate::stand_by(&client, vec![(server, party.clone())], setup);
-    publish_defence(probes, &advocate);
+    let player_runtime = PlayerRuntime::stand_by(&client, vec![(server, party.clone())], setup);
+    publish_defence(probes, &player_runtime);
     let coverage = Coverage::publish(probes, &party, vec![server], manifest.root());
 
     fitness(&model, &manifest, probes).await?;
@@ -111,15 +111,15 @@ async fn start(
     stake(&party, args.stake.map(Credits), 0, probes).await;
     account.refresh();
     // Its own games would count against it.
-    advocate.idle().await;
+    player_runtime.idle().await;
     let speed =
-        block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Server)).measured;
+        block_in_place(|| Speeds::measure(&engine, player_runtime.setup(), Side::Server)).measured;
     let help = "What it has measured of itself, in floor speeds";
     probes.gauge("standby_speed", help, move || speed.floors() as f64);
     tracing::info!(key = %party.key(), "standing by, at {speed} times the floor speed");
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
     let standing_by = async move {
-        let _defending = advocate;
+        let _defending = player_runtime;
         tokio::select! {
             error = soundness.guard(model) => error,
             error = pledge::keep(&party, server) => error,

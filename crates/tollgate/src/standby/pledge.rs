@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, Act, PartyKey};
+use tollgate_protocol::{AccountView, PartyKey, Transaction};
 
 const POLL: Duration = Duration::from_secs(2);
 
@@ -32,7 +32,7 @@ pub async fn keep(standby: &Party, server: PartyKey) -> anyhow::Error {
             }
             // Of two standbys that have read this version, the judge takes one.
             let version = own.standby_version.saturating_add(1);
-            _ = standby.act(Act::NameStandby { version, standby: Some(server) }).await;
+            _ = standby.transact(Transaction::NameStandby { version, standby: Some(server) }).await;
         }
         tokio::time::sleep(POLL).await;
     }

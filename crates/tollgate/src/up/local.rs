@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tollgate_client::Client;
-use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
-use tollgate_protocol::{Act, Credits, MILLION, Manifest, Permit, Refusal, Terms};
+use tollgate_devnet::{Layout, Node, Ports, Role, Roster, Supervisor};
+use tollgate_protocol::{Credits, Economics, MILLION, Manifest, Permit, Refusal, Transaction};
 use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
 use super::plan::{Plan, Wishes, write_whole};
@@ -24,7 +24,7 @@ const STAKE: Credits = Credits(1_000_000_000_000);
 /// A server's share follows its stake, so a request that names no server hardly ever meets a cheater.
 const CHEATER_STAKE: Credits = Credits(STAKE.0 / 1000);
 /// Long enough to read a large model from a slow disk. A node that fails ends the wait at once.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 /// More threads than this make a small model no faster.
 const MAX_THREADS: usize = 8;
 
@@ -51,7 +51,7 @@ impl Local {
         };
         let mut start = |nodes: Vec<Node>| {
             nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
-            supervisor.wait_ready_or(PATIENCE, will_do)
+            supervisor.wait_ready_or(TIMEOUT, will_do)
         };
         start(layout.judges())?;
         let client = Client::connect(layout.cluster());
@@ -61,7 +61,7 @@ impl Local {
         if let Some(share) = wishes.audit_share {
             let audit_share_ppm = (share * f64::from(MILLION)).round() as u32;
             let operator = client.party(layout.operator()?);
-            let amended = operator.amend(|terms| Terms { audit_share_ppm, ..terms }).await;
+            let amended = operator.amend(|terms| Economics { audit_share_ppm, ..terms }).await;
             amended.context("cannot set the audit share")?;
         }
         let (gateway_url, pages) = (format!("http://{api}/v1"), ports.take()?);
@@ -94,7 +94,7 @@ impl Local {
         while tokio::time::timeout(Duration::from_millis(100), &mut stop).await.is_err() {
             for (name, status) in self.supervisor.reap() {
                 let log = self.supervisor.log(&name);
-                tollgate_node::say(format!(
+                tollgate_service::say(format!(
                     "{name} ended ({status}); see {}, and run its argv to restart it",
                     log.display()
                 ));
@@ -129,7 +129,7 @@ fn lay_out(
     let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
     let program = std::env::current_exe()?;
     let (settings, prepare) = (wishes.settings(&manifest), || prepare_to_found(dir, plan));
-    let layout = Layout::open_with(dir, program, ports, settings, Terms::default(), prepare)?;
+    let layout = Layout::open_with(dir, program, ports, settings, Economics::default(), prepare)?;
     let _ = fs::remove_file(Layout::roster_path(dir));
     wishes.check_settings(dir, layout.cluster().genesis.settings)?;
     plan.write(dir)?;
@@ -197,7 +197,8 @@ fn selling(node: Node, listen: SocketAddr) -> Node {
     node.flag("name", name).flag("data", data.display()).flag("listen", listen)
 }
 
-/// Registers the model, issues credits and permits the watchers' seats. Each act names a total, so a resumed cluster gets no more.
+/// Registers the model, issues credits and permits the watchers' seats. Each transaction names a
+/// total, so a resumed cluster gets no more.
 async fn endow(
     client: &Client,
     layout: &Layout,
@@ -218,7 +219,7 @@ async fn endow(
         let to = layout.identity(&watcher.name)?.key();
         // A resumed cluster has this version already, and keeps what its operator has decided since.
         match operator
-            .act(Act::Permit { to, permit: Permit { version: 1, is_granted: true } })
+            .transact(Transaction::Permit { to, permit: Permit { version: 1, is_granted: true } })
             .await
         {
             Ok(_) | Err(Refusal::Repeated) => {}

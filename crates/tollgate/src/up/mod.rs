@@ -7,7 +7,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
-use tollgate_cluster::{Ports, Roster};
+use tollgate_devnet::{Ports, Roster};
 
 pub use self::local::{Local, USER};
 pub use self::plan::{Plan, Wishes};
@@ -31,7 +31,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let dir = &args.place.dir;
         let local = Local::start(dir, Ports::starting_at(args.port)?, &args.wishes).await?;
-        let stop = tollgate_node::stop_signal()?;
+        let stop = tollgate_service::stop_signal()?;
         output.print(&Welcome { roster: &local.roster, dir })?;
         local.watch(stop).await;
         Ok(())

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_adversary::Play;
-use tollgate_catalog::ModelName;
-use tollgate_protocol::{Lengths, Manifest, Settings, Side};
+use tollgate_model_import::ModelName;
+use tollgate_protocol::{GameParams, Lengths, Manifest, Side};
 
 /// What was asked for. Whatever is left out stays as it was, or is the default for a new cluster.
 #[derive(Default, clap::Args)]
@@ -70,26 +70,26 @@ pub struct Plan {
 
 impl Wishes {
     /// The settings for a new cluster. The defaults are short enough to sit and watch.
-    pub fn settings(&self, manifest: &Manifest) -> Settings {
+    pub fn settings(&self, manifest: &Manifest) -> GameParams {
         let (challenge_window_ms, response_window_ms, allowance_ms) = (60_000, 10_000, 30_000);
-        let settings = self.applied_to(Settings {
+        let settings = self.applied_to(GameParams {
             challenge_window_ms,
             response_window_ms,
             allowance_ms,
-            ..Settings::default()
+            ..GameParams::default()
         });
         // A chat with no length limit is ordered for the whole context, and its server must have room for that.
         let longest = manifest.worst_move(Side::Server, Lengths::plain(1, manifest.context - 1));
-        let usual_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        let usual_ms = GameParams::usual_horizon_ms(settings.challenge_window_ms);
         let horizon_ms = usual_ms.max(CHATS_AT_ONCE * longest.ms());
-        self.applied_to(Settings { horizon_ms, ..settings })
+        self.applied_to(GameParams { horizon_ms, ..settings })
     }
 
-    fn applied_to(&self, old: Settings) -> Settings {
+    fn applied_to(&self, old: GameParams) -> GameParams {
         let ms = |wish: Option<Duration>, old| {
             wish.map_or(old, |wish| wish.as_millis().try_into().unwrap_or(u64::MAX))
         };
-        Settings {
+        GameParams {
             challenge_window_ms: ms(self.challenge_window, old.challenge_window_ms),
             response_window_ms: ms(self.response_window, old.response_window_ms),
             allowance_ms: ms(self.allowance, old.allowance_ms),
@@ -99,7 +99,7 @@ impl Wishes {
     }
 
     /// Fails if they differ from the `settings` that the cluster in `dir` has.
-    pub fn check_settings(&self, dir: &Path, settings: Settings) -> anyhow::Result<()> {
+    pub fn check_settings(&self, dir: &Path, settings: GameParams) -> anyhow::Result<()> {
         ensure!(
             self.applied_to(settings) == settings,
             "the cluster in {} has other windows, and they never change; leave them out, or use a new --dir",

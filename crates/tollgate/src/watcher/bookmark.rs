@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
-use tollgate_advocate::thread_time;
 use tollgate_client::{Client, Landmark};
+use tollgate_player_runtime::thread_time;
 use tollgate_protocol::{AnswerId, AnswerNo, ClusterId, LogTime, PartyKey, Root, Transcript};
 use tollgate_watcher::{Checked, Progress, Words};
 use tollgate_wire::Cursor;

@@ -15,15 +15,15 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
-use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
-use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_model::Engine;
-use tollgate_node::{Probes, Stop};
+use tollgate_model_import::ModelName;
+use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Speeds};
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, By, Credits, Identity, Manifest, Refusal, Root, Side, Speed,
     Status, Transcript,
 };
+use tollgate_service::{Probes, Stop};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
@@ -104,7 +104,7 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
-    tollgate_node::run_probed(args.http, async |probes, stop| {
+    tollgate_service::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
         let probes = probes.clone();
         Ok(async move {
@@ -184,8 +184,8 @@ async fn start(
         obligations.check(&manifest, args.share == 0.0).await?;
     }
 
-    let has_duties = async || obligations.is_any_open().await;
-    let opened = args.hardware.open(model.clone(), &manifest, has_duties, probes).await;
+    let has_pending_moves = async || obligations.is_any_open().await;
+    let opened = args.hardware.open(model.clone(), &manifest, has_pending_moves, probes).await;
     // The last life may have made its finds on what has now failed its test.
     if !opened.as_ref().is_ok_and(|(engine, _)| engine.device_failure().is_none()) {
         disown_finds_now(&bookmark);
@@ -200,15 +200,15 @@ async fn start(
     setup.notify =
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
-    let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
-    let (judged, stopping) = (soundness.clone(), advocate.clone());
+    let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
+    let (judged, stopping) = (soundness.clone(), player_runtime.clone());
     tokio::spawn(async move {
         judged.condemned().await;
         stopping.stop_challenging();
     });
 
     let (accuse, challenge_lies) =
-        accuser(advocate.clone(), bookmark.clone(), soundness.clone(), probes);
+        accuser(player_runtime.clone(), bookmark.clone(), soundness.clone(), probes);
     let mirror = link::relay(probes, args.mirror);
     let config = checks(party.identity(), &bookmark, args.share, mirror, accuse);
 
@@ -218,9 +218,9 @@ async fn start(
         let is_kept = bookmark.hold_to(&client).await;
         // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
         // held to its speed anyway, so its finds need not wait for the trial.
-        let is_early = !bookmark.earlier_finds().is_empty() && has_duties().await;
+        let is_early = !bookmark.earlier_finds().is_empty() && has_pending_moves().await;
         if is_early {
-            challenge_finds(&client, &advocate, &bookmark).await;
+            challenge_finds(&client, &player_runtime, &bookmark).await;
         }
         (is_kept, is_early)
     };
@@ -231,29 +231,30 @@ async fn start(
             staking().await;
         }
         // Before the checks, whose replays would slow it.
-        let speeds = spawn_blocking(trial(&engine, &advocate)).await.expect("it does not panic");
-        let config = hooks.adapt_checks(&advocate, config);
-        let watcher = Watcher::start(&client, advocate.clone(), config.clone());
+        let speeds =
+            spawn_blocking(trial(&engine, &player_runtime)).await.expect("it does not panic");
+        let config = hooks.adapt_checks(&player_runtime, config);
+        let watcher = Watcher::start(&client, player_runtime.clone(), config.clone());
         if is_bonded {
             staking().await;
         }
-        adjust(&party, &advocate, &seat, speeds).await;
+        adjust(&party, &player_runtime, &seat, speeds).await;
         (speeds, config, watcher)
     };
     let ((is_kept, is_early), (speeds, config, mut watcher)) = tokio::join!(inheriting, preparing);
     if !is_kept {
         // What it has replayed came from the judge, and holds. What it has passed over does not.
         let config = Config { from: bookmark.start(), ..config };
-        watcher = Watcher::start(&client, advocate.clone(), config);
+        watcher = Watcher::start(&client, player_runtime.clone(), config);
     }
     account.refresh();
-    mind_speed_and_seat(party.clone(), advocate.clone(), seat.clone(), engine, speeds);
+    mind_speed_and_seat(party.clone(), player_runtime.clone(), seat.clone(), engine, speeds);
 
     if !is_early {
-        challenge_finds(&client, &advocate, &bookmark).await;
+        challenge_finds(&client, &player_runtime, &bookmark).await;
     }
     tokio::spawn(challenge_lies);
-    publish(probes, account, &watcher, &advocate, soundness.clone());
+    publish(probes, account, &watcher, &player_runtime, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     let held = seat.clone();
     let watching = async move {
@@ -290,23 +291,26 @@ fn checks(
 }
 
 /// A trial of speed, which blocks.
-fn trial(engine: &Engine, advocate: &Advocate<Prosecution>) -> impl Fn() -> Speeds + use<> {
-    let (engine, setup) = (engine.clone(), advocate.setup().clone());
+fn trial(
+    engine: &Engine,
+    player_runtime: &PlayerRuntime<Challenger>,
+) -> impl Fn() -> Speeds + use<> {
+    let (engine, setup) = (engine.clone(), player_runtime.setup().clone());
     move || Speeds::to_declare(&engine, &setup, Side::Challenger, false)
 }
 
 /// From now on, holds challenges back while it is too slow, and keeps [adjusting](adjust).
 fn mind_speed_and_seat(
     party: Party,
-    advocate: Advocate<Prosecution>,
+    player_runtime: PlayerRuntime<Challenger>,
     seat: Arc<Seat>,
     engine: Engine,
     speeds: Speeds,
 ) {
     // After a slow spell it declares by what it has measured since.
     let (remeasured, latest) = watch::channel(speeds);
-    let trial = trial(&engine, &advocate);
-    tokio::spawn(advocate.mind_speed(move || {
+    let trial = trial(&engine, &player_runtime);
+    tokio::spawn(player_runtime.mind_speed(move || {
         let speeds = trial();
         remeasured.send_replace(speeds);
         speeds.by_clock
@@ -317,7 +321,7 @@ fn mind_speed_and_seat(
             // What it measured of a device says nothing of the processor that has taken over.
             let speeds = *latest.borrow();
             let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
-            adjust(&party, &advocate, &seat, speeds).await;
+            adjust(&party, &player_runtime, &seat, speeds).await;
         }
     });
 }
@@ -345,7 +349,7 @@ fn open_bookmark(
         share,
     };
     let bookmark = Bookmark::open(data, watch);
-    let catalog = tollgate_catalog::Catalog::from_env();
+    let catalog = tollgate_model_import::Catalog::from_env();
     if has_file && catalog.cache().is_ok_and(|cache| bookmark.predates_weights_in(cache)) {
         disown_finds_now(&bookmark);
     }
@@ -354,7 +358,11 @@ fn open_bookmark(
 
 /// Challenges what earlier lives found wrong, with no replay. They had begun to, so this risks nothing that
 /// they did not. A find whose claim the judge does not hold is left to the checks.
-async fn challenge_finds(client: &Client, advocate: &Advocate<Prosecution>, bookmark: &Bookmark) {
+async fn challenge_finds(
+    client: &Client,
+    player_runtime: &PlayerRuntime<Challenger>,
+    bookmark: &Bookmark,
+) {
     for answers in bookmark.earlier_finds().chunks(FINDS_AT_ONCE) {
         let mut standing = client.transcripts_of(answers.to_vec()).await;
         let now = client.now();
@@ -366,7 +374,9 @@ async fn challenge_finds(client: &Client, advocate: &Advocate<Prosecution>, book
             finds = standing.len(),
             "challenging what it had found wrong before this start"
         );
-        standing.into_iter().for_each(|transcript| advocate.inherit_challenge(transcript.into()));
+        standing
+            .into_iter()
+            .for_each(|transcript| player_runtime.inherit_challenge(transcript.into()));
     }
 }
 
@@ -391,7 +401,7 @@ fn disown_finds_now(bookmark: &Bookmark) {
 /// The function takes the answers, and the future challenges them. So they wait until a start has seen to the
 /// stake, the speed and the seat, and runs that future.
 fn accuser(
-    advocate: Advocate<Prosecution>,
+    player_runtime: PlayerRuntime<Challenger>,
     bookmark: Arc<Bookmark>,
     soundness: Arc<Soundness>,
     probes: &Probes,
@@ -414,11 +424,11 @@ fn accuser(
             return;
         }
         // The next life must not make a challenge that this one holds back.
-        if !advocate.is_too_slow() {
+        if !player_runtime.is_too_slow() {
             bookmark.hand_on(transcript.answer, Find::of(&transcript), || soundness.is_trusted());
         }
         tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
-        advocate.challenge(transcript, vec![PartyNo(0)]);
+        player_runtime.challenge(transcript, vec![PartyNo(0)]);
     };
     let challenge_lies = async move {
         while let Some(transcript) = lies.recv().await {
@@ -429,12 +439,17 @@ fn accuser(
 }
 
 /// Declares what its games and audits call for, and sees to its seat.
-async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, speeds: Speeds) {
+async fn adjust(
+    party: &Party,
+    player_runtime: &PlayerRuntime<Challenger>,
+    seat: &Seat,
+    speeds: Speeds,
+) {
     let Some(account) = party.client().account(party.key()).await else { return };
     let needed = party.client().genesis().settings.least_speed(account.load);
     let speed = speeds.choose(&account, needed);
     if speed != account.speed
-        && let Err(refusal) = advocate.declare(party, speed).await
+        && let Err(refusal) = player_runtime.declare(party, speed).await
     {
         tracing::warn!("cannot declare a speed of {speed}: {refusal}");
     } else if speed > speeds.measured {
@@ -443,7 +458,8 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
             "its games are at risk: it is held to a speed of {speed}, and has {measured}"
         );
     }
-    seat.review(&AccountView { speed, ..account }, speeds.measured, advocate.is_too_slow()).await;
+    seat.review(&AccountView { speed, ..account }, speeds.measured, player_runtime.is_too_slow())
+        .await;
 }
 
 /// A game on an answer before `first_new` is an earlier process's, if it was open at the start, is on one of that
@@ -550,7 +566,7 @@ fn publish(
     probes: &Probes,
     account: Account,
     watcher: &Watcher,
-    advocate: &Advocate<Prosecution>,
+    player_runtime: &PlayerRuntime<Challenger>,
     soundness: Arc<Soundness>,
 ) {
     let read = |field: fn(&Progress) -> u64| {
@@ -567,7 +583,7 @@ fn publish(
     let (backlog, lag_ms) = (read(|it| it.backlog), read(|it| it.lag_ms));
     probes.gauge("watcher_backlog", "Answers not yet dealt with", move || backlog() as f64);
     probes.gauge("watcher_lag_seconds", "The age of the oldest", move || lag_ms() as f64 / 1e3);
-    let [games, replays, minded] = [(); 3].map(|()| advocate.clone());
+    let [games, replays, minded] = [(); 3].map(|()| player_runtime.clone());
     probes.gauge("watcher_open_games", "Games in play", move || games.stats().open_answers as f64);
     probes
         .counter("watcher_replays", "Runs made again for a game", move || replays.stats().replays);

@@ -13,7 +13,7 @@ use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
-/// It gets so many round trips more: a read, the act and another read, and one to spare.
+/// It gets so many round trips more: a read, the transaction and another read, and one to spare.
 const LEAVING_TRIPS: u32 = 4;
 
 /// Leaves the seats that `party` has for any model but `model`, whose audits this process could not do.
@@ -49,7 +49,7 @@ pub struct Seat {
     is_wanted: bool,
     has_lost_a_step: AtomicBool,
     is_stopping: AtomicBool,
-    /// Whether an act that takes it may be on its way.
+    /// Whether a transaction that takes it may be on its way.
     is_being_taken: AtomicBool,
     /// Why it has none, if it has none. It starts with no reason.
     absence: Mutex<Option<String>>,
@@ -135,7 +135,7 @@ impl Seat {
             .as_ref()
             .is_some_and(|it| !it.is_empty());
         let leaving = async {
-            // Or that act could land after the read that finds no seat to leave.
+            // Or that transaction could land after the read that finds no seat to leave.
             if is_being_taken {
                 _ = self.party.seat(self.model, true).await;
             }

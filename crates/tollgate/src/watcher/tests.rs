@@ -1,4 +1,4 @@
-//! What a start and the advocate's notices do to the bookmark.
+//! What a start and the player runtime's notices do to the bookmark.
 
 use std::future::pending;
 use std::num::NonZeroUsize;
@@ -9,12 +9,13 @@ use futures::FutureExt;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
-use tollgate_advocate::{Setup, Workers};
 use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
+use tollgate_player_runtime::{Setup, Workers};
 use tollgate_protocol::{
-    Act, Claim, Identity, LogTime, Obligation, Order, Root, Sampling, Settings, Tariff, Task, Terms,
+    Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Root, Sampling, Tariff,
+    Task, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
@@ -34,8 +35,8 @@ struct Refused {
 
 async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
     let data = tempfile::tempdir().unwrap();
-    let settings = Settings { challenge_window_ms, ..Settings::default() };
-    let judge = LocalJudge::start(data.path(), settings, Terms::default()).unwrap();
+    let settings = GameParams { challenge_window_ms, ..GameParams::default() };
+    let judge = LocalJudge::start(data.path(), settings, Economics::default()).unwrap();
     judge.ready().await;
     let (client, model) = (Client::connect(judge.cluster()), Model::tiny());
     let operator = client.party(judge.operator().clone());
@@ -171,7 +172,8 @@ fn args_in(data: &Path, identity: &Identity) -> Args {
         let [parties, peers, http] = [1, 2, 3].map(|port| format!("127.0.0.{replica}:{port}"));
         Addresses { parties, peers, http }
     };
-    let founding = found((1..=5).map(nowhere).collect(), Settings::default(), Terms::default());
+    let founding =
+        found((1..=5).map(nowhere).collect(), GameParams::default(), Economics::default());
     let [cluster, key] = ["cluster", "key"].map(|name| data.join(name));
     founding.unwrap().cluster.write(&cluster).unwrap();
     write_key(&key, identity).unwrap();
@@ -193,7 +195,7 @@ async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_mo
 
     let hooks = Connected(party.client().clone(), Instant::now());
     let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
-    let asked_at = || *judge.asked_for_duties_at.lock().unwrap();
+    let asked_at = || *judge.asked_for_pending_moves_at.lock().unwrap();
     let connected = Starting::default();
     tokio::select! {
         ended = start(args, &probes, &hooks, pending().boxed().shared(), &connected) => panic!("{:?}", ended.err()),
@@ -230,7 +232,7 @@ impl Hooks for Timed {
         Setup { workers: Arc::new(Blocking(Handle::current())), ..setup }
     }
 
-    fn adapt_checks(&self, _: &Advocate<Prosecution>, config: Config) -> Config {
+    fn adapt_checks(&self, _: &PlayerRuntime<Challenger>, config: Config) -> Config {
         self.checks_began_at.get_or_init(Instant::now);
         config
     }
@@ -243,7 +245,7 @@ const PASSED: AnswerNo = AnswerNo(5);
 struct Restart {
     checks_waited: u32,
     challenge_waited: u32,
-    acts: Vec<Act>,
+    transactions: Vec<Transaction>,
 }
 
 /// The key is held to more speed than any machine has. Unless it `has_games`, it must lower that and take a seat.
@@ -264,17 +266,18 @@ async fn restart_until_it_challenges(lie: AnswerNo, place: u64, has_games: bool)
     let connected = Starting::default();
     let _running =
         start(args, &probes, &hooks, pending().boxed().shared(), &connected).await.unwrap();
-    let is_it = |act: &Act| match act {
-        Act::ChallengeMany { answers, .. } => answers.iter().any(|it| it == lie),
+    let is_it = |transaction: &Transaction| match transaction {
+        Transaction::ChallengeMany { answers, .. } => answers.iter().any(|it| it == lie),
         _ => false,
     };
-    let sent_at = || judge.acts.lock().unwrap().iter().find(|it| is_it(&it.0)).map(|it| it.1);
+    let sent_at =
+        || judge.transactions.lock().unwrap().iter().find(|it| is_it(&it.0)).map(|it| it.1);
     until(async || sent_at().is_some()).await;
-    let acts = judge.acts.lock().unwrap().iter().map(|it| it.0.clone()).collect();
+    let transactions = judge.transactions.lock().unwrap().iter().map(|it| it.0.clone()).collect();
     Restart {
         checks_waited: trips(*hooks.checks_began_at.get().unwrap() - began),
         challenge_waited: trips(sent_at().unwrap() - began),
-        acts,
+        transactions,
     }
 }
 
@@ -299,12 +302,15 @@ async fn a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_
 /// A game would keep it from lowering its speed, and could take the stake that its seat needs.
 #[tokio::test(start_paused = true)]
 async fn a_lie_that_is_found_during_a_start_waits_for_the_stake_the_speed_and_the_seat() {
-    use Act::{ChallengeMany, Declare, Seat, Stake};
-    let Restart { challenge_waited, acts, .. } =
+    use Transaction::{ChallengeMany, Declare, Seat, Stake};
+    let Restart { challenge_waited, transactions, .. } =
         restart_until_it_challenges(FRONTIER, 1, false).await;
     assert!(
-        matches!(acts[..], [Stake { .. }, Declare { .. }, Seat { .. }, ChallengeMany { .. }]),
-        "{acts:?}"
+        matches!(
+            transactions[..],
+            [Stake { .. }, Declare { .. }, Seat { .. }, ChallengeMany { .. }]
+        ),
+        "{transactions:?}"
     );
     assert_eq!(challenge_waited, 9);
 }
@@ -327,7 +333,7 @@ async fn a_watcher_that_stops_on_a_slow_link_leaves_its_seat() {
     assert!(!account().seats[0].is_taken);
 }
 
-/// X37. Its start is dropped while that act is on its way.
+/// X37. Its start is dropped while that transaction is on its way.
 #[tokio::test(start_paused = true)]
 async fn a_watcher_that_stops_as_it_takes_its_seat_leaves_it() {
     let judge = FarJudge::new(TRIP);

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, Rlimit, prlimit};
-use tollgate_cluster::Node;
+use tollgate_devnet::Node;
 
 use crate::judges::{ALL, Disk, Judges, short_log};
 use crate::traffic::Traffic;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tollgate_judge::{Boot, Peers, Vouch};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, ClusterId, Credits, Done, Identity, MAX_ACT_BYTES, NodeIndex, Outcome,
-    Query, Refusal, Scope, StepIndex, encode,
+    AnswerNo, Batch, ClusterId, Credits, Effect, Identity, MAX_TRANSACTION_BYTES, NodeIndex,
+    Outcome, Query, Refusal, Scope, StepIndex, Transaction, encode,
 };
 use tollgate_wire::{
     Cluster, Dial, Founding, Judge, MAX_REQUEST_BYTES, ReplicaSecrets, Response, Submission,
@@ -34,14 +34,14 @@ async fn submit(judge: &Arc<dyn Judge>, bytes: &[u8]) -> Option<Result<Vec<Outco
     .await
 }
 
-/// Why a batch of one act changed nothing.
+/// Why a batch of one transaction changed nothing.
 async fn refusal(judge: &Arc<dyn Judge>, bytes: &[u8]) -> Refusal {
     let answer = submit(judge, bytes).await.expect("an answer");
     answer.and_then(|mut outcomes| outcomes.remove(0)).expect_err("a refusal")
 }
 
-fn signed(cluster: ClusterId, signer: &Identity, acts: Vec<Act>) -> Vec<u8> {
-    encode(&signer.sign_batch(cluster, Batch { acts }))
+fn signed(cluster: ClusterId, signer: &Identity, transactions: Vec<Transaction>) -> Vec<u8> {
+    encode(&signer.sign_batch(cluster, Batch { transactions }))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -51,8 +51,8 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
     let (client, server) = (&traffic.parties.client, traffic.parties.server.identity());
     let (id, operator, stranger) =
         (client.cluster(), judges.layout.operator().unwrap(), new_identity());
-    let issue = |total| vec![Act::Issue { to: stranger.key(), total: Credits(total) }];
-    let by = |signer, act| signed(id, signer, vec![act]);
+    let issue = |total| vec![Transaction::Issue { to: stranger.key(), total: Credits(total) }];
+    let by = |signer, transaction| signed(id, signer, vec![transaction]);
     client.party(operator.clone()).issue(stranger.key(), Credits(5)).await.unwrap();
     let issued = client.overview().await.issued;
 
@@ -66,9 +66,10 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
         }
         assert!(matches!(refused(signed(id, &operator, vec![])).await, Refusal::Malformed(_)));
         let (answer, node, step) = (AnswerNo(0), NodeIndex(0), StepIndex(0));
-        let long = Act::Prove { answer, node, step, proof: [0; MAX_ACT_BYTES].into() };
-        for acts in [(0..513).flat_map(issue).collect(), vec![long]] {
-            assert_eq!(refused(signed(id, &operator, acts)).await, Refusal::Oversized);
+        let long =
+            Transaction::Prove { answer, node, step, proof: [0; MAX_TRANSACTION_BYTES].into() };
+        for transactions in [(0..513).flat_map(issue).collect(), vec![long]] {
+            assert_eq!(refused(signed(id, &operator, transactions)).await, Refusal::Oversized);
         }
         assert_eq!(refused(vec![0; MAX_REQUEST_BYTES / 2]).await, Refusal::Oversized);
         assert_eq!(submit(&judge, &vec![0; 2 * MAX_REQUEST_BYTES]).await, None);
@@ -86,9 +87,9 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
         assert_eq!(refused(signed(id, &stranger, issue(6))).await, Refusal::NotOperator);
         assert_eq!(refused(signed(id, &operator, issue(5))).await, Refusal::Repeated);
 
-        let stake = by(&stranger, Act::Stake { total: Credits(u64::MAX) });
+        let stake = by(&stranger, Transaction::Stake { total: Credits(u64::MAX) });
         assert!(matches!(refused(stake).await, Refusal::Unfunded { .. }));
-        let unknown = by(server, Act::challenge(AnswerNo(u64::MAX)));
+        let unknown = by(server, Transaction::challenge(AnswerNo(u64::MAX)));
         assert_eq!(refused(unknown).await, Refusal::UnknownAnswer);
         let scope = Scope::Only(vec![AnswerNo(u64::MAX); 50_000]);
         let _ = patiently("a huge query", judge.query(Query::Transcripts(scope))).await;
@@ -105,15 +106,15 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let claim = traffic.parties.claim();
     let receipt = traffic.parties.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
     traffic.history().record_receipt(&receipt.body);
-    let (acts, cluster) = (claim.pieces(&PROMPT, &OUTPUT), judges.cluster());
+    let (transactions, cluster) = (claim.pieces(&PROMPT, &OUTPUT), judges.cluster());
 
-    let body = encode(&Batch { acts: acts.clone() });
+    let body = encode(&Batch { transactions: transactions.clone() });
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
         let signer = judges.secrets(replica).identity();
-        let same = Ok(Done::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
+        let same = Ok(Effect::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
         assert_eq!(
-            submit(&judge, &signed(id, server, acts.clone())).await,
+            submit(&judge, &signed(id, server, transactions.clone())).await,
             Some(Ok(vec![same.clone()]))
         );
         // Signed afresh where it still decodes, so that the damage gets past the first check.
@@ -121,7 +122,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
             let mut body = body.clone();
             body[place] ^= 0x81;
             let bytes = borsh::from_slice::<Batch>(&body)
-                .map_or(body, |batch| signed(id, server, batch.acts));
+                .map_or(body, |batch| signed(id, server, batch.transactions));
             let outcome =
                 submit(&judge, &bytes).await.expect("an answer").and_then(|mut all| all.remove(0));
             assert!(outcome.is_err() || outcome == same, "byte {place}: {outcome:?}");

@@ -8,9 +8,9 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tollgate_cluster::{Layout, Node, Ports, Role, Supervisor};
+use tollgate_devnet::{Layout, Node, Ports, Role, Supervisor};
 use tollgate_judge::Peers;
-use tollgate_protocol::{AnswerId, Settings, Terms};
+use tollgate_protocol::{AnswerId, Economics, GameParams};
 use tollgate_wire::{Cluster, Founding, ReplicaSecrets};
 
 use crate::until;
@@ -41,12 +41,12 @@ pub fn name(replica: usize) -> String {
 }
 
 /// Short enough for answers to become final, and to be overturned, during a test.
-pub fn settings() -> Settings {
-    Settings {
+pub fn settings() -> GameParams {
+    GameParams {
         challenge_window_ms: 3000,
         response_window_ms: 2000,
         allowance_ms: 500,
-        ..Settings::default()
+        ..GameParams::default()
     }
 }
 
@@ -64,10 +64,10 @@ impl Judges {
         Self::start_under(settings(), adapt).await
     }
 
-    pub async fn start_under(settings: Settings, adapt: impl Fn(usize, Node) -> Node) -> Self {
+    pub async fn start_under(settings: GameParams, adapt: impl Fn(usize, Node) -> Node) -> Self {
         let (dir, mut ports) = (TempDir::new().unwrap(), Ports::starting_at(0).unwrap());
         let layout =
-            Layout::open(dir.path(), PROGRAM.into(), &mut ports, settings, Terms::default())
+            Layout::open(dir.path(), PROGRAM.into(), &mut ports, settings, Economics::default())
                 .unwrap();
         let mut supervisor = Supervisor::new(dir.path().join("logs")).unwrap();
         for (replica, node) in layout.judges().into_iter().enumerate() {

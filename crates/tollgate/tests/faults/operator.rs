@@ -4,17 +4,17 @@ use std::fs;
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
-use tollgate_cluster::{Node, Ports, Role, Supervisor};
-use tollgate_protocol::Settings;
+use tollgate_devnet::{Node, Ports, Role, Supervisor};
+use tollgate_protocol::GameParams;
 use tollgate_wire::{Cluster, Founding, new_identity, write_key};
 
 use crate::judges::{ALL, Disk, Judges, PROGRAM, get, name, operate};
 use crate::losses::ELECTIONS;
 use crate::traffic::Traffic;
-use crate::{PATIENCE, until};
+use crate::{TIMEOUT, until};
 
 #[test]
-fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operators_key() {
+fn a_founded_cluster_comes_up_and_takes_the_operators_transactions_only_with_the_operators_key() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (dir, hosts) = (dir.path(), ALL.map(|_| ports.take_run(3).unwrap().to_string()));
     let hosts = hosts.iter().map(String::as_str);
@@ -38,7 +38,7 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operato
         let node = node.flag("cluster", cluster_path.display()).flag("secrets", secrets.display());
         supervisor.start(node.flag("data", data.display())).unwrap();
     }
-    supervisor.wait_ready(PATIENCE).unwrap();
+    supervisor.wait_ready(TIMEOUT).unwrap();
     assert!(operate(dir, &["status"]).unwrap()["leader"].is_u64());
 
     let party = new_identity();
@@ -50,7 +50,7 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operato
     assert_eq!(operate(dir, &register).unwrap(), operate(dir, &register).unwrap());
     operate(dir, &["hashes"]).unwrap();
 
-    let Settings { challenge_window_ms, horizon_ms, .. } = cluster.genesis.settings;
+    let GameParams { challenge_window_ms, horizon_ms, .. } = cluster.genesis.settings;
     assert_eq!((challenge_window_ms, horizon_ms), (3_600_000, 7_200_000));
     let audits = operate(dir, &["audits"]).unwrap();
     assert_eq!((&audits["share"], &audits["models"][0]["seats"]), (&0.05.into(), &0.into()));

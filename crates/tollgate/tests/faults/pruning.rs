@@ -1,6 +1,6 @@
 //! Tokens are pruned while replicas are away, and while they catch up.
 
-use tollgate_protocol::{AnswerNo, Settings};
+use tollgate_protocol::{AnswerNo, GameParams};
 
 use crate::judges::{ALL, Disk, Judges, settings, short_log};
 use crate::traffic::{OUTPUT, PROMPT, Traffic};
@@ -8,7 +8,7 @@ use crate::{patiently, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_that_were_away_while_tokens_were_pruned_keep_every_answer_and_agree() {
-    let settings = Settings { retention_ms: 100, ..settings() };
+    let settings = GameParams { retention_ms: 100, ..settings() };
     let mut judges = Judges::start_under(settings, short_log).await;
     let traffic = Traffic::start(&judges).await;
     let client = traffic.parties.client.clone();

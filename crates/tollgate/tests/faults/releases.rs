@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, thread};
 
 use serde_json::{Value, json};
-use tollgate_cluster::{Node, Role};
+use tollgate_devnet::{Node, Role};
 use tollgate_wire::{Dial, Founding, Opening, mistakes_tickets, new_identity, write_key};
 
 use crate::judges::{ALL, Disk, Judges, PROGRAM};

@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, By, Claim, Course, Credits, Event, Identity, LogTime,
+    AnswerId, AnswerNo, AnswerRef, Bisection, By, Claim, Credits, Event, Identity, LogTime,
     Manifest, Order, Query, Refusal, Reply, Root, Sampling, Status, Tariff, Task, Token, Topics,
+    Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
@@ -205,18 +206,19 @@ impl Parties {
     }
 
     async fn play(&self, claim: &Claim, answer: AnswerNo) -> Result<(), Refusal> {
-        let act = async |party: &Party, act| match party.act(act).await {
+        let transaction = async |party: &Party, transaction| match party.transact(transaction).await
+        {
             Ok(_) | Err(Refusal::Repeated) => Ok(()),
             Err(refusal) => Err(refusal),
         };
-        act(&self.watcher, Act::challenge(answer)).await?;
+        transaction(&self.watcher, Transaction::challenge(answer)).await?;
         self.history().record_stage(answer, Stage::Challenged);
-        let course = Course::new(&MANIFEST.graph, self.client.genesis().settings.arity);
-        let interval = course.whole(claim.lengths());
-        let roots = course.cuts(interval).map(|_| Root::from(random())).collect();
-        act(&self.server, Act::Dissect { answer, interval, roots }).await?;
-        act(&self.watcher, Act::Pick { answer, round: 0, segment: 1 }).await?;
-        self.history().record_stage(answer, Stage::Picked(course.segment(interval, 1).unwrap()));
+        let bisection = Bisection::new(&MANIFEST.graph, self.client.genesis().settings.arity);
+        let interval = bisection.whole(claim.lengths());
+        let roots = bisection.cuts(interval).map(|_| Root::from(random())).collect();
+        transaction(&self.server, Transaction::Dissect { answer, interval, roots }).await?;
+        transaction(&self.watcher, Transaction::Pick { answer, round: 0, segment: 1 }).await?;
+        self.history().record_stage(answer, Stage::Picked(bisection.segment(interval, 1).unwrap()));
         Ok(())
     }
 

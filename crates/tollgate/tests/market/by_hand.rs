@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use tokio::runtime::Runtime;
-use tollgate_adversary::{Assignment, Dice, EditedReplay, Lie};
-use tollgate_catalog::Catalog;
+use tollgate_adversary::{Assignment, EditedReplay, Lie, Rng};
 use tollgate_client::{Client, Party};
-use tollgate_cluster::Layout;
+use tollgate_devnet::Layout;
 use tollgate_model::{Engine, Model, Replay};
+use tollgate_model_import::Catalog;
 use tollgate_player::respond;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Receipt, Refusal,
-    Root, Sampling, Scope, Tariff, Task, Token, Turn,
+    AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Order, PendingMove, Receipt, Refusal,
+    Root, Sampling, Scope, Tariff, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 
 use crate::local::{Local, eventually};
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 
 const PROMPT: &[Token] = &[1, 2, 3, 4, 5, 6, 7, 8];
 
@@ -57,7 +57,7 @@ impl Hand {
         let (client, id) = (self.party.client(), id.parse().unwrap());
         let transcript = self.runtime.block_on(async {
             let answer = client.answer(AnswerRef::Id(id)).await.unwrap().receipt.answer;
-            self.party.act_once(Act::challenge(answer)).await.unwrap();
+            self.party.transact_once(Transaction::challenge(answer)).await.unwrap();
             client.transcripts_of(vec![answer]).await.remove(0)
         });
         let trace = Replay::new(
@@ -73,7 +73,7 @@ impl Hand {
     pub fn cheat(self, local: &Local) -> Game {
         let engine = &Engine::single_threaded(self.model.clone());
         let assignment = Assignment { engine, task: &task(8), prompt: PROMPT };
-        let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
+        let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Rng::new(1, &[]));
         let receipt = self.sell(local, &lie.output, lie.cache_root);
         Game { hand: self, id: receipt.id, answer: receipt.answer, trace: lie.trace }
     }
@@ -118,31 +118,31 @@ fn task(max_tokens: usize) -> Task {
 }
 
 impl Game {
-    /// Waits for the other side's move, and returns the duty that it brings.
-    pub fn wait_for_turn(&self) -> Duty {
-        eventually("the other side has moved", || self.duty())
+    /// Waits for the other side's move, and returns the pending move that it brings.
+    pub fn wait_for_turn(&self) -> PendingMove {
+        eventually("the other side has moved", || self.pending_move())
     }
 
-    fn duty(&self) -> Option<Duty> {
+    fn pending_move(&self) -> Option<PendingMove> {
         let Hand { party, runtime, .. } = &self.hand;
-        let duties =
-            runtime.block_on(party.client().duties(party.key(), Scope::Only(vec![self.answer])));
-        duties.into_iter().find(|duty| duty.turn != Turn::Wait)
+        let pending_moves = runtime
+            .block_on(party.client().pending_moves(party.key(), Scope::Only(vec![self.answer])));
+        pending_moves.into_iter().find(|pending_move| pending_move.turn != Turn::Wait)
     }
 
-    pub fn make_move(&mut self, duty: &Duty) {
-        self.try_move(duty).unwrap();
+    pub fn make_move(&mut self, pending_move: &PendingMove) {
+        self.try_move(pending_move).unwrap();
     }
 
-    fn try_move(&mut self, duty: &Duty) -> Result<(), Refusal> {
+    fn try_move(&mut self, pending_move: &PendingMove) -> Result<(), Refusal> {
         let Hand { party, model, runtime } = &self.hand;
-        let course = Course::new(model.graph(), party.client().genesis().settings.arity);
-        let mut act = respond(course, &mut self.trace, duty).unwrap();
+        let bisection = Bisection::new(model.graph(), party.client().genesis().settings.arity);
+        let mut transaction = respond(bisection, &mut self.trace, pending_move).unwrap();
         // A false challenger has no root to object to, and heads for the middle.
-        if let Act::Pick { segment, .. } = &mut act {
+        if let Transaction::Pick { segment, .. } = &mut transaction {
             *segment /= 2;
         }
-        runtime.block_on(party.act_once(act)).map(drop)
+        runtime.block_on(party.transact_once(transaction)).map(drop)
     }
 
     /// Makes every further move as soon as it is due, until the game has a winner.
@@ -152,13 +152,13 @@ impl Game {
 
     /// The same, for a key whose process may make some of the moves first.
     pub fn play_along(self) {
-        self.play_out_with(|game, duty| _ = game.try_move(duty));
+        self.play_out_with(|game, pending_move| _ = game.try_move(pending_move));
     }
 
-    fn play_out_with(mut self, make_move: impl Fn(&mut Self, &Duty)) {
+    fn play_out_with(mut self, make_move: impl Fn(&mut Self, &PendingMove)) {
         eventually("the game is over", || {
-            if let Some(duty) = self.duty() {
-                make_move(&mut self, &duty);
+            if let Some(pending_move) = self.pending_move() {
+                make_move(&mut self, &pending_move);
             }
             let view = self.hand.party.client().answer(AnswerRef::Id(self.id));
             self.hand.runtime.block_on(view).unwrap().games.items.first()?.verdict

@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use tollgate_client::Party;
-use tollgate_cluster::Layout;
+use tollgate_devnet::Layout;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, AnswerView, Contradiction, Course, Credits, Excerpt, Root, Scope,
-    Terms,
+    AnswerNo, AnswerRef, AnswerView, Bisection, Credits, Economics, Equivocation, Root, Scope,
+    SignedTokens, Transaction,
 };
 use tollgate_wire::{Founding, read_key};
 
@@ -35,7 +35,7 @@ impl<'a> Siege<'a> {
         let watcher = siege.party(&Layout::key_path(dir, WATCHER));
         siege.cheater.runtime.block_on(async {
             let stake = watcher.client().account(watcher.key()).await.unwrap().funds.stake;
-            watcher.unstake(stake - Terms::default().min_stake).await.unwrap();
+            watcher.unstake(stake - Economics::default().min_stake).await.unwrap();
         });
         siege
     }
@@ -44,8 +44,9 @@ impl<'a> Siege<'a> {
         self.cheater.party.client().party(read_key(key).unwrap())
     }
 
-    fn send(&self, party: &Party, acts: impl IntoIterator<Item = Act>) {
-        let outcomes = self.cheater.runtime.block_on(party.act_all(Vec::from_iter(acts)));
+    fn send(&self, party: &Party, transactions: impl IntoIterator<Item = Transaction>) {
+        let outcomes =
+            self.cheater.runtime.block_on(party.transact_all(Vec::from_iter(transactions)));
         assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
     }
 
@@ -68,13 +69,13 @@ impl<'a> Siege<'a> {
     /// The cheater's first moves, in one entry of the log.
     fn dissect(&self, answers: &[AnswerNo]) {
         let Hand { party, model, .. } = &self.cheater;
-        let course = Course::new(model.graph(), party.client().genesis().settings.arity);
-        let act = |&answer: &AnswerNo| {
-            let interval = course.whole(self.view(answer).lengths);
-            let roots = course.cuts(interval).map(|_| Root::from(JUNK)).collect();
-            Act::Dissect { answer, interval, roots }
+        let bisection = Bisection::new(model.graph(), party.client().genesis().settings.arity);
+        let transaction = |&answer: &AnswerNo| {
+            let interval = bisection.whole(self.view(answer).lengths);
+            let roots = bisection.cuts(interval).map(|_| Root::from(JUNK)).collect();
+            Transaction::Dissect { answer, interval, roots }
         };
-        self.send(party, answers.iter().map(act));
+        self.send(party, answers.iter().map(transaction));
     }
 
     fn wait_for_pick(&self, answer: AnswerNo) {
@@ -96,25 +97,28 @@ fn a_watcher_picks_for_a_short_lie_before_long_decoys_that_were_dissected_after_
     let dissected = [target, third, first, second];
     siege.dissect(&dissected);
     dissected.into_iter().for_each(|answer| siege.wait_for_pick(answer));
-    // Each pick has demanded a dissection, so the cheater's duties show their order.
+    // Each pick has demanded a dissection, so the cheater's pending moves show their order.
     let Hand { party, runtime, .. } = &siege.cheater;
     let scope = Scope::Only(dissected.to_vec());
-    let mut duties = runtime.block_on(party.client().duties(party.key(), scope));
-    duties.sort_by_key(|duty| duty.sequence);
-    assert_eq!(Vec::from_iter(duties.iter().map(|duty| duty.answer)), dissected);
+    let mut pending_moves = runtime.block_on(party.client().pending_moves(party.key(), scope));
+    pending_moves.sort_by_key(|pending_move| pending_move.sequence);
+    assert_eq!(
+        Vec::from_iter(pending_moves.iter().map(|pending_move| pending_move.answer)),
+        dissected
+    );
 }
 
 #[test]
 fn a_watcher_replays_nothing_for_decoys_that_it_could_not_afford_to_challenge() {
     let dir = tempfile::tempdir().unwrap();
     let siege = Siege::new(dir.path());
-    let terms = Box::new(Terms { bond: Credits(60_000), ..Terms::default() });
+    let terms = Box::new(Economics { bond: Credits(60_000), ..Economics::default() });
     let operator = siege.party(&Founding::operator_path(dir.path()));
-    siege.send(&operator, [Act::Amend { version: 1, terms }]);
+    siege.send(&operator, [Transaction::Amend { version: 1, terms }]);
     let target = siege.challenged_lie(8);
     let decoys = [500; 4].map(|tokens| siege.lie(tokens));
     let accomplice = Hand::join(&siege.local);
-    siege.send(&accomplice.party, decoys.map(Act::challenge));
+    siege.send(&accomplice.party, decoys.map(Transaction::challenge));
     let level = |name| level(&siege.local, WATCHER, name);
     eventually("all are found wrong", || (level("watcher_wrong_total") == 5.0).then_some(()));
 
@@ -130,13 +134,13 @@ fn a_cheater_who_contradicts_its_own_lies_takes_nothing_from_a_watcher_with_the_
     let siege = Siege::new(dir.path());
     let Hand { party: cheater, runtime, .. } = &siege.cheater;
     let watcher = siege.party(&Layout::key_path(dir.path(), WATCHER)).key();
-    let mut stake = Terms::default().min_stake;
+    let mut stake = Economics::default().min_stake;
     for _ in 0..2 {
         let answer = siege.challenged_lie(1);
-        let excerpt = Excerpt { id: siege.view(answer).receipt.id, start: 0, tokens: vec![8] };
+        let excerpt = SignedTokens { id: siege.view(answer).receipt.id, start: 0, tokens: vec![8] };
         let excerpt = cheater.identity().sign(cheater.client().cluster(), excerpt);
-        let evidence = Contradiction::find(answer, &excerpt, &[7]).unwrap();
-        siege.send(cheater, [Act::Contradict(Box::new(evidence))]);
+        let evidence = Equivocation::find(answer, &excerpt, &[7]).unwrap();
+        siege.send(cheater, [Transaction::Contradict(Box::new(evidence))]);
         let account = runtime.block_on(cheater.client().account(watcher)).unwrap();
         let view = siege.view(answer);
         stake += view.collateral - view.collateral.percent(50) - view.games.items[0].fees;

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use serde_json::Value;
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use crate::evidence::verify;
 use crate::local::{Local, eventually, get};

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use serde_json::{Value, json};
-use tollgate_cluster::Roster;
+use tollgate_devnet::Roster;
 
 use crate::local::{Local, agent, eventually, get};
 

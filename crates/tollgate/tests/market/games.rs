@@ -1,7 +1,7 @@
 //! Who wins, on a running cluster.
 
 use serde_json::Value;
-use tollgate_catalog::{Catalog, Error, ModelName};
+use tollgate_model_import::{Catalog, Error, ModelName};
 use tollgate_protocol::Turn;
 
 use crate::by_hand::Hand;
@@ -62,14 +62,14 @@ fn a_server_killed_in_every_round_and_restarted_on_an_empty_disk_still_wins() {
     let mut local = Local::up(dir.path(), "--challenge-window 10s");
     let (liar, right) = (Hand::join(&local), local.chat("server-0"));
     let mut game = liar.challenge(right["id"].as_str().unwrap());
-    let mut duty = game.wait_for_turn();
-    while duty.turn != Turn::Prove {
+    let mut pending_move = game.wait_for_turn();
+    while pending_move.turn != Turn::Prove {
         local.wipe("server-0");
-        game.make_move(&duty);
+        game.make_move(&pending_move);
         local.restart("server-0", &[]);
-        duty = game.wait_for_turn();
+        pending_move = game.wait_for_turn();
     }
-    game.make_move(&duty);
+    game.make_move(&pending_move);
 
     assert_eq!(verdict(&local.settled(&game.id.to_string())), ["final", "server", "step"]);
     let outbox = local.node("server-0").data.join("outbox");
@@ -84,9 +84,9 @@ fn a_watcher_killed_in_mid_game_and_restarted_on_an_empty_disk_still_wins() {
     let id = game.id.to_string();
     // Two of these rounds are over the graph, and the third is in the VM.
     for _ in 0..3 {
-        let duty = game.wait_for_turn();
+        let pending_move = game.wait_for_turn();
         local.wipe("watcher-0");
-        game.make_move(&duty);
+        game.make_move(&pending_move);
         local.restart("watcher-0", &[]);
     }
     game.play_out();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use crate::by_hand::Hand;
 use crate::local::{Local, eventually, get};
@@ -54,9 +54,9 @@ fn a_server_stakes_only_on_a_sound_gpu_and_wins_its_games_when_that_fails() {
     server.wait_until("ready");
 
     let mut game = Hand::join(&local).challenge(&answers[1]);
-    let duty = game.wait_for_turn();
+    let pending_move = game.wait_for_turn();
     fs::write(&broken, "").unwrap();
-    game.make_move(&duty);
+    game.make_move(&pending_move);
     game.play_out();
     assert!(wins(&answers[1]));
     server.wait_until("defending, but not selling");

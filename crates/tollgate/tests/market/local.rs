@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tollgate_cluster::{Layout, Node, Roster, Supervisor};
+use tollgate_devnet::{Layout, Node, Roster, Supervisor};
 
 pub struct Local<'a> {
     pub dir: &'a Path,

@@ -10,8 +10,8 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 use tollgate_protocol::{By, Event, LogTime, Query, Reply, Status, Topics, Transcript};
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Encodings, Founding, Judge, Pace, Pulse, Submission,
-    Unavailable,
+    Ack, Cluster, Cursor, Dial, Encodings, EventBatch, Founding, Heartbeat, Judge, Pace,
+    Submission, Unavailable,
 };
 use tonic::transport::server::TcpIncoming;
 
@@ -46,21 +46,21 @@ const LIES: [(&str, Lie); 6] = [
 struct Liar(Arc<dyn Judge>, Lie);
 
 impl Judge for Liar {
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         let lie = self.1;
         let alter = move |event| match event {
             Event::Claimed(claim) => lie(Transcript::clone(&claim)),
             other => vec![other],
         };
-        let alter = move |bulletin: Bulletin| Bulletin {
+        let alter = move |event_batch: EventBatch| EventBatch {
             now: LogTime(u64::MAX / 2),
-            events: bulletin.events.into_iter().flat_map(alter).collect(),
-            ..bulletin
+            events: event_batch.events.into_iter().flat_map(alter).collect(),
+            ..event_batch
         };
         self.0.feed(after, topics).map(alter).boxed()
     }
 
-    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         stream::pending().boxed()
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::fs::{FlockOperation, fcntl_lock};
 use serde_json::Value;
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use crate::local::{Local, eventually, get, tollgate};
 use crate::monitoring::level;

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use rustix::process::Signal;
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use crate::by_hand::Hand;
 use crate::local::{Local, eventually, get, signal};

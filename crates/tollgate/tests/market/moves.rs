@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
 use serde_json::Value;
-use tollgate_cluster::{Layout, Node, Ports, Roster};
+use tollgate_devnet::{Layout, Node, Ports, Roster};
 use tollgate_wire::{Cluster, Founding};
 
 use crate::by_hand::Hand;
@@ -154,8 +154,8 @@ fn all_five_replicas_move_under_load_and_no_party_is_touched_or_forfeits() {
         for replica in 0..5 {
             shopper.carries_on();
             let mut game = Hand::join(&local).challenge(&local.buy("server-0"));
-            let duty = game.wait_for_turn();
-            game.make_move(&duty);
+            let pending_move = game.wait_for_turn();
+            game.make_move(&pending_move);
             let started = Instant::now();
             move_replica(&mut local, &mut ports, replica);
             println!("replica {replica} moved in {:.2?}", started.elapsed());

@@ -1,13 +1,13 @@
 //! Different model files that go by one name.
 
 #[allow(dead_code)]
-#[path = "../../../catalog/tests/catalog/specimen.rs"]
+#[path = "../../../model-import/tests/catalog/specimen.rs"]
 mod specimen;
 
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use self::specimen::{F32, OnDisk, Specimen, array, text};
 use crate::local::{Local, eventually, get, tollgate};

@@ -7,7 +7,7 @@ use std::process::{Child, Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tollgate_cluster::Ports;
+use tollgate_devnet::Ports;
 
 use crate::local::{Local, eventually, get, signal};
 

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use tokio::runtime::Runtime;
 use tollgate_client::Client;
-use tollgate_cluster::{Layout, Ports};
+use tollgate_devnet::{Layout, Ports};
 use tollgate_protocol::{
-    Act, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff, Task,
+    AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff, Task,
+    Transaction,
 };
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
@@ -15,7 +16,7 @@ use tollgate_wire::{Cluster, Founding, random, read_key};
 use crate::by_hand::Hand;
 use crate::local::{Local, eventually, get};
 use crate::newcomers::{Service, join, run};
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 
 const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
 
@@ -64,7 +65,7 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
     watcher.stake(Credits(5_000_000)).await.unwrap();
     let claim = Claim::new(order, &image, &tokens, prompt_root);
     let answer = server.claim(&claim, &tokens, &tokens).await?.body.answer;
-    watcher.act_once(Act::challenge(answer)).await.map(drop)
+    watcher.transact_once(Transaction::challenge(answer)).await.map(drop)
 }
 
 pub fn seller(listen: impl std::fmt::Display) -> String {

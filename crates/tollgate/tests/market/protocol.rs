@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tollgate_protocol::{Act, AnswerNo, Batch, ClusterId, Identity, encode};
+use tollgate_protocol::{AnswerNo, Batch, ClusterId, Identity, Transaction, encode};
 use tollgate_vm::tokens_root;
 use tollgate_wire::Founding;
 
@@ -15,8 +15,10 @@ use crate::source;
 #[test]
 fn the_documents_test_vectors_are_what_the_code_makes() {
     let answer = AnswerNo(7);
-    let acts = vec![Act::challenge(answer), Act::Pick { answer, round: 0, segment: 3 }];
-    let batch = Identity::from_secret([1; 32]).sign_batch(ClusterId([2; 32]), Batch { acts });
+    let transactions =
+        vec![Transaction::challenge(answer), Transaction::Pick { answer, round: 0, segment: 3 }];
+    let batch =
+        Identity::from_secret([1; 32]).sign_batch(ClusterId([2; 32]), Batch { transactions });
     let document = std::fs::read_to_string(source("docs/protocol.md")).unwrap();
     let document: String = document.split_whitespace().collect();
     for vector in [hex::encode(encode(&batch)), tokens_root(&[1, 2, 3]).to_string()] {

@@ -2,14 +2,14 @@
 //! thing from outside, which to the process looks just like a fault of its own.
 
 use rustix::process::Signal;
-use tollgate_cluster::Layout;
-use tollgate_protocol::{Act, AnswerRef, Refusal, Terms};
+use tollgate_devnet::Layout;
+use tollgate_protocol::{AnswerRef, Economics, Refusal, Transaction};
 use tollgate_wire::read_key;
 
 use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get, signal};
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 use crate::restores::wait_for_bookmark;
 
 fn hand_of(local: &Local, node: &str) -> Hand {
@@ -67,8 +67,8 @@ fn nor_does_it_challenge_a_lie_that_was_waiting_for_stake() {
     let funds = runtime.block_on(client.account(watcher.party.key())).unwrap().funds;
     let too_much = funds.stake + funds.locked + funds.balance + terms.min_stake;
     let demand = |version, min_stake| {
-        let terms = Box::new(Terms { min_stake, ..terms });
-        let outcome = runtime.block_on(operator.act(Act::Amend { version, terms }));
+        let terms = Box::new(Economics { min_stake, ..terms });
+        let outcome = runtime.block_on(operator.transact(Transaction::Amend { version, terms }));
         assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
     };
     let wait_a_window = || {
@@ -118,7 +118,10 @@ fn a_watcher_that_loses_a_game_from_before_its_start_goes_on_challenging() {
     local.kill("watcher-0");
     local.kill("server-0");
     runtime
-        .block_on(party.act_once(Act::challenge(view(right.parse().unwrap()).receipt.answer)))
+        .block_on(
+            party
+                .transact_once(Transaction::challenge(view(right.parse().unwrap()).receipt.answer)),
+        )
         .unwrap();
     local.restart("watcher-0", &[]);
     local.restart("server-0", &[]);

@@ -2,15 +2,15 @@
 
 use std::path::Path;
 
-use tollgate_cluster::{Layout, Ports};
-use tollgate_protocol::{Act, Course, Done, PartyKey, Root, Scope, Turn};
+use tollgate_devnet::{Layout, Ports};
+use tollgate_protocol::{Bisection, Effect, PartyKey, Root, Scope, Transaction, Turn};
 use tollgate_wire::read_key;
 
 use crate::by_hand::Hand;
 use crate::games::verdict;
 use crate::local::{Local, eventually, get};
 use crate::newcomers::{Service, join};
-use crate::resent::ActOnce;
+use crate::resent::TransactOnce;
 
 const SERVER: &str = "server-0";
 
@@ -56,9 +56,9 @@ fn every_right_answer_of_a_lost_server_becomes_final_though_its_standby_is_kille
 
     // One game is under way when the server is lost, and the others start afterwards.
     let mut under_way = games.next().unwrap();
-    let duty = under_way.wait_for_turn();
+    let pending_move = under_way.wait_for_turn();
     local.wipe(SERVER);
-    under_way.make_move(&duty);
+    under_way.make_move(&pending_move);
     let games = Vec::from_iter(games.chain([under_way]));
     drop(standby);
     let standby = stand_by(dir, &mut ports, SERVER);
@@ -79,25 +79,27 @@ fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up()
     let Hand { party: liar, model, runtime } = Hand::join(&local);
     name(&mut local, SERVER, liar.key());
     let server = key(&Layout::key_path(dir.path(), SERVER));
-    let course = Course::new(model.graph(), liar.client().genesis().settings.arity);
+    let bisection = Bisection::new(model.graph(), liar.client().genesis().settings.arity);
     let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
     let mut game = challenger.challenge(&id);
-    let mut duty = game.wait_for_turn();
+    let mut pending_move = game.wait_for_turn();
     let mut lies = 0;
-    while duty.turn != Turn::Prove {
+    while pending_move.turn != Turn::Prove {
         local.kill(SERVER);
-        game.make_move(&duty);
-        for owed in runtime.block_on(liar.client().duties(server, Scope::Only(vec![duty.answer]))) {
-            let roots = course.cuts(owed.interval).map(|_| Root::from([7; 32])).collect();
-            let lie = Act::Dissect { answer: owed.answer, interval: owed.interval, roots };
-            let outcome = runtime.block_on(liar.act_once(lie));
-            assert!(matches!(outcome, Ok(Some(Done::Lodged) | None)), "{outcome:?}");
+        game.make_move(&pending_move);
+        for owed in runtime
+            .block_on(liar.client().pending_moves(server, Scope::Only(vec![pending_move.answer])))
+        {
+            let roots = bisection.cuts(owed.interval).map(|_| Root::from([7; 32])).collect();
+            let lie = Transaction::Dissect { answer: owed.answer, interval: owed.interval, roots };
+            let outcome = runtime.block_on(liar.transact_once(lie));
+            assert!(matches!(outcome, Ok(Some(Effect::Lodged) | None)), "{outcome:?}");
             lies += 1;
         }
         local.restart(SERVER, &["--standby", &liar.key().to_string()]);
-        duty = game.wait_for_turn();
+        pending_move = game.wait_for_turn();
     }
-    game.make_move(&duty);
+    game.make_move(&pending_move);
     assert!(lies > 1);
     assert_eq!(verdict(&local.settled(&id)), ["final", "server", "step"]);
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tollgate_client::News;
 use tollgate_protocol::{
-    AnswerNo, Event, Identity, LogTime, Page, PartyKey, Settings, Status, Transcript,
+    AnswerNo, Event, GameParams, Identity, LogTime, Page, PartyKey, Status, Transcript,
 };
 
 use crate::Checked;
@@ -28,7 +28,7 @@ pub(crate) enum Read {
 }
 
 pub(crate) struct Worklist {
-    settings: Settings,
+    settings: GameParams,
     select: Select,
     sweep: Sweep,
     triage: Triage,
@@ -46,7 +46,7 @@ pub(crate) struct Worklist {
 impl Worklist {
     /// It holds transcripts of at most six times `room_tokens`, and a page.
     pub fn new(
-        settings: Settings,
+        settings: GameParams,
         watcher: &Identity,
         from: AnswerNo,
         checked: &Checked,
@@ -193,7 +193,7 @@ impl Worklist {
     /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
     /// each lie too late. So, while others wait, it passes over those that have next to no time left.
     fn is_late(&self, transcript: &Transcript, now: LogTime) -> bool {
-        let Settings { response_window_ms, challenge_window_ms, .. } = self.settings;
+        let GameParams { response_window_ms, challenge_window_ms, .. } = self.settings;
         let do_others_wait = self.backlog() > 1;
         let margin_ms =
             if do_others_wait { response_window_ms.min(challenge_window_ms) / 20 } else { 0 };

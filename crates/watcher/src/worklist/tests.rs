@@ -112,7 +112,7 @@ impl Market {
 }
 
 fn worklist(watcher: u8, from: u64, checked: &Checked) -> Worklist {
-    let settings = Settings { challenge_window_ms: WINDOW_S * 1000, ..Settings::default() };
+    let settings = GameParams { challenge_window_ms: WINDOW_S * 1000, ..GameParams::default() };
     let room_tokens =
         ROOM_ANSWERS * crate::shortlist::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
     let watcher = Identity::from_secret([watcher; 32]);

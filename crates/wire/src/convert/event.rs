@@ -1,4 +1,4 @@
-//! The feed and the pulse.
+//! The feed and the heartbeat.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use tollgate_protocol::{Event, Sampling, Task, Topics, Transcript};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
-use crate::{History, Position, Pulse, proto};
+use crate::{Heartbeat, History, Position, proto};
 
 messages! {
     Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, dissections, resting }
@@ -19,16 +19,16 @@ messages! {
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
 }
 
-/// Relocations only ride on a pulse. The two ends of the service put them on and take them off.
-impl Convert<proto::Pulse> for Pulse {
+/// Relocations only ride on a heartbeat. The two ends of the service put them on and take them off.
+impl Convert<proto::Pulse> for Heartbeat {
     fn to_proto(&self) -> proto::Pulse {
         let Self { term, leader, now, lag_ms, history } = *self;
         let history = history.to_proto();
         proto::Pulse { term, leader, now: now.to_proto(), lag_ms, history, relocations: vec![] }
     }
 
-    fn from_proto(pulse: proto::Pulse) -> Converted<Self> {
-        let proto::Pulse { term, leader, now, lag_ms, history, relocations: _ } = pulse;
+    fn from_proto(heartbeat: proto::Pulse) -> Converted<Self> {
+        let proto::Pulse { term, leader, now, lag_ms, history, relocations: _ } = heartbeat;
         Ok(Self { term, leader, now: get(now)?, lag_ms, history: get(history)? })
     }
 }

@@ -1,6 +1,6 @@
 //! Submissions and what becomes of them.
 
-use tollgate_protocol::{Done, Outcome, Refusal, SequenceNo, encode};
+use tollgate_protocol::{Effect, Outcome, Refusal, SequenceNo, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{Nothing, ack, detail, refusal::Kind};
@@ -41,16 +41,16 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
         let mut sequences = vec![];
         let code = |outcome: &Outcome| {
             let kind = match outcome {
-                Ok(Done::Accepted) => return ACCEPTED,
-                Ok(Done::Arrived { ahead, sequence }) => {
+                Ok(Effect::Accepted) => return ACCEPTED,
+                Ok(Effect::Arrived { ahead, sequence }) => {
                     sequences.push(sequence.map_or(NO_SEQUENCE, |sequence| sequence.0));
                     return ARRIVED + 2 * u64::from(*ahead);
                 }
-                Ok(Done::Following { ahead }) => return FOLLOWING + 2 * u64::from(*ahead),
-                Ok(Done::Each(parts)) => detail::Kind::Each(parts.to_proto()),
-                Ok(Done::Partial) => detail::Kind::Partial(Nothing {}),
-                Ok(Done::Lodged) => detail::Kind::Lodged(Nothing {}),
-                Ok(Done::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
+                Ok(Effect::Following { ahead }) => return FOLLOWING + 2 * u64::from(*ahead),
+                Ok(Effect::Each(parts)) => detail::Kind::Each(parts.to_proto()),
+                Ok(Effect::Partial) => detail::Kind::Partial(Nothing {}),
+                Ok(Effect::Lodged) => detail::Kind::Lodged(Nothing {}),
+                Ok(Effect::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
                 Err(refusal) => detail::Kind::Refused(refusal.to_proto()),
             };
             details.push(proto::Detail { kind: Some(kind) });
@@ -68,8 +68,8 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
         for code in codes {
             outcomes.push(match code {
                 DETAILED => detailed(details.next().and_then(|detail| detail.kind))?,
-                ACCEPTED => Ok(Done::Accepted),
-                _ if code % 2 == FOLLOWING % 2 => Ok(Done::Following { ahead: ahead(code) }),
+                ACCEPTED => Ok(Effect::Accepted),
+                _ if code % 2 == FOLLOWING % 2 => Ok(Effect::Following { ahead: ahead(code) }),
                 _ => Ok(arrived(code, sequences.next())?),
             });
         }
@@ -81,9 +81,9 @@ fn ahead(code: u64) -> u32 {
     ((code - ARRIVED) / 2).try_into().unwrap_or(u32::MAX)
 }
 
-fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Done<R>> {
+fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Effect<R>> {
     let sequence = sequence.ok_or(BadMessage("an arrival has no sequence number"))?;
-    Ok(Done::Arrived {
+    Ok(Effect::Arrived {
         ahead: ahead(code),
         sequence: (sequence != NO_SEQUENCE).then_some(SequenceNo(sequence)),
     })
@@ -91,10 +91,10 @@ fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Done<R>> {
 
 fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {
     Ok(match detail.ok_or(UNKNOWN_CASE)? {
-        detail::Kind::Partial(_) => Ok(Done::Partial),
-        detail::Kind::Lodged(_) => Ok(Done::Lodged),
-        detail::Kind::Each(parts) => Ok(Done::Each(get(parts)?)),
-        detail::Kind::Receipt(bytes) => Ok(Done::Claimed(
+        detail::Kind::Partial(_) => Ok(Effect::Partial),
+        detail::Kind::Lodged(_) => Ok(Effect::Lodged),
+        detail::Kind::Each(parts) => Ok(Effect::Each(get(parts)?)),
+        detail::Kind::Receipt(bytes) => Ok(Effect::Claimed(
             borsh::from_slice(&bytes).map_err(|_| BadMessage("a receipt does not decode"))?,
         )),
         detail::Kind::Refused(refusal) => Err(get(refusal)?),

@@ -1,10 +1,10 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Duty, FloorSpeed, Funds,
-    GameView, Lengths, Manifest, Obligation, Offer, Overview, Page, Permit, PurchaseView, Query,
-    Receipt, RecentSales, Record, Reply, Scope, SeatView, Settings, Staffing, Story, StoryRound,
-    Tariff, Terms, Transcript, Turn, Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
+    GameHistory, GameParams, GameView, HistoryRound, Lengths, Manifest, Obligation, Offer,
+    Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record, Reply,
+    Scope, SeatView, Staffing, Tariff, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -16,11 +16,11 @@ messages! {
         now, settings, terms, terms_version, counts, first_open, pruned_before, prunable_before, issued,
         burned, claims_hash
     }
-    Settings => Settings {
+    GameParams => Settings {
         arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms,
         horizon_ms
     }
-    Terms => Terms {
+    Economics => Terms {
         min_stake, bond, collateral_multiple, replay_per_work_s, fee_per_work_ms, burn_percent,
         offer_lifetime_ms, audit_share_ppm, seat_ration, seat_bond_replays, audit_wait_ms
     }
@@ -61,9 +61,9 @@ messages! {
     Lengths => Lengths { prompt, steering, output }
     GameView => GameView { challenger, rounds, interval, verdict, fees, resumptions }
     Verdict => Verdict { winner, by }
-    Story => Story { game, rounds, proof }
-    StoryRound => StoryRound { interval, agreed, disputed }
-    Duty => Duty {
+    GameHistory => Story { game, rounds, proof }
+    HistoryRound => StoryRound { interval, agreed, disputed }
+    PendingMove => Duty {
         answer, interval, round, turn, deadline, sequence, grace_ms, is_lodged, is_following
     }
 
@@ -75,7 +75,7 @@ messages! {
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
     Page<AnswerNo> => AnswerPage { items, next }
-    Page<Duty> => DutyPage { items, next }
+    Page<PendingMove> => DutyPage { items, next }
     Page<GameView> => GamePage { items, next }
 }
 
@@ -94,13 +94,13 @@ impl Convert<proto::Query> for Query {
             Self::Purchase { user, id } => {
                 Kind::Purchase(proto::PurchaseQuery { user: user.to_proto(), id: id.to_proto() })
             }
-            Self::Story { answer, challenger } => Kind::Story(proto::StoryQuery {
+            Self::GameHistory { answer, challenger } => Kind::Story(proto::StoryQuery {
                 answer: answer.0,
                 challenger: challenger.to_proto(),
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
             Self::Overturned(from) => Kind::Overturned(from.0),
-            Self::Duties { party, scope } => Kind::Duties(proto::DutiesQuery {
+            Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
                 party: party.to_proto(),
                 scope: scope.to_proto(),
             }),
@@ -123,12 +123,12 @@ impl Convert<proto::Query> for Query {
                 Self::Purchase { user: get(user)?, id: get(id)? }
             }
             Kind::Story(proto::StoryQuery { answer, challenger }) => {
-                Self::Story { answer: get(answer)?, challenger: get(challenger)? }
+                Self::GameHistory { answer: get(answer)?, challenger: get(challenger)? }
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
-                Self::Duties { party: get(party)?, scope: get(scope)? }
+                Self::PendingMoves { party: get(party)?, scope: get(scope)? }
             }
         })
     }
@@ -147,10 +147,10 @@ impl Convert<proto::Reply> for Reply {
             Self::Offers(page) => Kind::Offers(page.to_proto()),
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
-            Self::Story(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
+            Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
-            Self::Duties(page) => Kind::Duties(page.to_proto()),
+            Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
         };
         proto::Reply { kind: Some(kind) }
     }
@@ -165,10 +165,10 @@ impl Convert<proto::Reply> for Reply {
             Kind::Offers(page) => Self::Offers(get(page)?),
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),
             Kind::Purchase(view) => Self::Purchase(get(view)?),
-            Kind::Story(reply) => Self::Story(get(reply.story)?),
+            Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
-            Kind::Duties(page) => Self::Duties(get(page)?),
+            Kind::Duties(page) => Self::PendingMoves(get(page)?),
         })
     }
 }

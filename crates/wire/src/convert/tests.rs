@@ -6,7 +6,7 @@ use prost::Message;
 use tollgate_protocol::*;
 
 use super::Convert;
-use crate::{Ack, Bulletin, Cursor, Response, proto};
+use crate::{Ack, Cursor, EventBatch, Response, proto};
 
 const KEY: PartyKey = PartyKey([7; 32]);
 const STEPS: Interval =
@@ -37,24 +37,24 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
     };
     let judge = Identity::from_secret([3; 32]);
     survives::<proto::Ack, _>(ack(vec![
-        Ok(Done::Arrived { ahead: u32::MAX, sequence: None }),
-        Ok(Done::Following { ahead: u32::MAX }),
-        Ok(Done::Each(vec![Ok(Done::Following { ahead: 1 }), Err(Refusal::Late)])),
+        Ok(Effect::Arrived { ahead: u32::MAX, sequence: None }),
+        Ok(Effect::Following { ahead: u32::MAX }),
+        Ok(Effect::Each(vec![Ok(Effect::Following { ahead: 1 }), Err(Refusal::Late)])),
         Err(Refusal::Unfunded { fund: Fund::Stake, needed: Credits(2), available: Credits(1) }),
-        Ok(Done::Accepted),
-        Ok(Done::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
+        Ok(Effect::Accepted),
+        Ok(Effect::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
         Err(Refusal::Busy { retry_after_ms: 0 }),
-        Ok(Done::Partial),
-        Ok(Done::Lodged),
+        Ok(Effect::Partial),
+        Ok(Effect::Lodged),
         Err(Refusal::Settled(Status::Overturned(By::Timeout))),
-        Ok(Done::Arrived { ahead: 0, sequence: Some(SequenceNo(1)) }),
+        Ok(Effect::Arrived { ahead: 0, sequence: Some(SequenceNo(1)) }),
     ]));
 }
 
 #[test]
 fn a_picks_outcome_takes_one_byte_and_its_sequence_number() {
     for (sequence, bytes) in [(None, 2), (Some(SequenceNo(100_000_000)), 5)] {
-        let picks = ack(vec![Ok(Done::Arrived { ahead: 49, sequence }); 370]);
+        let picks = ack(vec![Ok(Effect::Arrived { ahead: 49, sequence }); 370]);
         assert!(survives::<proto::Ack, _>(picks) <= bytes * 370 + 14);
     }
 }
@@ -80,17 +80,20 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
             sequence,
         },
     ];
-    let bulletin = Bulletin { cursor: Cursor::at(0), now: LogTime(0), gap: false, events };
-    survives::<proto::Bulletin, _>(bulletin);
+    let event_batch = EventBatch { cursor: Cursor::at(0), now: LogTime(0), gap: false, events };
+    survives::<proto::Bulletin, _>(event_batch);
     survives::<proto::Query, _>(Query::Transcripts(Scope::Only(vec![])));
-    survives::<proto::Query, _>(Query::Duties { party: KEY, scope: Scope::From(AnswerNo(0)) });
+    survives::<proto::Query, _>(Query::PendingMoves {
+        party: KEY,
+        scope: Scope::From(AnswerNo(0)),
+    });
     survives::<proto::Query, _>(Query::Offers { from: 0 });
     survives::<proto::Query, _>(Query::Overturned(AnswerNo(0)));
     survives::<proto::Reply, _>(Reply::Overturned(Page { items: vec![AnswerNo(0)], next: None }));
     survives::<proto::Reply, _>(Reply::Answer(None));
     let turn = Turn::Pick([Root::from([0; 32]); 2].into());
     let deadline = Some(LogTime(0));
-    let duty = Duty {
+    let pending_move = PendingMove {
         grace_ms: 7,
         is_lodged: true,
         is_following: true,
@@ -101,7 +104,10 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
         deadline,
         sequence: Some(sequence),
     };
-    survives::<proto::Reply, _>(Reply::Duties(Page { items: vec![duty], next: Some(0) }));
+    survives::<proto::Reply, _>(Reply::PendingMoves(Page {
+        items: vec![pending_move],
+        next: Some(0),
+    }));
 }
 
 proptest! {
@@ -109,7 +115,7 @@ proptest! {
     fn a_damaged_query_is_an_error_or_another_query(
         damage in vec(any::<(prop::sample::Index, u8)>(), 1..4),
     ) {
-        let query: proto::Query = Query::Duties { party: KEY, scope: Scope::Only(vec![AnswerNo(1)]) }.to_proto();
+        let query: proto::Query = Query::PendingMoves { party: KEY, scope: Scope::Only(vec![AnswerNo(1)]) }.to_proto();
         let mut bytes = query.encode_to_vec();
         for (place, byte) in damage {
             *place.get_mut(&mut bytes) = byte;

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
 use tollgate_listener::grpc::Requests;
-use tollgate_listener::{FairSemaphore, Listener, Owner, Tab, http2};
+use tollgate_listener::{FairSemaphore, Listener, Owner, Usage, http2};
 use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs};
 use tonic::{Request, Response, Status};
 
@@ -75,7 +75,7 @@ impl seller_server::Seller for Edge {
         &self,
         request: Request<SellRequest>,
     ) -> Result<Response<Self::SellStream>, Status> {
-        let tab = Tab::of(request.extensions()).clone();
+        let tab = Usage::of(request.extensions()).clone();
         let SellRequest { order, prompt, placing, logprobs } = request.into_inner();
         let logprobs =
             logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });

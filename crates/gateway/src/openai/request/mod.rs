@@ -6,9 +6,9 @@ mod steering;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use tollgate_catalog::{Conversation, Date, Message};
+use tollgate_constraints::Preferences;
+use tollgate_model_import::{Conversation, Date, Message};
 use tollgate_protocol::{Token, WantedLogprobs};
-use tollgate_steering::Preferences;
 
 use self::fields::Fields;
 use super::error::ApiError;
@@ -135,7 +135,7 @@ impl Request {
     pub fn steering(&self, vocabulary: u32) -> Result<Vec<u32>, ApiError> {
         self.preferences.compile(self.temperature_q16, vocabulary).map_err(|error| {
             let param = match error {
-                tollgate_steering::Error::Setting { name, .. } => name,
+                tollgate_constraints::Error::Setting { name, .. } => name,
                 _ => steering::param_of(self.preferences.constraint.as_ref()),
             };
             ApiError::bad(param, "invalid_value", error)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
-use tollgate_steering::{Constraint, Preferences};
+use tollgate_constraints::{Constraint, Preferences};
 
 use super::fields::Fields;
 use crate::openai::error::ApiError;

@@ -1,7 +1,7 @@
 //! Whom log time waits for.
 
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Answers, Contradiction, Credits, Excerpt, Refusal, SignedBatch,
+    AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, SignedBatch, SignedTokens,
 };
 
 use super::*;
@@ -13,7 +13,7 @@ async fn log_time_waits_for_a_move_whose_signature_has_yet_to_be_checked() {
     leader.cpu.stall(Pool::Signatures);
     let (sent_at, mut acks) = (leader.now(), leader.submit(bench.server.identity(), picks(), 1));
     assert!(timeout(10 * SECOND, acks.next()).await.is_err());
-    assert!(leader.now().since(sent_at) <= 2 * Settings::default().max_tick_ms);
+    assert!(leader.now().since(sent_at) <= 2 * GameParams::default().max_tick_ms);
     leader.cpu.resume();
     assert!(matches!(acks.next().await.unwrap().response, Response::Outcomes(_)));
 }
@@ -49,19 +49,19 @@ async fn passing_ms(
 #[tokio::test(start_paused = true)]
 async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_it_can_afford() {
     let (bench, watcher) = (Bench::new().await, identity(2));
-    let (party, terms) = (bench.client.party(watcher.clone()), Terms::default());
-    bench.booth.fund(party.key()).await;
+    let (party, terms) = (bench.client.party(watcher.clone()), Economics::default());
+    bench.test_market.fund(party.key()).await;
     party.stake(terms.min_stake + terms.bond.times(10)).await.unwrap();
     let mut unfunded = vec![];
     for nonce in 0..200 {
-        let challenge = Act::challenge(bench.sell(nonce).await);
-        if let Err(Refusal::Unfunded { .. }) = party.act(challenge.clone()).await {
+        let challenge = Transaction::challenge(bench.sell(nonce).await);
+        if let Err(Refusal::Unfunded { .. }) = party.transact(challenge.clone()).await {
             unfunded.push(challenge);
         }
     }
-    let sign = |acts| watcher.sign_batch(genesis().cluster, Batch { acts });
+    let sign = |transactions| watcher.sign_batch(genesis().cluster, Batch { transactions });
     let (challenges, moves) = (sign(unfunded.clone()), sign(picks()));
-    let settings = Settings::default();
+    let settings = GameParams::default();
     assert!(
         passing_ms(&bench, &watcher, (&challenges, 200), &moves).await <= 2 * settings.max_tick_ms
     );
@@ -75,12 +75,12 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
 }
 
 #[tokio::test(start_paused = true)]
-async fn ticks_wait_for_no_more_challenges_when_one_act_names_many_answers() {
-    let (bench, settings) = (Bench::new().await, Settings::default());
+async fn ticks_wait_for_no_more_challenges_when_one_transaction_names_many_answers() {
+    let (bench, settings) = (Bench::new().await, GameParams::default());
     let answers = || (0..2 * Answers::MOST as u64).map(AnswerNo);
-    let singly = Batch { acts: answers().map(Act::challenge).collect() };
-    let many = |answers| Act::ChallengeMany { answers, refunds: true };
-    let packed = Batch { acts: Answers::pack(answers()).into_iter().map(many).collect() };
+    let singly = Batch { transactions: answers().map(Transaction::challenge).collect() };
+    let many = |answers| Transaction::ChallengeMany { answers, refunds: true };
+    let packed = Batch { transactions: Answers::pack(answers()).into_iter().map(many).collect() };
     let packed = bench.server.identity().sign_batch(genesis().cluster, packed);
     let paid_ms = settings.service_time(singly.cost()).ms();
     let passed_ms = passing_ms(&bench, bench.server.identity(), (&packed, 1), &packed).await;
@@ -89,8 +89,9 @@ async fn ticks_wait_for_no_more_challenges_when_one_act_names_many_answers() {
 
 #[tokio::test(start_paused = true)]
 async fn ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the_guaranteed_rate() {
-    let (bench, settings) = (Bench::new().await, Settings::default());
-    let sign = |signer: &Identity| signer.sign_batch(genesis().cluster, Batch { acts: picks() });
+    let (bench, settings) = (Bench::new().await, GameParams::default());
+    let sign =
+        |signer: &Identity| signer.sign_batch(genesis().cluster, Batch { transactions: picks() });
     let (bonded, stranger) = (sign(bench.server.identity()), sign(&identity(99)));
     let forged = SignedBatch { signer: bonded.signer, ..stranger.clone() };
     assert!(passing_ms(&bench, &identity(99), (&stranger, 1), &stranger).await > 900);
@@ -107,7 +108,7 @@ async fn ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the
 
 #[tokio::test(start_paused = true)]
 async fn a_partys_connections_have_one_guarantee_between_them_and_log_time_keeps_to_it() {
-    let (bench, settings) = (Bench::new().await, Settings::default());
+    let (bench, settings) = (Bench::new().await, GameParams::default());
     let [leader, ..] = bench.roles();
     let flood = (0..30).map(|_| leader.submit(bench.server.identity(), picks(), 100_000));
     tokio::spawn(stream::select_all(flood).count());
@@ -115,7 +116,8 @@ async fn a_partys_connections_have_one_guarantee_between_them_and_log_time_keeps
     leader.cpu.stall(Pool::Signatures);
     sleep(2 * SECOND).await;
     assert!(leader.reading("queue_depth") >= 30);
-    let (stopped_at, paid) = (leader.now(), settings.service_time(Batch { acts: picks() }.cost()));
+    let (stopped_at, paid) =
+        (leader.now(), settings.service_time(Batch { transactions: picks() }.cost()));
     for _ in 0..10 {
         leader.cpu.run_stalled(1);
         sleep(2 * SECOND).await;
@@ -141,7 +143,7 @@ async fn log_time_waits_for_the_moves_of_a_party_that_reaches_only_followers() {
     );
 }
 
-fn one_pick() -> Vec<Act> {
+fn one_pick() -> Vec<Transaction> {
     picks()[..1].to_vec()
 }
 
@@ -164,7 +166,7 @@ async fn passing_ms_at_a_slow_follower(period: Duration) -> u64 {
 #[tokio::test(start_paused = true)]
 async fn log_time_keeps_to_the_guaranteed_rate_at_one_follower_that_is_overloaded() {
     let passed_ms = passing_ms_at_a_slow_follower(SECOND / 5).await;
-    assert!(passed_ms.abs_diff(100 * Settings::default().max_tick_ms) < 500, "{passed_ms} ms");
+    assert!(passed_ms.abs_diff(100 * GameParams::default().max_tick_ms) < 500, "{passed_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]
@@ -206,11 +208,14 @@ async fn a_shipped_party_behind_so_slow_a_follower_merges_its_moves_and_keeps_up
     let take_ms = async |number: u32| {
         sleep(number * SECOND * 2 / 5).await;
         let sent_at = leader.now();
-        _ = server.act(one_pick().remove(0)).await;
+        _ = server.transact(one_pick().remove(0)).await;
         leader.now().since(sent_at)
     };
     let longest_ms = futures::future::join_all((0..200).map(take_ms)).await.into_iter().max();
-    assert!(longest_ms.unwrap() < Settings::default().response_window_ms / 2, "{longest_ms:?} ms");
+    assert!(
+        longest_ms.unwrap() < GameParams::default().response_window_ms / 2,
+        "{longest_ms:?} ms"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -220,7 +225,7 @@ async fn behind_one_that_is_stuck_it_moves_as_soon_as_any_other_way_opens_as_aft
         let roles @ [_, follower, ..] = bench.roles();
         let (server, reached) = server_behind(&bench, follower);
         follower.cpu.stall(Pool::Signatures);
-        let mut moving = Box::pin(server.act(one_pick().remove(0)));
+        let mut moving = Box::pin(server.transact(one_pick().remove(0)));
         assert!(timeout(60 * SECOND, &mut moving).await.is_err());
         let Node { id, replica, .. } = roles[opening];
         reached.send_modify(|it| _ = it.insert(*id, replica.clone()));
@@ -310,13 +315,13 @@ async fn a_party_that_reads_no_acknowledgements_does_not_hold_the_clock() {
 async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
     let (bench, buyer) = (Bench::new().await, identity(99));
     let [leader, ..] = bench.roles();
-    let issue = Act::Issue { to: buyer.key(), total: Credits(1000) };
+    let issue = Transaction::Issue { to: buyer.key(), total: Credits(1000) };
     leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
-    let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
+    let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
-    let contradiction = Contradiction::find(AnswerNo(0), &excerpt, &[2]).unwrap();
-    let acts = vec![Act::Contradict(Box::new(contradiction))];
-    let batch = buyer.sign_batch(genesis().cluster, Batch { acts });
+    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let transactions = vec![Transaction::Contradict(Box::new(contradiction))];
+    let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     let passed_ms = passing_ms(&bench, &buyer, (&batch, 0), &batch).await;
     assert!(passed_ms < 500, "log time ran while a buyer's contradiction waited");
 }
@@ -324,27 +329,28 @@ async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
 /// A buyer with an account, and a batch of its own with `count` contradictions that will be refused.
 async fn buyer_with_junk(bench: &Bench, count: usize) -> (Identity, SignedBatch) {
     let ([leader, ..], buyer) = (bench.roles(), identity(99));
-    let issue = Act::Issue { to: buyer.key(), total: Credits(1000) };
+    let issue = Transaction::Issue { to: buyer.key(), total: Credits(1000) };
     leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
-    let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
+    let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
-    let contradiction = Contradiction::find(AnswerNo(0), &excerpt, &[2]).unwrap();
-    let acts = vec![Act::Contradict(Box::new(contradiction)); count];
-    let batch = buyer.sign_batch(genesis().cluster, Batch { acts });
+    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let transactions = vec![Transaction::Contradict(Box::new(contradiction)); count];
+    let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     (buyer, batch)
 }
 
 #[tokio::test(start_paused = true)]
 async fn it_waits_for_a_buyer_at_a_tenth_of_a_partys_rate_and_for_nothing_else_that_it_sends() {
-    let (bench, settings) = (Bench::new().await, Settings::default());
+    let (bench, settings) = (Bench::new().await, GameParams::default());
     let (buyer, junk) = buyer_with_junk(&bench, 1).await;
     let passed_ms = passing_ms(&bench, &buyer, (&junk, 1), &junk).await;
     let paid_ms = 10 * settings.service_time(junk.body.cost()).ms();
     assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 
     sleep(SECOND).await;
-    let acts = [junk.body.acts.clone(), vec![Act::challenge(AnswerNo(0))]].concat();
-    let mixed = buyer.sign_batch(genesis().cluster, Batch { acts });
+    let transactions =
+        [junk.body.transactions.clone(), vec![Transaction::challenge(AnswerNo(0))]].concat();
+    let mixed = buyer.sign_batch(genesis().cluster, Batch { transactions });
     assert!(passing_ms(&bench, &buyer, (&mixed, 0), &mixed).await > 900);
     assert!(passing_ms(&bench, &identity(98), (&junk, 0), &junk).await > 900);
 }
@@ -353,7 +359,7 @@ async fn it_waits_for_a_buyer_at_a_tenth_of_a_partys_rate_and_for_nothing_else_t
 async fn a_buyer_that_floods_the_leader_with_refused_contradictions_does_not_slow_the_clock() {
     let bench = Bench::new().await;
     let ([leader, ..], (buyer, junk)) = (bench.roles(), buyer_with_junk(&bench, 50).await);
-    let flood = (0..30).map(|_| leader.submit(&buyer, junk.body.acts.clone(), 100_000));
+    let flood = (0..30).map(|_| leader.submit(&buyer, junk.body.transactions.clone(), 100_000));
     tokio::spawn(stream::select_all(flood).count());
     sleep(2 * SECOND).await;
     let before = leader.now();
@@ -383,7 +389,7 @@ async fn strangers_a_buyer_and_a_party_that_flood_every_follower_do_not_slow_the
         for key in 100..150 {
             tokio::spawn(follower.submit(&identity(key), one_pick(), 10_000).count());
         }
-        tokio::spawn(follower.submit(&buyer, junk.body.acts.clone(), 10_000).count());
+        tokio::spawn(follower.submit(&buyer, junk.body.transactions.clone(), 10_000).count());
         tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 10_000).count());
     }
     let passed_ms = passing_ms_at_busy_followers(&bench).await;
@@ -403,7 +409,8 @@ async fn a_buyer_that_keeps_hanging_up_does_not_make_log_time_wait_for_a_stuck_f
     let stuck_at = leader.now();
     for _ in 0..40 {
         let _ =
-            timeout(SECOND / 2, follower.submit(&buyer, junk.body.acts.clone(), 1).next()).await;
+            timeout(SECOND / 2, follower.submit(&buyer, junk.body.transactions.clone(), 1).next())
+                .await;
     }
     let passed_ms = leader.now().since(stuck_at);
     assert!(passed_ms > 19_000, "log time waited for a follower that is stuck: {passed_ms} ms");

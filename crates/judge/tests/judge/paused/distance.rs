@@ -32,7 +32,7 @@ async fn log_time_waits_for_a_move_though_several_ticks_are_in_flight() {
     let (sent_at, mut acks) = (leader.now(), leader.submit(bench.server.identity(), picks(), 1));
     assert!(timeout(5 * SECOND, acks.next()).await.is_err());
     // Those in flight count time from before the move was sent.
-    let most_ms = ROUND_TRIP.as_millis() as u64 + 2 * Settings::default().max_tick_ms;
+    let most_ms = ROUND_TRIP.as_millis() as u64 + 2 * GameParams::default().max_tick_ms;
     assert!(leader.now().since(sent_at) <= most_ms);
 }
 
@@ -51,13 +51,13 @@ async fn ticks_go_singly_while_the_rules_are_slow() {
         gains_ms.push(leader.now().since(before));
     }
     // Two batches get through in each turn, and each pays for a tick.
-    let most_ms = 2 * Settings::default().max_tick_ms;
+    let most_ms = 2 * GameParams::default().max_tick_ms;
     assert!(gains_ms[1..].iter().all(|&gain_ms| gain_ms <= most_ms), "{gains_ms:?}");
 }
 
 /// Ticks are then too rare to renew the lease, which is left to heartbeats.
 async fn assert_leader_stays_with_long_ticks(round_trip: Duration) {
-    let settings = Settings { max_tick_ms: 1000, ..Settings::default() };
+    let settings = GameParams { max_tick_ms: 1000, ..GameParams::default() };
     let bench = Bench::with(Genesis { settings, ..genesis() }).await;
     let term = bench.term();
     bench.spread(round_trip);

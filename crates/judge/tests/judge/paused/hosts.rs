@@ -132,10 +132,11 @@ impl Hosts {
 
     /// Whether any of `group` acknowledges a balance of `total` within a while.
     pub async fn issue(&self, group: &[usize], total: u64) -> bool {
-        let acts = vec![Act::Issue { to: identity(9).key(), total: Credits(total) }];
+        let transactions =
+            vec![Transaction::Issue { to: identity(9).key(), total: Credits(total) }];
         let trying = async {
             for &process in group.iter().cycle() {
-                let mut acks = self[process].submit(&identity(0), acts.clone(), 1);
+                let mut acks = self[process].submit(&identity(0), transactions.clone(), 1);
                 let ack = timeout(SECOND, acks.next()).await.ok().flatten();
                 if ack.is_some_and(|ack| matches!(ack.response, Response::Outcomes(_))) {
                     return;

@@ -134,8 +134,8 @@ async fn followers_whose_batches_cannot_reach_the_leader_name_none_and_stop_nobo
     bench.lose(move |it| ids.contains(&it.from) && it.to == leader && it.bytes > MTU);
     sleep(SECOND).await;
     for node in narrow {
-        let pulses: Vec<_> = node.replica.pulses(Pace::Quick).take(100).collect().await;
-        assert!(pulses.iter().all(|pulse| pulse.leader.is_none()), "{pulses:?}");
+        let heartbeats: Vec<_> = node.replica.heartbeats(Pace::Quick).take(100).collect().await;
+        assert!(heartbeats.iter().all(|heartbeat| heartbeat.leader.is_none()), "{heartbeats:?}");
     }
     assert!(bench.latest().since(began_at) > 19_000);
     assert_eq!(bench.term(), term);

@@ -10,8 +10,8 @@ use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
 use super::hosts::{A_WHILE, Hosts, Start};
 use super::*;
 
-fn issue(to: u32, total: u64) -> Act {
-    Act::Issue { to: identity(to).key(), total: Credits(total) }
+fn issue(to: u32, total: u64) -> Transaction {
+    Transaction::Issue { to: identity(to).key(), total: Credits(total) }
 }
 
 impl Hosts {
@@ -134,7 +134,7 @@ async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is
         let client = hosts.client(&Switch::default(), &[a, b]);
         let restarted = client.keep_to_epoch();
         let mut feed = client.feed(Topics::default());
-        client.party(identity(0)).act(issue(8, 1)).await.unwrap();
+        client.party(identity(0)).transact(issue(8, 1)).await.unwrap();
         feed.next().await;
         let c = hosts.restart(c).await;
         hosts.connect(&[a, b, c]);
@@ -149,7 +149,7 @@ async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is
         assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [epoch; 5]);
         assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), accepts_loss);
         let party = client.party(identity(0));
-        assert_eq!(timeout(A_WHILE, party.act(issue(8, 2))).await.is_err(), accepts_loss);
+        assert_eq!(timeout(A_WHILE, party.transact(issue(8, 2))).await.is_err(), accepts_loss);
     }
 }
 
@@ -305,7 +305,7 @@ async fn two_replicas_that_are_vouched_for_together_restart_no_party() {
     let names = Switch::default();
     let client = hosts.client(&names, &[a, b, c]);
     let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
-    party.act(issue(8, 1)).await.unwrap();
+    party.transact(issue(8, 1)).await.unwrap();
     let all = [a, hosts.restart(b).await, hosts.restart(c).await];
     hosts.connect(&all);
     hosts.name(&names, &all);
@@ -313,7 +313,7 @@ async fn two_replicas_that_are_vouched_for_together_restart_no_party() {
         sleep(A_WHILE).await;
         hosts.vouch(process, false).await.unwrap();
     }
-    timeout(A_WHILE, party.act(issue(8, 2))).await.unwrap().unwrap();
+    timeout(A_WHILE, party.transact(issue(8, 2))).await.unwrap().unwrap();
     assert!(restarted.now_or_never().is_none());
 }
 
@@ -325,11 +325,11 @@ async fn a_party_whose_acknowledged_entry_is_undone_starts_again_though_no_repli
         let names = Switch::default();
         let client = hosts.client(&names, &all[..3]);
         let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
-        party.act(issue(8, 1)).await.unwrap();
+        party.transact(issue(8, 1)).await.unwrap();
         sleep(MOMENT).await;
         let images = all.map(|it| Start { log: hosts[it].log.after_power_cut(), ..<_>::default() });
         all[3..].iter_mut().for_each(|&mut it| drop(hosts.kill(it)));
-        party.act(issue(9, 5000)).await.unwrap();
+        party.transact(issue(9, 5000)).await.unwrap();
         all[..3].iter().for_each(|&it| drop(hosts.kill(it)));
         hosts.name(&names, &[]);
 
@@ -364,7 +364,7 @@ async fn a_party_starts_again_if_its_feeds_cursor_is_of_another_log_with_the_sam
         let names = Switch::default();
         let client = hosts.client(&names, &all);
         let (restarted, mut feed) = (client.keep_to_epoch(), client.feed(Topics::default()));
-        client.party(identity(0)).act(issue(9, 5000)).await.unwrap();
+        client.party(identity(0)).transact(issue(9, 5000)).await.unwrap();
         let later = client.overview().await.now.after(1000);
         while !matches!(feed.next().await, News::Events { now, .. } if now >= later) {}
 
@@ -401,7 +401,7 @@ async fn a_place_in_another_log_is_known_for_that_though_the_replicas_have_forgo
         let names = Switch::default();
         let client = hosts.client(&names, &all);
         let (restarted, mut feed) = (client.keep_to_epoch(), client.feed(Topics::default()));
-        client.party(identity(0)).act(issue(9, 5000)).await.unwrap();
+        client.party(identity(0)).transact(issue(9, 5000)).await.unwrap();
         let later = client.overview().await.now.after(5000);
         while !matches!(feed.next().await, News::Events { now, .. } if now >= later) {}
         let place = client.place().unwrap();
@@ -423,7 +423,7 @@ async fn a_place_in_another_log_is_known_for_that_though_the_replicas_have_forgo
             hosts.peers(all[0]).hash_state(leader).await.unwrap();
         }
         assert_eq!(is_denied(&hosts, &all).await, goes_back);
-        // Two elections, so that no pulse says where the party's term ended.
+        // Two elections, so that no heartbeat says where the party's term ended.
         for _ in 0..2 {
             for process in &mut all {
                 *process = hosts.restart(*process).await;
@@ -735,7 +735,7 @@ async fn a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_a
         let client = hosts.client(&names, &all);
         let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
         sleep(A_WHILE).await;
-        party.act(issue(9, 5000)).await.unwrap();
+        party.transact(issue(9, 5000)).await.unwrap();
 
         for (id, image) in images.into_iter().enumerate() {
             let disk = hosts.kill(all[id]);
@@ -794,7 +794,7 @@ async fn kills_wipes_and_power_cuts_need_no_operator_and_make_no_party_start_aga
         };
         for total in 101..104 {
             let (first, party) = (below(5) as usize, party.clone());
-            let issuing = tokio::spawn(async move { party.act(issue(9, total)).await });
+            let issuing = tokio::spawn(async move { party.transact(issue(9, total)).await });
             for _ in 0..8 {
                 let (one, wiped) = (below(5) as usize, (first + below(2) as usize) % 5);
                 match below(3) {

@@ -14,13 +14,14 @@ use tollgate_client::{Client, Party};
 use tollgate_judge::host::Pool;
 use tollgate_judge::{Boot, Config, Host, Replica, Role};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, Genesis, Identity, LogTime, Settings, Terms, encode,
+    AnswerNo, Batch, Economics, GameParams, Genesis, Identity, LogTime, Transaction, encode,
 };
 use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
 
-use crate::booth::{Booth, OUTPUT, PROMPT, identity};
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
+use crate::test_market::{OUTPUT, PROMPT, TestMarket, identity};
 
+mod admission;
 mod boasting;
 mod clock;
 mod comparison;
@@ -31,7 +32,6 @@ mod epochs;
 mod failover;
 mod handover;
 mod hosts;
-mod intake;
 mod links;
 mod losses;
 mod partitions;
@@ -68,7 +68,7 @@ struct Bench {
     switch: Switch,
     delays: Delays,
     client: Client,
-    booth: Booth,
+    test_market: TestMarket,
     server: Party,
 }
 
@@ -82,8 +82,8 @@ fn genesis() -> Genesis {
         cluster,
         operator: key,
         replicas: std::array::from_fn(|id| replica_identity(id as ReplicaId).key()),
-        settings: Settings::default(),
-        terms: Terms::default(),
+        settings: GameParams::default(),
+        terms: Economics::default(),
     }
 }
 
@@ -175,10 +175,10 @@ impl Bench {
             );
         }
         let client = Client::new(genesis, Dialer(switch.clone()), 0);
-        let booth = Booth::open(&client, &identity(0)).await;
-        let server = booth.party(&client, 1).await;
+        let test_market = TestMarket::open(&client, &identity(0)).await;
+        let server = test_market.party(&client, 1).await;
         client.clock().wait_for(|&now| now > LogTime(0)).await.unwrap();
-        Self { nodes, switch, delays, client, booth, server }
+        Self { nodes, switch, delays, client, test_market, server }
     }
 
     /// The leader, and then the others.
@@ -202,19 +202,25 @@ impl Bench {
     }
 
     async fn sell(&self, nonce: u64) -> AnswerNo {
-        let claim = self.booth.claim(self.server.key(), nonce);
+        let claim = self.test_market.claim(self.server.key(), nonce);
         self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
     }
 
-    fn claim(&self, nonce: u64) -> Vec<Act> {
-        self.booth.claim(self.server.key(), nonce).pieces(&PROMPT, &OUTPUT)
+    fn claim(&self, nonce: u64) -> Vec<Transaction> {
+        self.test_market.claim(self.server.key(), nonce).pieces(&PROMPT, &OUTPUT)
     }
 }
 
 impl Node {
     /// Sends `copies` of a batch on a session of their own.
-    fn submit(&self, signer: &Identity, acts: Vec<Act>, copies: usize) -> BoxStream<'static, Ack> {
-        let batch = Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { acts })));
+    fn submit(
+        &self,
+        signer: &Identity,
+        transactions: Vec<Transaction>,
+        copies: usize,
+    ) -> BoxStream<'static, Ack> {
+        let batch =
+            Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { transactions })));
         let submissions =
             (0..copies as u64).map(move |id| Submission { id, term: None, batch: batch.clone() });
         self.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
@@ -229,6 +235,6 @@ impl Node {
     }
 }
 
-fn picks() -> Vec<Act> {
-    vec![Act::Pick { answer: AnswerNo(0), round: 0, segment: 0 }; 370]
+fn picks() -> Vec<Transaction> {
+    vec![Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 }; 370]
 }

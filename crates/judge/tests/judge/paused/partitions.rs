@@ -54,6 +54,6 @@ async fn a_follower_that_is_cut_off_together_with_its_leader_says_that_it_lags()
     sleep(4 * SECOND).await;
 
     let tolerated_ms = genesis().settings.tolerated_lag_ms();
-    let pulses: Vec<_> = follower.replica.pulses(Pace::Quick).take(100).collect().await;
-    assert!(pulses.iter().all(|pulse| pulse.lag_ms > tolerated_ms), "{pulses:?}");
+    let heartbeats: Vec<_> = follower.replica.heartbeats(Pace::Quick).take(100).collect().await;
+    assert!(heartbeats.iter().all(|heartbeat| heartbeat.lag_ms > tolerated_ms), "{heartbeats:?}");
 }

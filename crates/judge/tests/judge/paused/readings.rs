@@ -20,10 +20,10 @@ async fn a_tick_is_timed_too() {
     let bench = Bench::new().await;
     let [.., follower] = bench.roles();
     sleep(SECOND).await;
-    let acts = follower.reading("acts");
+    let transactions = follower.reading("acts");
     *follower.cpu.step.lock() = SLOW;
     sleep(SECOND).await;
-    assert_eq!(follower.reading("acts"), acts);
+    assert_eq!(follower.reading("acts"), transactions);
     assert!(follower.reading("checks_slow") > 0);
 }
 
@@ -32,7 +32,7 @@ async fn a_check_before_the_log_is_timed_and_metered() {
     let bench = Bench::new().await;
     let [_, follower, ..] = bench.roles();
     // It is refused before the log, and the rules' clock is kept out of it.
-    let forged = bench.booth.claim(bench.server.key(), 1).pieces(&OUTPUT, &PROMPT);
+    let forged = bench.test_market.claim(bench.server.key(), 1).pieces(&OUTPUT, &PROMPT);
     follower.cpu.stall(Pool::Rules);
     *follower.cpu.step.lock() = SLOW;
     let metered_us = follower.reading("metered_check_us");

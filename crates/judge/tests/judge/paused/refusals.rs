@@ -1,17 +1,18 @@
-//! How much of the log goes to acts that the rules refuse, or that cost their sender nothing.
+//! How much of the log goes to transactions that the rules refuse, or that cost their sender
+//! nothing.
 
-use tollgate_protocol::{Answers, Chunk, Done, NodeIndex, Piece, Speed, StepIndex, Stream};
+use tollgate_protocol::{Answers, Chunk, ClaimPart, Effect, NodeIndex, Speed, StepIndex, Stream};
 use tollgate_wire::MIN_CREDIT;
 
 use super::*;
-use crate::booth::FORTUNE;
+use crate::test_market::FORTUNE;
 
 const MIB: u64 = 1 << 20;
 
 /// A full batch of proofs about an answer that does not exist.
-fn refused() -> Vec<Act> {
+fn refused() -> Vec<Transaction> {
     let (answer, proof) = (AnswerNo(1 << 40), vec![0; 4070].into());
-    vec![Act::Prove { answer, node: NodeIndex(0), step: StepIndex(0), proof }; 8]
+    vec![Transaction::Prove { answer, node: NodeIndex(0), step: StepIndex(0), proof }; 8]
 }
 
 /// How much the log grows in the time that `flood` is given.
@@ -25,12 +26,12 @@ async fn growth(node: &Node, time: Duration, flood: impl Future) -> u64 {
 async fn keys_with_no_account_get_one_small_share_of_the_log_and_keep_no_buyer_waiting() {
     let bench = Bench::new().await;
     let (buyer, follower) = (identity(7), bench.roles()[1]);
-    bench.booth.fund(buyer.key()).await;
+    bench.test_market.fund(buyer.key()).await;
     let sessions = (100..150).map(|key| follower.submit(&identity(key), refused(), 10));
     let flood = stream::select_all(sessions).count();
     let staking = async {
         sleep(5 * SECOND).await;
-        let mut acks = follower.submit(&buyer, vec![Act::Stake { total: FORTUNE }], 1);
+        let mut acks = follower.submit(&buyer, vec![Transaction::Stake { total: FORTUNE }], 1);
         timeout(MOMENT, acks.next()).await.expect("it does not wait behind them").unwrap()
     };
     let (bytes, ack) = tokio::join!(growth(follower, 10 * SECOND, flood), staking);
@@ -39,7 +40,8 @@ async fn keys_with_no_account_get_one_small_share_of_the_log_and_keep_no_buyer_w
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bonded_partys_refused_acts_get_its_guaranteed_rate_and_leave_the_clock_its_pace() {
+async fn a_bonded_partys_refused_transactions_get_its_guaranteed_rate_and_leave_the_clock_its_pace()
+{
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
     let before = leader.now();
@@ -53,7 +55,7 @@ async fn a_bonded_partys_refused_acts_get_its_guaranteed_rate_and_leave_the_cloc
 async fn hanging_up_before_the_refusal_saves_nothing() {
     let bench = Bench::new().await;
     let (buyer, leader) = (identity(7), bench.roles()[0]);
-    bench.booth.fund(buyer.key()).await;
+    bench.test_market.fund(buyer.key()).await;
     bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = MOMENT / 30);
     let flood = async {
         for _ in 0..1000 {
@@ -65,7 +67,7 @@ async fn hanging_up_before_the_refusal_saves_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn accepted_acts_are_held_to_no_quota() {
+async fn accepted_transactions_are_held_to_no_quota() {
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
     let acks = submit_each(leader, bench.server.identity(), new_claims(&bench).await);
@@ -73,21 +75,29 @@ async fn accepted_acts_are_held_to_no_quota() {
 }
 
 /// 300 batches, which together count for twice what a party may owe.
-async fn new_claims(bench: &Bench) -> Vec<Vec<Act>> {
-    bench.server.act(Act::Declare { version: 1, speed: Speed::new(1 << 20) }).await.unwrap();
+async fn new_claims(bench: &Bench) -> Vec<Vec<Transaction>> {
+    bench
+        .server
+        .transact(Transaction::Declare { version: 1, speed: Speed::new(1 << 20) })
+        .await
+        .unwrap();
     let batch = |at: u64| (0..30).flat_map(|nonce| bench.claim(30 * at + nonce)).collect();
     (0..300).map(batch).collect()
 }
 
 fn has_receipts(ack: &Ack) -> impl Future<Output = bool> + use<> {
-    let is_receipt = |outcome: &_| matches!(outcome, Ok(Done::Claimed(_)));
+    let is_receipt = |outcome: &_| matches!(outcome, Ok(Effect::Claimed(_)));
     ready(matches!(&ack.response, Response::Outcomes(it) if it.iter().all(is_receipt)))
 }
 
 /// Sends the `batches` on one session.
-fn submit_each(node: &Node, signer: &Identity, batches: Vec<Vec<Act>>) -> BoxStream<'static, Ack> {
-    let submission = |(id, acts)| {
-        let batch = encode(&signer.sign_batch(genesis().cluster, Batch { acts })).into();
+fn submit_each(
+    node: &Node,
+    signer: &Identity,
+    batches: Vec<Vec<Transaction>>,
+) -> BoxStream<'static, Ack> {
+    let submission = |(id, transactions)| {
+        let batch = encode(&signer.sign_batch(genesis().cluster, Batch { transactions })).into();
         Submission { id, term: None, batch }
     };
     let submissions = Vec::from_iter((0..).zip(batches).map(submission));
@@ -110,9 +120,12 @@ async fn claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota() {
 async fn a_piece_of_a_claim_that_is_never_finished_gets_a_bounded_share_of_the_log() {
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
-    let claim = bench.booth.claim(bench.server.key(), 0);
-    let piece = Act::Claim(Box::new(Piece { claim, chunks: Chunk::cut(Stream::Prompt, &PROMPT) }));
-    assert_eq!(bench.server.act(piece.clone()).await, Ok(Done::Partial));
+    let claim = bench.test_market.claim(bench.server.key(), 0);
+    let piece = Transaction::Claim(Box::new(ClaimPart {
+        claim,
+        chunks: Chunk::cut(Stream::Prompt, &PROMPT),
+    }));
+    assert_eq!(bench.server.transact(piece.clone()).await, Ok(Effect::Partial));
     let acks = leader.submit(bench.server.identity(), vec![piece; 30], 300);
     assert!(acks.take_until(sleep(5 * SECOND)).count().await < 200);
 }
@@ -121,15 +134,15 @@ async fn a_piece_of_a_claim_that_is_never_finished_gets_a_bounded_share_of_the_l
 async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no_other_signer() {
     let bench = Bench::new().await;
     let ([leader, ..], server) = (bench.roles(), bench.server.identity());
-    let declare = |version| Act::Declare { version, speed: Speed::new(1 << 20) };
+    let declare = |version| Transaction::Declare { version, speed: Speed::new(1 << 20) };
     let batches = (0..600).map(|at| (1..=500).map(|it| declare(500 * at + it)).collect()).collect();
     let acks = submit_each(leader, server, batches).take_until(sleep(5 * SECOND));
     let answered = acks.count().await;
     assert!((200..300).contains(&answered), "{answered}");
 
     let other = identity(7);
-    bench.booth.fund(other.key()).await;
-    let batch = Batch { acts: vec![declare(1)] };
+    bench.test_market.fund(other.key()).await;
+    let batch = Batch { transactions: vec![declare(1)] };
     let batch = encode(&other.sign_batch(genesis().cluster, batch)).into();
     let submissions = stream::iter([Submission { id: 0, term: None, batch }]).boxed();
     let mut acks = leader.replica.as_party(server.key()).submit(submissions);
@@ -140,18 +153,18 @@ async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no
 async fn challenges_that_are_refused_one_by_one_count_as_refused() {
     let bench = Bench::new().await;
     let (buyer, leader) = (identity(7), bench.roles()[0]);
-    bench.booth.fund(buyer.key()).await;
+    bench.test_market.fund(buyer.key()).await;
     let answers = Answers::pack((0..2 * Answers::MOST as u64).map(|it| AnswerNo((1 << 40) + it)));
-    let many = |answers| Act::ChallengeMany { answers, refunds: false };
-    let acts = Vec::from_iter(answers.into_iter().map(many));
-    let room: usize = acts.iter().map(Batch::room_of).sum();
-    let acks = leader.submit(&buyer, acts, 1500).take_until(sleep(10 * SECOND));
+    let many = |answers| Transaction::ChallengeMany { answers, refunds: false };
+    let transactions = Vec::from_iter(answers.into_iter().map(many));
+    let room: usize = transactions.iter().map(Batch::room_of).sum();
+    let acks = leader.submit(&buyer, transactions, 1500).take_until(sleep(10 * SECOND));
     let bytes = (acks.count().await * room) as u64;
     assert!((7 * MIB..10 * MIB).contains(&bytes), "{bytes}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn acts_that_change_nothing_get_a_bounded_share_of_the_log() {
+async fn transactions_that_change_nothing_get_a_bounded_share_of_the_log() {
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
     let claims = vec![bench.claim(0).remove(0); 30];
@@ -164,7 +177,7 @@ async fn acts_that_change_nothing_get_a_bounded_share_of_the_log() {
 async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
     let bench = Bench::new().await;
     let server = bench.server.identity();
-    let flood = server.sign_batch(genesis().cluster, Batch { acts: refused() });
+    let flood = server.sign_batch(genesis().cluster, Batch { transactions: refused() });
     let (cost, batch) = (flood.body.cost(), Bytes::from(encode(&flood)));
     for node in &bench.roles()[..2] {
         let (sender, submissions) = futures::channel::mpsc::unbounded();
@@ -190,7 +203,7 @@ async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
 #[tokio::test(start_paused = true)]
 async fn a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself() {
     let bench = Bench::new().await;
-    let flooder = bench.booth.party(&bench.client, 2).await;
+    let flooder = bench.test_market.party(&bench.client, 2).await;
     for (nonce, node) in (0..).zip(&bench.roles()[..2]) {
         let before = node.now();
         let sessions = (0..8).map(|_| node.submit(flooder.identity(), refused(), 500));
@@ -210,10 +223,17 @@ async fn a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself()
 async fn pieces_of_ever_new_claims_that_are_never_finished_get_a_bounded_share_of_the_log() {
     let bench = Bench::new().await;
     let ([leader, ..], server) = (bench.roles(), bench.server.identity());
-    bench.server.act(Act::Declare { version: 1, speed: Speed::new(1 << 20) }).await.unwrap();
+    bench
+        .server
+        .transact(Transaction::Declare { version: 1, speed: Speed::new(1 << 20) })
+        .await
+        .unwrap();
     let piece = |nonce| {
-        let claim = bench.booth.claim(server.key(), nonce);
-        Act::Claim(Box::new(Piece { claim, chunks: Chunk::cut(Stream::Prompt, &PROMPT) }))
+        let claim = bench.test_market.claim(server.key(), nonce);
+        Transaction::Claim(Box::new(ClaimPart {
+            claim,
+            chunks: Chunk::cut(Stream::Prompt, &PROMPT),
+        }))
     };
     let batches = (0..1000).map(|at| (30 * at..30 * at + 30).map(piece).collect()).collect();
     let acks = submit_each(leader, server, batches).take_until(sleep(5 * SECOND));

@@ -43,7 +43,7 @@ async fn first_batch(mut records: BoxStream<'static, Record>) -> (LoggedBatch, V
     loop {
         let commands = records.next().await.unwrap().commands;
         let first = borsh::BorshDeserialize::deserialize(&mut &commands[..]);
-        if let Ok((0u8, Entry::Acts { batch, skipped })) = first {
+        if let Ok((0u8, Entry::Transactions { batch, skipped })) = first {
             return (batch, skipped);
         }
     }
@@ -105,30 +105,30 @@ async fn an_entry_that_is_not_committed_is_neither_sent_nor_signed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_is_logged_whole_with_the_places_of_the_acts_that_were_screened_out() {
+async fn a_batch_is_logged_whole_with_the_places_of_the_transactions_that_were_screened_out() {
     let bench = Bench::new().await;
     let [leader, follower, ..] = bench.roles();
     let records = follower.records(leader.replica.status().applied);
-    let anothers = bench.booth.claim(identity(9).key(), 0).pieces(&PROMPT, &OUTPUT).remove(0);
-    let acts = vec![
+    let anothers = bench.test_market.claim(identity(9).key(), 0).pieces(&PROMPT, &OUTPUT).remove(0);
+    let transactions = vec![
         anothers.clone(),
         bench.claim(0).remove(0),
         anothers,
-        Act::Stake { total: Credits(0) },
+        Transaction::Stake { total: Credits(0) },
     ];
-    let ack = leader.submit(bench.server.identity(), acts.clone(), 1).next().await.unwrap();
+    let ack = leader.submit(bench.server.identity(), transactions.clone(), 1).next().await.unwrap();
     let Response::Outcomes(outcomes) = ack.response else { panic!("{ack:?}") };
     assert_eq!(outcomes.iter().map(Result::is_ok).collect::<Vec<_>>()[..3], [false, true, false]);
 
     let (batch, skipped) = first_batch(records).await;
-    assert_eq!((&batch.body.acts, &skipped[..]), (&acts, &[0, 2][..]));
-    let check = |batch, skipped| Entry::Acts { batch, skipped }.check(genesis().cluster);
+    assert_eq!((&batch.body.transactions, &skipped[..]), (&transactions, &[0, 2][..]));
+    let check = |batch, skipped| Entry::Transactions { batch, skipped }.check(genesis().cluster);
     assert_eq!(check(batch.clone(), skipped.clone()), Ok(()));
     for lie in [vec![0], vec![2, 0], vec![0, 9]] {
         assert!(check(batch.clone(), lie).is_err());
     }
     let mut forged = batch;
-    forged.body.acts.pop();
+    forged.body.transactions.pop();
     assert!(check(forged, skipped).is_err());
 }
 
@@ -194,11 +194,15 @@ async fn open_disputes_put_a_snapshot_off_for_a_minute_at_most() {
         let delays = Delays::default();
         *node = boot_keeping(1 << 30, genesis(), delays, &bench.switch, node.id, log, state).await;
     }
-    let watcher = bench.booth.party(&bench.client, 2).await;
+    let watcher = bench.test_market.party(&bench.client, 2).await;
     let answers = futures::future::join_all((0..4000).map(|nonce| bench.sell(nonce))).await;
     let dispute = async |answer| {
-        watcher.act(Act::challenge(answer)).await.unwrap();
-        bench.server.act(bench.booth.dissection(answer, bench.booth.path[0])).await.unwrap();
+        watcher.transact(Transaction::challenge(answer)).await.unwrap();
+        bench
+            .server
+            .transact(bench.test_market.dissection(answer, bench.test_market.path[0]))
+            .await
+            .unwrap();
     };
     futures::future::join_all(answers.into_iter().map(dispute)).await;
 
@@ -220,10 +224,13 @@ async fn those_who_ask_for_a_snapshot_and_do_not_read_it_lose_their_places() {
 #[tokio::test(start_paused = true)]
 async fn a_refused_challenge_cannot_be_sent_again_by_one_who_reads_it_in_the_log() {
     let bench = Bench::new().await;
-    let watcher = bench.booth.party(&bench.client, 2).await;
+    let watcher = bench.test_market.party(&bench.client, 2).await;
     let [leader, follower, ..] = bench.roles();
     let records = follower.records(leader.replica.status().applied);
-    assert_eq!(watcher.act(Act::challenge(AnswerNo(0))).await, Err(Refusal::UnknownAnswer));
+    assert_eq!(
+        watcher.transact(Transaction::challenge(AnswerNo(0))).await,
+        Err(Refusal::UnknownAnswer)
+    );
     let (logged, _) = first_batch(records).await;
     assert_eq!(logged.verify(genesis().cluster), Ok(()));
 

@@ -307,11 +307,15 @@ async fn a_holder_saves_a_storm_rather_than_replay_it_beside_its_own_copy() {
     let (mut bench, [holder, other, down, also_down, laggard]) = Bench::with_laggards(1).await;
     // A log that is kept short forces checkpoints, which save the disputes.
     bench.restart_keeping(holder, 1 << 30).await;
-    let watcher = bench.booth.party(&bench.client, 2).await;
+    let watcher = bench.test_market.party(&bench.client, 2).await;
     let answers = futures::future::join_all((2..4000).map(|nonce| bench.sell(nonce))).await;
     let dispute = async |answer| {
-        watcher.act(Act::challenge(answer)).await.unwrap();
-        bench.server.act(bench.booth.dissection(answer, bench.booth.path[0])).await.unwrap();
+        watcher.transact(Transaction::challenge(answer)).await.unwrap();
+        bench
+            .server
+            .transact(bench.test_market.dissection(answer, bench.test_market.path[0]))
+            .await
+            .unwrap();
     };
     futures::future::join_all(answers.into_iter().map(dispute)).await;
     [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));

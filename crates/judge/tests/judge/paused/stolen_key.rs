@@ -8,10 +8,10 @@ use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, Credits, Done, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
+    AnswerId, AnswerRef, Credits, Effect, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
 };
 use tollgate_rules::Entry;
-use tollgate_wire::{Bulletin, Cursor, LogPart, LogRequest, Pace, Pulse};
+use tollgate_wire::{Cursor, EventBatch, Heartbeat, LogPart, LogRequest, Pace};
 
 use super::*;
 
@@ -20,39 +20,39 @@ fn command(entry: &Entry) -> Vec<u8> {
     encode(&(0u8, entry))
 }
 
-fn acts(batch: LoggedBatch) -> Vec<u8> {
-    command(&Entry::Acts { batch, skipped: vec![] })
+fn transactions(batch: LoggedBatch) -> Vec<u8> {
+    command(&Entry::Transactions { batch, skipped: vec![] })
 }
 
 fn ticks(count: usize) -> Vec<u8> {
-    command(&Entry::Tick { step_ms: Settings::default().max_tick_ms }).repeat(count)
+    command(&Entry::Tick { step_ms: GameParams::default().max_tick_ms }).repeat(count)
 }
 
 fn issue(signer: &Identity) -> SignedBatch {
-    let acts = vec![Act::Issue { to: identity(99).key(), total: Credits(1 << 40) }];
-    signer.sign_batch(genesis().cluster, Batch { acts })
+    let transactions = vec![Transaction::Issue { to: identity(99).key(), total: Credits(1 << 40) }];
+    signer.sign_batch(genesis().cluster, Batch { transactions })
 }
 
 /// Each has something that its signer did not sign.
 fn forgeries(bench: &Bench) -> [SignedBatch; 2] {
-    let mut claim = bench.booth.claim(bench.server.key(), 0);
+    let mut claim = bench.test_market.claim(bench.server.key(), 0);
     claim.order.body.tariff.output_token = Credits(1000);
-    let acts = claim.pieces(&PROMPT, &OUTPUT);
+    let transactions = claim.pieces(&PROMPT, &OUTPUT);
     [
         SignedBatch { signer: genesis().operator, ..issue(&identity(99)) },
-        bench.server.identity().sign_batch(genesis().cluster, Batch { acts }),
+        bench.server.identity().sign_batch(genesis().cluster, Batch { transactions }),
     ]
 }
 
 /// Forwards `command` from a stranger's connection, with the cost and the secret of `batch`.
 fn forward(batch: &SignedBatch, command: Vec<u8>) -> Kind {
-    let (flow, acts) = ((1u8, 0u64), batch.body.acts.len() as u64);
-    let checked = (flow, batch.body.full_cost(), acts, command, batch.secret);
+    let (flow, transactions) = ((1u8, 0u64), batch.body.transactions.len() as u64);
+    let checked = (flow, batch.body.full_cost(), transactions, command, batch.secret);
     Kind::Forward(Forward { id: 0, batch: encode(&checked).into() })
 }
 
 fn forward_whole(batch: &SignedBatch) -> Kind {
-    forward(batch, acts(batch.clone().for_the_log()))
+    forward(batch, transactions(batch.clone().for_the_log()))
 }
 
 fn wire(Position { term, index }: Position) -> Option<proto::Position> {
@@ -95,7 +95,7 @@ async fn a_leader_logs_nothing_from_a_follower_but_one_batch_that_it_has_checked
     let bench = Bench::new().await;
     let [leader, thief, ..] = bench.roles();
     let sound = issue(&identity(98));
-    let logged = acts(sound.clone().for_the_log());
+    let logged = transactions(sound.clone().for_the_log());
     let copied_from_the_log = SignedBatch { secret: [0; 16], ..sound.clone() };
     let before = leader.now();
     let others = [
@@ -119,7 +119,7 @@ async fn a_follower_stores_no_entry_that_is_forged_or_malformed() {
     let [.., thief, follower] = bench.roles();
     let term = bench.term();
     let holding = |commands| follower.append(thief.id, commands);
-    let forged = forgeries(&bench).map(|batch| holding(acts(batch.for_the_log())));
+    let forged = forgeries(&bench).map(|batch| holding(transactions(batch.for_the_log())));
     let malformed = [vec![0xff], [ticks(100), vec![0]].concat()].map(holding);
     let disorders: [fn(&mut Append); 5] = [
         |it| it.previous = None,
@@ -138,7 +138,7 @@ async fn a_follower_stores_no_entry_that_is_forged_or_malformed() {
     }
     assert_eq!(bench.term(), term);
     bench.assert_unharmed().await;
-    let sound = holding(acts(issue(&identity(98)).for_the_log()));
+    let sound = holding(transactions(issue(&identity(98)).for_the_log()));
     assert!(follower.answers(Caller::Replica(thief.id), Kind::Append(sound)).await);
 }
 
@@ -161,7 +161,7 @@ async fn a_leader_cannot_move_log_time_faster_than_a_followers_own_clock() {
 #[tokio::test(start_paused = true)]
 async fn followers_that_were_cut_off_for_long_catch_up_from_the_leader_alone() {
     // So few entries that none is purged meanwhile.
-    let settings = Settings { max_tick_ms: 500, ..Settings::default() };
+    let settings = GameParams { max_tick_ms: 500, ..GameParams::default() };
     let bench = Bench::with(Genesis { settings, ..genesis() }).await;
     sleep(10 * SECOND).await;
     let [leader, first, second, third, fourth] = bench.roles();
@@ -305,7 +305,7 @@ async fn a_follower_applies_nothing_that_no_quorum_holds() {
     let bench = Bench::new().await;
     let [.., thief, follower] = bench.roles();
     let before = follower.reading("acts");
-    let append = follower.append(thief.id, acts(issue(&identity(98)).for_the_log()));
+    let append = follower.append(thief.id, transactions(issue(&identity(98)).for_the_log()));
     follower.answers(Caller::Replica(thief.id), Kind::Append(append)).await;
     sleep(MOMENT / 10).await;
     assert!(follower.reading("acts") == before, "one replica's word committed an entry");
@@ -319,7 +319,7 @@ async fn a_leader_cannot_have_two_pairs_of_followers_apply_different_entries() {
     sleep(SECOND).await;
     let [a, b, c, d, thief] = bench.roles();
     let before = a.reading("acts");
-    let entry = |count| acts(issue(&identity(98)).for_the_log()).repeat(count);
+    let entry = |count| transactions(issue(&identity(98)).for_the_log()).repeat(count);
     let appends = [(a, 1), (b, 1), (c, 2), (d, 2)]
         .map(|(node, count)| (node, node.append(thief.id, entry(count))));
     for is_committed in [false, true] {
@@ -360,7 +360,7 @@ async fn a_member_cannot_have_the_leader_and_a_far_pair_apply_different_entries(
         sleep(5 * one_way + phase * one_way / 8).await;
         [a, b].iter().for_each(|node| node.log.resume());
         let before = a.reading("acts");
-        let append = a.append(thief.id, acts(issue(&identity(98)).for_the_log()));
+        let append = a.append(thief.id, transactions(issue(&identity(98)).for_the_log()));
         let index = append.committed.unwrap().index;
         for node in [a, b] {
             node.answers(Caller::Replica(thief.id), Kind::Append(append.clone())).await;
@@ -377,10 +377,10 @@ async fn a_member_cannot_have_the_leader_and_a_far_pair_apply_different_entries(
 #[tokio::test(start_paused = true)]
 async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
     let bench = Bench::new().await;
-    let claim = bench.booth.claim(bench.server.key(), 0);
+    let claim = bench.test_market.claim(bench.server.key(), 0);
     let (server, receipt) = (bench.server.key(), bench.server.claim(&claim, &PROMPT, &OUTPUT));
     let receipt = receipt.await.unwrap().body;
-    let id = bench.booth.claim(server, 1).order.id(genesis().cluster);
+    let id = bench.test_market.claim(server, 1).order.id(genesis().cluster);
     let forged = Receipt { id, ..receipt.clone() };
     for thief in 0..5 {
         // The thief has its replica's address too, and confirms the receipt to whoever asks there.
@@ -421,8 +421,8 @@ struct Liar {
 }
 
 impl Judge for Liar {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.judge.pulses(pace)
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.judge.heartbeats(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -444,7 +444,7 @@ impl Judge for Liar {
         self.judge.query(first).map_ok(forge).boxed()
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.judge.feed(after, topics)
     }
 
@@ -453,16 +453,16 @@ impl Judge for Liar {
     }
 }
 
-/// Acknowledges every batch of one act, and passes none on.
+/// Acknowledges every batch of one transaction, and passes none on.
 struct Swallower(Arc<dyn Judge>);
 
 impl Judge for Swallower {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.0.pulses(pace)
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.0.heartbeats(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let response = Response::Outcomes(vec![Ok(Done::Accepted)]);
+        let response = Response::Outcomes(vec![Ok(Effect::Accepted)]);
         let ack = move |Submission { id, .. }| Ack {
             id,
             credit: None,
@@ -476,7 +476,7 @@ impl Judge for Swallower {
         self.0.query(query)
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.0.feed(after, topics)
     }
 }
@@ -500,7 +500,7 @@ impl Dial for Swallowing {
 /// Known issue C2. A move that is lost in this way forfeits its game.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an act was given up on one replica's word")]
-async fn a_party_gives_up_no_act_on_one_replicas_acknowledgement() {
+async fn a_party_gives_up_no_transaction_on_one_replicas_acknowledgement() {
     let bench = Bench::new().await;
     for thief in 0..5 {
         let client = Client::new(genesis(), Swallowing(Dialer(bench.switch.clone()), thief), 0);
@@ -511,17 +511,17 @@ async fn a_party_gives_up_no_act_on_one_replicas_acknowledgement() {
     }
 }
 
-type Alterations = (fn(Pulse) -> Pulse, fn(Bulletin) -> Bulletin);
+type Alterations = (fn(Heartbeat) -> Heartbeat, fn(EventBatch) -> EventBatch);
 
-/// Answers as its replica does, but for what it alters in pulses and in the feed.
+/// Answers as its replica does, but for what it alters in heartbeats and in the feed.
 struct Deceiver {
     judge: Arc<dyn Judge>,
     alter: Alterations,
 }
 
 impl Judge for Deceiver {
-    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
-        self.judge.pulses(pace).map(self.alter.0).boxed()
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.judge.heartbeats(pace).map(self.alter.0).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -532,7 +532,7 @@ impl Judge for Deceiver {
         self.judge.query(query)
     }
 
-    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.judge.feed(after, topics).map(self.alter.1).boxed()
     }
 }
@@ -560,7 +560,7 @@ impl Dial for Deceiving {
 async fn a_party_hears_of_an_event_that_one_replica_hides() {
     let bench = Bench::new().await;
     for thief in 0..5 {
-        let hide = |bulletin| Bulletin { events: vec![], ..bulletin };
+        let hide = |event_batch| EventBatch { events: vec![], ..event_batch };
         let network = Deceiving(Dialer(bench.switch.clone()), thief, (|it| it, hide));
         let client = Client::new(genesis(), network, 0);
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
@@ -581,7 +581,7 @@ async fn a_party_reaches_a_second_replica_though_one_names_a_later_term() {
     let bench = Bench::new().await;
     let answer = AnswerRef::No(bench.sell(0).await);
     for thief in 0..5 {
-        let boast = |pulse: Pulse| Pulse { term: pulse.term + 1, ..pulse };
+        let boast = |heartbeat: Heartbeat| Heartbeat { term: heartbeat.term + 1, ..heartbeat };
         let network = Deceiving(Dialer(bench.switch.clone()), thief, (boast, |it| it));
         let client = Client::new(genesis(), network, 0);
         client.watch_all_replicas();

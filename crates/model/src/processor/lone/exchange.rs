@@ -31,7 +31,7 @@ struct Results([AtomicU64; PANEL_ROWS / 2]);
 /// How many of a step's results are in.
 #[derive(Default)]
 #[repr(align(128))]
-struct Done(AtomicUsize);
+struct Effect(AtomicUsize);
 
 /// The state of one pass.
 #[derive(Default)]
@@ -39,7 +39,7 @@ pub struct Exchange {
     threads: usize,
     /// For each step, one for each thread.
     shares: Vec<Share>,
-    done: Vec<Done>,
+    done: Vec<Effect>,
     results: Vec<Results>,
     is_over: AtomicBool,
 }
@@ -53,7 +53,7 @@ impl Exchange {
         self.shares.clear();
         self.shares.resize_with(steps * threads, Share::default);
         self.done.clear();
-        self.done.resize_with(steps, Done::default);
+        self.done.resize_with(steps, Effect::default);
         self.results.resize_with(results / PANEL_ROWS, Results::default);
     }
 

@@ -1,0 +1,275 @@
+//! Transactions whose outcome the caller waits for.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::sync::mpsc;
+use tollgate_protocol::{
+    Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
+    Refusal, Root, Signed, Speed, Token, Total, Transaction,
+};
+
+use tollgate_wire::random;
+
+use super::{Listener, Party};
+
+/// Wants its one transaction for as long as the caller waits.
+struct Caller(mpsc::Sender<Outcome>);
+
+impl Listener for Caller {
+    fn wants(&self, _: &Transaction) -> bool {
+        !self.0.is_closed()
+    }
+
+    fn hear(&self, answered: Vec<(Transaction, Outcome)>) {
+        for (_, outcome) in answered {
+            // The caller may have stopped waiting since the transaction was sent.
+            let _ = self.0.try_send(outcome);
+        }
+    }
+}
+
+/// Why a [raise](Party::raise) is not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unraised {
+    /// It has not taken effect, and never will. If it was [overtaken](Refusal::Overtaken), read the total
+    /// and raise it from there.
+    Refused(Refusal),
+    /// One copy was refused so. Another may have taken effect, or may do so yet.
+    Unknown(Refusal),
+}
+
+impl Party {
+    /// Sends `transaction` until it has an outcome other than [`Refusal::Busy`]. Dropping the
+    /// future withdraws the transaction, unless it is already on its way.
+    pub async fn transact(&self, transaction: Transaction) -> Outcome {
+        let (sender, mut outcome) = mpsc::channel(1);
+        self.send([transaction], &(Arc::new(Caller(sender)) as _));
+        match outcome.recv().await {
+            Some(outcome) => outcome,
+            // Only a runtime that is shutting down drops a wanted transaction, and this task goes
+            // next.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// [`transact`](Self::transact) for each of `transactions`, all at once.
+    pub async fn transact_all(&self, transactions: Vec<Transaction>) -> Vec<Outcome> {
+        join_all(transactions.into_iter().map(|transaction| self.transact(transaction))).await
+    }
+
+    /// Files all the pieces of `claim`, and checks that the receipt is the judge's and is for it.
+    pub async fn claim(
+        &self,
+        claim: &Claim,
+        prompt: &[Token],
+        output: &[Token],
+    ) -> Result<Signed<Receipt>, Refusal> {
+        // Every piece is answered `Partial` if an outage made some lapse before the rest arrived.
+        loop {
+            let mut refusal = None;
+            for outcome in self.transact_all(claim.pieces(prompt, output)).await {
+                match outcome {
+                    Ok(Effect::Claimed(receipt)) => return self.check_receipt(claim, *receipt),
+                    Ok(_) | Err(Refusal::Repeated) => {}
+                    Err(other) => refusal = Some(other),
+                }
+            }
+            if let Some(refusal) = refusal {
+                return Err(refusal);
+            }
+            tokio::time::sleep(crate::RETRY_PAUSE).await;
+        }
+    }
+
+    fn check_receipt(
+        &self,
+        claim: &Claim,
+        receipt: Signed<Receipt>,
+    ) -> Result<Signed<Receipt>, Refusal> {
+        let genesis = self.client().genesis();
+        genesis.replica_that_signed(&receipt).ok_or(Refusal::BadSignature)?;
+        let Receipt { id, root, output_len, output_root, .. } = receipt.body;
+        let is_for_claim = id == claim.order.id(genesis.cluster)
+            && (root, output_len, output_root) == (claim.root, claim.output_len, claim.output_root);
+        if is_for_claim { Ok(receipt) } else { Err(Refusal::Superseded { by: id }) }
+    }
+
+    /// Sees that the party has staked at least `total` in all its life.
+    pub async fn stake(&self, total: Credits) -> Result<(), Refusal> {
+        self.ensure(Transaction::Stake { total }).await
+    }
+
+    /// Sees that the party has unstaked at least `total` in all its life.
+    pub async fn unstake(&self, total: Credits) -> Result<(), Refusal> {
+        self.ensure(Transaction::Unstake { total }).await
+    }
+
+    /// As the operator, sees that `to` has been issued at least `total` in all its life.
+    pub async fn issue(&self, to: PartyKey, total: Credits) -> Result<(), Refusal> {
+        self.ensure(Transaction::Issue { to, total }).await
+    }
+
+    /// Adds exactly `amount` to a `total` that stands at `from`, once, however often the
+    /// transaction is sent.
+    pub async fn raise(
+        &self,
+        total: Total,
+        from: Credits,
+        amount: Credits,
+    ) -> Result<(), Unraised> {
+        let overflow = || Unraised::Refused(Refusal::malformed("no total can be so high"));
+        let to = Credits(from.0.checked_add(amount.0).ok_or_else(overflow)?);
+        let batches = || self.client().stats().batches;
+        let batches_before = batches();
+        match self
+            .transact(Transaction::Raise { total, from, to, id: u64::from_le_bytes(random()) })
+            .await
+        {
+            Ok(_) | Err(Refusal::Repeated) => Ok(()),
+            Err(why @ Refusal::Forgotten) => Err(Unraised::Unknown(why)),
+            // The credits may be there when a copy that was held up arrives.
+            Err(why @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. }))
+                if batches() - batches_before > 1 =>
+            {
+                Err(Unraised::Unknown(why))
+            }
+            Err(why) => Err(Unraised::Refused(why)),
+        }
+    }
+
+    /// As the operator, sees that a model is registered.
+    pub async fn register(&self, manifest: Manifest) -> Result<(), Refusal> {
+        self.ensure(Transaction::Register(Box::new(manifest))).await
+    }
+
+    /// As the operator, makes `change` to the terms, [once at most](Self::revise).
+    pub async fn amend(&self, change: impl Fn(Economics) -> Economics) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let overview = self.client().overview().await;
+            let (version, terms) = (overview.terms_version + 1, Box::new(change(overview.terms)));
+            (*terms != overview.terms).then_some((version, Transaction::Amend { version, terms }))
+        })
+        .await
+    }
+
+    /// As the operator, grants `to` a permit or denies it one, [once at most](Self::revise).
+    pub async fn permit(&self, to: PartyKey, is_granted: bool) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let last = self.client().account(to).await.and_then(|it| it.permit);
+            let version = last.map_or(0, |last| last.version) + 1;
+            let transaction = Transaction::Permit { to, permit: Permit { version, is_granted } };
+            last.is_none_or(|last| last.is_granted != is_granted).then_some((version, transaction))
+        })
+        .await
+    }
+
+    /// Changes something that has versions. `next` reads it, and gives the next version and the
+    /// transaction that makes it, unless none is needed.
+    ///
+    /// A change that was made twice would undo whatever came between. So this fails with
+    /// [`Refusal::Repeated`] if a copy of its transaction may have taken a version that has since
+    /// been replaced.
+    pub async fn revise<F: Future<Output = Option<(u64, Transaction)>>>(
+        &self,
+        next: impl Fn() -> F,
+    ) -> Result<(), Refusal> {
+        let (batches, mut perhaps_own) = (|| self.client().stats().batches, None);
+        while let Some((version, transaction)) = next().await {
+            if perhaps_own.is_some_and(|own| version > own + 1) {
+                return Err(Refusal::Repeated);
+            }
+            let batches_before = batches();
+            match self.transact(transaction).await {
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(drop),
+            }
+            perhaps_own = (batches() - batches_before > 1).then_some(version);
+        }
+        Ok(())
+    }
+
+    /// Sees that the party's listing is `offer`, and gives that a whole lifetime from now.
+    pub async fn offer(&self, offer: Option<Offer>) -> Result<(), Refusal> {
+        let mut is_posted = false;
+        loop {
+            let account = self.client().account(self.key()).await;
+            let (version, listed) = account.map_or((0, None), |it| (it.offer_version, it.offer));
+            if listed == offer && (is_posted || offer.is_none()) {
+                return Ok(());
+            }
+            let transaction =
+                Transaction::Offer { version: version + 1, offer: offer.clone().map(Box::new) };
+            match self.transact(transaction).await {
+                // The version was taken, by this offer or by another: look again.
+                Err(Refusal::Repeated) => is_posted = true,
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// Sees that no claim of the party's lands from now on, but on `model`. One with no account can have none on its way.
+    /// Gives the version of its offer that this counts as.
+    pub async fn confine(&self, model: Option<Root>) -> Result<u64, Refusal> {
+        while let Some(account) = self.client().account(self.key()).await {
+            let version = account.offer_version + 1;
+            match self.transact(Transaction::Confine { version, model }).await {
+                // The version was taken, perhaps by an offer of the party's last process.
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(|_| version),
+            }
+        }
+        Ok(0)
+    }
+
+    /// Sees that the party's declared speed is `speed`.
+    pub async fn declare(&self, speed: Speed) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let (version, declared) =
+                account.map_or((0, Speed::FLOOR), |it| (it.speed_version, it.speed));
+            if declared == speed {
+                return Ok(());
+            }
+            match self.transact(Transaction::Declare { version: version + 1, speed }).await {
+                // The version was taken, by this declaration or by another: look again.
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// Sees that the party's standby is `standby`.
+    pub async fn name_standby(&self, standby: Option<PartyKey>) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let (version, named) = account.map_or((0, None), |it| (it.standby_version, it.standby));
+            if named == standby {
+                return Ok(());
+            }
+            self.ensure(Transaction::NameStandby { version: version.saturating_add(1), standby })
+                .await?;
+        }
+    }
+
+    /// Sees that the party has a seat for the audits of `model`, or that it has left it.
+    pub async fn seat(&self, model: Root, is_taken: bool) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let seat = account.into_iter().flat_map(|it| it.seats).find(|it| it.model == model);
+            let (version, was_taken) = seat.map_or((0, false), |it| (it.version, it.is_taken));
+            if was_taken == is_taken {
+                return Ok(());
+            }
+            self.ensure(Transaction::Seat { version: version.saturating_add(1), model, is_taken })
+                .await?;
+        }
+    }
+
+    async fn ensure(&self, transaction: Transaction) -> Result<(), Refusal> {
+        match self.transact(transaction).await {
+            Ok(_) | Err(Refusal::Repeated) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+}

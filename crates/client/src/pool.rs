@@ -1,0 +1,285 @@
+//! Which replicas the client should be connected to. It touches no socket and reads no clock.
+//!
+//! A judge has thousands of clients, so each keeps only one line, to its **home**: a follower that is
+//! not in doubt. Every client prefers the replicas in an order of its own, which spreads them evenly.
+//! It opens more lines only for a reason, and closes them once that has passed:
+//!
+//! | Reason | Lines |
+//! |---|---|
+//! | It has no home | One more at each step, until one of them will do |
+//! | An answer is late, and its home is silent or has not heard from the leader | A second follower |
+//! | Its home's log time stands still | A second follower, for a moment and ever more seldom |
+//! | Work is late, and [goes another way](crate::hedging) | That replica |
+//! | It has lately made a move | The leader |
+//! | It is busy, or shows every replica's standing | All |
+//! | It was driven from the follower that it prefers | That one, now and then |
+
+use std::time::Duration;
+
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+use tollgate_protocol::GameParams;
+use tollgate_wire::{Pace, ReplicaId};
+
+use crate::listening::beat;
+
+/// A client that makes so many requests in a second is busy.
+pub(crate) const BUSY_REQUESTS: u64 = 64;
+/// How long a line is kept after its reason has passed.
+const LINGER: Duration = Duration::from_secs(20);
+/// How long any line is kept, so that a replica that is slow to greet still gets its chance.
+const TRIAL: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+/// The longest pause before the same replica is dialled again.
+const SLOWEST_REDIAL: Duration = Duration::from_millis(400);
+/// About how often a client tries to go back to the follower that it prefers.
+const HOMING: Duration = Duration::from_secs(60);
+
+/// The permutation of the replicas that `seed` stands for.
+pub(crate) fn order(replicas: u64, mut seed: u64) -> Vec<ReplicaId> {
+    let mut left = Vec::from_iter(0..replicas);
+    let draw = |count| {
+        let place = seed % count;
+        seed /= count;
+        left.remove(place as usize)
+    };
+    (1..=replicas).rev().map(draw).collect()
+}
+
+/// A line that has had its first heartbeat.
+#[derive(Clone, Copy)]
+pub(crate) struct Look {
+    pub is_good: bool,
+    pub is_in_doubt: bool,
+    pub is_awaited: bool,
+}
+
+pub(crate) struct Needs {
+    pub leader: Option<ReplicaId>,
+    pub wants_leader: bool,
+    pub wants_witness: bool,
+    pub wants_glance: bool,
+    pub wants_all: bool,
+    /// By replica, how many spares are to go there.
+    pub spares: Vec<usize>,
+    /// All that it has ever sent to followers.
+    pub requests: u64,
+}
+
+pub(crate) struct Pool {
+    order: Vec<ReplicaId>,
+    rest: Duration,
+    beat: Duration,
+    jitter: ChaCha8Rng,
+    slots: Vec<Slot>,
+    search: Option<Search>,
+    leader_until: Instant,
+    witness_until: Instant,
+    glance_at: Option<Instant>,
+    busy_until: Instant,
+    /// When the requests were last counted, and how many there were.
+    counted: (Instant, u64),
+    homing_at: Instant,
+    /// The soonest that a step which was not yet due will be.
+    again_at: Option<Instant>,
+}
+
+struct Slot {
+    /// When its line was dialled, if it is open or on its way.
+    dialled_at: Option<Instant>,
+    redial_at: Instant,
+    pause: Duration,
+    /// Whether there is a reason for a line to it, even between two tries.
+    is_wanted: bool,
+}
+
+/// The search for a home.
+struct Search {
+    began: Instant,
+    /// How much of the grace it takes. Others take more or less, so they do not all move at once.
+    patience: f64,
+    step_at: Instant,
+    pause: Duration,
+    /// The place in the order of the next replica to try.
+    place: usize,
+}
+
+impl Pool {
+    pub fn new(order: Vec<ReplicaId>, settings: &GameParams, seed: u64, now: Instant) -> Self {
+        let slot =
+            |_| Slot { dialled_at: None, redial_at: now, pause: FIRST_PAUSE, is_wanted: false };
+        let search =
+            Search { began: now, patience: 0.0, step_at: now, pause: FIRST_PAUSE, place: 0 };
+        Self {
+            slots: order.iter().map(slot).collect(),
+            order,
+            rest: Pace::Resting.period(settings),
+            beat: beat(settings),
+            jitter: ChaCha8Rng::seed_from_u64(seed),
+            search: Some(search),
+            leader_until: now,
+            witness_until: now,
+            glance_at: None,
+            busy_until: now,
+            counted: (now, 0),
+            homing_at: now + HOMING,
+            again_at: None,
+        }
+    }
+
+    /// Whether there should be a line to `replica`.
+    pub fn is_open(&self, replica: ReplicaId) -> bool {
+        self.slots[replica as usize].dialled_at.is_some()
+    }
+
+    pub fn is_wanted(&self, replica: ReplicaId) -> bool {
+        self.slots[replica as usize].is_wanted
+    }
+
+    /// There is reason to try `replica` out of its turn.
+    pub fn open(&mut self, replica: ReplicaId, now: Instant) {
+        self.slots[replica as usize].dialled_at = Some(now);
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
+    /// The line to `replica` has broken, or could not be opened.
+    pub fn handle_failure(&mut self, replica: ReplicaId, now: Instant) {
+        // A second opinion is not worth calling again and again at a replica that is too busy.
+        if self.is_open(replica) {
+            self.witness_until = now;
+        }
+        let pause = self.around(self.slots[replica as usize].pause);
+        let slot = &mut self.slots[replica as usize];
+        (slot.dialled_at, slot.redial_at) = (None, now + pause);
+        slot.pause = SLOWEST_REDIAL.min(2 * slot.pause);
+        if let Some(search) = &mut self.search {
+            search.pause = self.rest.min(2 * search.pause);
+        }
+    }
+
+    /// Opens and closes lines. It must be called whenever `looks` change, and at the time returned.
+    pub fn update(
+        &mut self,
+        looks: &[Option<Look>],
+        needs: Needs,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.again_at = None;
+        self.note(&needs, now);
+        let is_sound = |replica: ReplicaId| {
+            looks[replica as usize].is_some_and(|look| look.is_good && !look.is_in_doubt)
+        };
+        let followers = || self.order.iter().copied().filter(|&it| Some(it) != needs.leader);
+        let (favourite, home) = (followers().next(), followers().find(|&it| is_sound(it)));
+        let wants_witness = home.is_some() && now < self.witness_until;
+        let witness = followers().find(|&it| Some(it) != home).filter(|_| wants_witness);
+        let is_homing = home.is_some() && home != favourite && self.is_due(self.homing_at, now);
+        if is_homing || home == favourite {
+            self.homing_at = now + self.around(HOMING);
+        }
+        match home {
+            Some(_) => self.search = None,
+            None => self.search(looks, needs.leader, now),
+        }
+        for (replica, look) in (0..).zip(looks) {
+            let is_wanted = needs.wants_all
+                || needs.spares[replica as usize] > 0
+                || self.is_busy(now)
+                || (Some(replica) == needs.leader && now < self.leader_until)
+                || (Some(replica) == favourite && is_homing)
+                || Some(replica) == home
+                || Some(replica) == witness;
+            let is_kept = is_wanted || home.is_none() || look.is_some_and(|it| it.is_awaited);
+            let Slot { dialled_at, redial_at, pause, .. } = self.slots[replica as usize];
+            let dialled_at = match dialled_at {
+                None => (is_wanted && self.is_due(redial_at, now)).then_some(now),
+                Some(at) => (is_kept || !self.is_due(at + TRIAL, now)).then_some(at),
+            };
+            let pause = if is_sound(replica) { FIRST_PAUSE } else { pause };
+            self.slots[replica as usize] = Slot { dialled_at, redial_at, pause, is_wanted };
+        }
+        self.again_at
+    }
+
+    fn note(&mut self, needs: &Needs, now: Instant) {
+        if needs.wants_leader {
+            self.leader_until = now + LINGER;
+        }
+        if needs.wants_witness {
+            self.witness_until = now + LINGER;
+        }
+        if needs.wants_glance {
+            self.glance_at = Some(now + self.around(2 * self.rest));
+        }
+        if self.glance_at.is_some_and(|at| self.is_due(at, now)) {
+            self.glance_at = None;
+            self.witness_until = self.witness_until.max(now + TRIAL);
+        }
+        let (since, requests) = self.counted;
+        if needs.requests / BUSY_REQUESTS > requests / BUSY_REQUESTS {
+            if now - since < Duration::from_secs(1) {
+                self.busy_until = now + LINGER;
+            }
+            self.counted = (now, needs.requests);
+        }
+    }
+
+    /// Dials one more replica, if it is time to.
+    fn search(&mut self, looks: &[Option<Look>], leader: Option<ReplicaId>, now: Instant) {
+        let mut search = self.search.take().unwrap_or_else(|| {
+            let patience = self.jitter.random_range(0.5..1.5);
+            let step_at = now + self.around(FIRST_PAUSE);
+            Search { began: now, patience, step_at, pause: FIRST_PAUSE, place: 0 }
+        });
+        let mut due = search.step_at;
+        // A line that is prompt and names no leader, or itself, is most likely seeing an election.
+        if looks.iter().flatten().map(|look| look.is_in_doubt).max() == Some(false) {
+            let has_leader = looks.iter().flatten().any(|look| look.is_good);
+            let grace = if has_leader { self.rest } else { 3 * self.beat };
+            due = due.max(search.began + grace.mul_f64(search.patience));
+        } else {
+            search.patience = 0.0;
+        }
+        // A paused replica never answers, but a crowd that dialled on at once would swamp a slow one.
+        let unanswered = self.slots.iter().zip(looks).filter(|(_, look)| look.is_none());
+        let dialled_at = unanswered.filter_map(|(slot, _)| slot.dialled_at).max();
+        due = due.max(dialled_at.map_or(due, |at| at + 2 * self.beat));
+        // Two that both still serve and are both in doubt are most likely a sign of load.
+        if looks.iter().flatten().filter(|look| look.is_good && look.is_in_doubt).count() > 1 {
+            due = due.max(search.step_at + self.rest);
+        }
+
+        let count = self.order.len();
+        let places = (search.place..search.place + count).map(|place| place % count);
+        let closed = places.filter(|&place| !self.is_open(self.order[place]));
+        // The leader is tried in its turn, unless that is the first: it has the most to do.
+        let is_put_off = |&place: &usize| search.place == 0 && Some(self.order[place]) == leader;
+        if let Some(place) = closed.min_by_key(is_put_off)
+            && self.is_due(due, now)
+        {
+            self.slots[self.order[place] as usize].dialled_at = Some(now);
+            search.place = place + 1;
+            // A judge that has kept it out for long may be facing thousands like it.
+            search.pause = search.pause.max(self.rest.min((now - search.began) / 2));
+            search.step_at = now + self.around(search.pause);
+            self.is_due(search.step_at, now);
+        }
+        self.search = Some(search);
+    }
+
+    fn is_due(&mut self, at: Instant, now: Instant) -> bool {
+        if at > now {
+            self.again_at = Some(self.again_at.map_or(at, |other| other.min(at)));
+        }
+        at <= now
+    }
+
+    /// Or all who lost a replica together would come back together, again and again.
+    fn around(&mut self, pause: Duration) -> Duration {
+        self.jitter.random_range(pause / 2..pause * 3 / 2)
+    }
+}

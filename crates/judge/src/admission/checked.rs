@@ -1,0 +1,117 @@
+//! What goes from a replica that has screened a batch to the leader, and what comes back.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Batch, Effect, Refusal};
+use tollgate_rules::Entry;
+
+use super::pipeline::BATCH_WEIGHT;
+use super::queue::Flow;
+use crate::Position;
+use crate::state::{Command, Effects, Machine};
+
+/// Transactions that have passed every check that needs no state, ready to be copied into an entry.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checked {
+    pub flow: Flow,
+    /// The [full cost](tollgate_protocol::Batch::full_cost) of the batch as it was sent.
+    pub full_cost: u64,
+    /// Four answers of a challenge of many count as one.
+    pub transactions: usize,
+    pub command: Vec<u8>,
+    /// What the batch was sent with, to show the leader that it was not copied from the log.
+    pub secret: [u8; 16],
+}
+
+impl Checked {
+    /// What [`transactions`](Self::transactions) should be.
+    pub fn count(batch: &Batch, skipped: &[u16]) -> usize {
+        batch.without(skipped).flatten().map(|transaction| transaction.checks().div_ceil(4)).sum()
+    }
+
+    /// The leader takes nothing on a follower's word but the flow, which only decides the order.
+    pub fn check_again(&self, machine: &Machine) -> Result<(), Refusal> {
+        let mut commands = Command::all_in(&self.command);
+        match (commands.next().transpose()?, commands.next()) {
+            (
+                Some(Command::Rules(ref command @ Entry::Transactions { ref batch, ref skipped })),
+                None,
+            ) => {
+                machine.check_again(command)?;
+                let is_as_said = batch.was_sent_with(self.secret)
+                    && self.full_cost == batch.body.full_cost()
+                    && self.transactions == Self::count(&batch.body, skipped);
+                is_as_said
+                    .then_some(())
+                    .ok_or_else(|| Refusal::malformed("it is not as it was sent"))
+            }
+            _ => Err(Refusal::malformed("only one batch of acts can be forwarded")),
+        }
+    }
+
+    /// What is left of its cost once its signatures are checked, in units of roughly 5 ns.
+    pub fn weight(&self) -> u64 {
+        BATCH_WEIGHT + (self.command.len() + 100 * self.transactions) as u64
+    }
+}
+
+/// What the rules made of a checked batch. [`read_fate`] decodes it.
+#[derive(BorshSerialize)]
+pub(crate) struct Applied {
+    pub effects: Effects,
+    pub entry: Position,
+    /// From being proposed until it was committed. All its other waits were for a processor.
+    pub trip_us: u64,
+}
+
+/// Where a batch is in the log, how long its replication took, and what is left of its payer's quota.
+#[derive(Clone, Copy)]
+pub(crate) struct Logged {
+    pub entry: Position,
+    pub trip: Duration,
+    /// The cost of as many such batches as would fit.
+    pub room: u64,
+}
+
+/// None if the leader changed or could not be reached. The batch may yet be applied.
+pub(crate) type ApplyResult = Option<Applied>;
+
+/// Decodes the leader's word on a batch that has so many [`transactions`](Checked::transactions),
+/// unless it says more than those could bring about. An outcome of two bytes takes over a hundred
+/// in memory.
+pub(crate) fn read_fate(mut bytes: &[u8], transactions: usize) -> Option<ApplyResult> {
+    const MOST_OUTCOME_BYTES: usize = 256;
+    let (rest, mut outcomes_left) = (&mut bytes, 4 * transactions);
+    (rest.len() <= MOST_OUTCOME_BYTES * (outcomes_left + 1)).then_some(())?;
+    if !bool::deserialize(rest).ok()? {
+        return Some(None);
+    }
+    let mut effects = Effects::new();
+    for _ in 0..u32::deserialize(rest).ok()? {
+        let effect = BorshDeserialize::deserialize(rest).ok()?;
+        let outcomes = if let Ok(Effect::Each(parts)) = &effect { parts.len().max(1) } else { 1 };
+        outcomes_left = outcomes_left.checked_sub(outcomes)?;
+        effects.push(effect);
+    }
+    let (entry, trip_us) = borsh::from_slice(rest).ok()?;
+    Some(Some(Applied { effects, entry, trip_us }))
+}
+
+#[test]
+fn a_leaders_reply_may_hold_no_more_outcomes_than_the_batch_could_have() {
+    use tollgate_protocol::{Answers, encode};
+
+    let is_read = |effects: Effects, transactions| {
+        let applied = Applied { effects, entry: Position { term: 3, index: 9 }, trip_us: 7 };
+        let bytes = encode(&Some(applied));
+        read_fate(&bytes, transactions).is_some_and(|fate| encode(&fate) == bytes)
+    };
+    let each = |parts| Ok(Effect::Each(vec![Err(Refusal::Late); parts]));
+    assert!(matches!(read_fate(&encode(&ApplyResult::None), 1), Some(None)));
+    assert!(is_read(vec![each(Answers::MOST), Ok(Effect::Accepted)], Answers::MOST / 4 + 1));
+    assert!(!is_read(vec![Ok(Effect::Accepted); 5], 1));
+    assert!(!is_read(vec![each(4); 2], 1));
+    assert!(!is_read(vec![each(Answers::MOST + 1)], 1000));
+    assert!(!is_read(vec![Err(Refusal::malformed(&"x".repeat(1 << 20)))], 1));
+}

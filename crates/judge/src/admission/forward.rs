@@ -1,0 +1,95 @@
+//! A follower's side: checked batches go to the leader, over one stream.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use tokio::sync::{Notify, oneshot, watch};
+use tollgate_protocol::encode;
+
+use super::checked::{ApplyResult, Checked, read_fate};
+use super::pipeline::BATCH_WEIGHT;
+use super::queue::FairQueue;
+use crate::ReplicaId;
+use crate::clock::follower_lag::Wait;
+use crate::consensus::peer::Peers;
+use crate::consensus::raft::Leadership;
+use crate::host::Link;
+use crate::proto::{Forward, request, response};
+
+/// The most [weight](Checked::weight) that the leader has from one follower. It cannot be withdrawn
+/// from there, so its sessions' credit does not bound it.
+const FORWARDED_WEIGHT: u64 = 8 << 20;
+/// The most batches that this comes to.
+pub const MOST_FORWARDED: usize = (FORWARDED_WEIGHT / BATCH_WEIGHT) as usize + 1;
+
+pub type Errand = (Checked, oneshot::Sender<ApplyResult>, Option<Wait>);
+
+#[derive(Clone, Default)]
+pub struct Forwarder {
+    queue: FairQueue<Errand>,
+    pushed: Arc<Notify>,
+}
+
+impl Forwarder {
+    pub(super) fn queue(&self) -> &FairQueue<Errand> {
+        &self.queue
+    }
+
+    /// `wait` ends as the batch is sent. The leader then takes a hold of its own.
+    pub async fn forward(&self, batch: Checked, wait: Option<Wait>) -> ApplyResult {
+        let (fate, told) = oneshot::channel();
+        let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate, wait));
+        self.pushed.notify_one();
+        told.await.ok()?
+    }
+
+    /// Passes batches on to whoever leads.
+    pub async fn run(self, peers: Peers, mut leadership: watch::Receiver<Leadership>) {
+        loop {
+            while self.queue.is_empty() {
+                self.pushed.notified().await;
+            }
+            let leader = leadership.borrow_and_update().leader;
+            if let Some(leader) = leader {
+                tokio::select! {
+                    biased;
+                    _ = leadership.changed() => {}
+                    _ = self.relay(&peers, leader) => {}
+                }
+            }
+            // However that ended, whoever is still waiting learns that their fate is unknown.
+            self.queue.clear();
+        }
+    }
+
+    /// Ends when the stream to `leader` does.
+    async fn relay(&self, peers: &Peers, leader: ReplicaId) -> Option<()> {
+        let (requests, outgoing) = mpsc::unbounded();
+        let mut responses = peers.exchange(leader, Link::Log, outgoing);
+        let (mut waiting, mut ids, mut weight) = (BTreeMap::new(), 0.., 0);
+        loop {
+            while weight < FORWARDED_WEIGHT
+                && let Some((batch, fate, wait)) = self.queue.pop()
+            {
+                wait.iter().for_each(Wait::note_progress);
+                let id = ids.next()?;
+                let forward = Forward { id, batch: encode(&batch).into() };
+                requests.unbounded_send(request::Kind::Forward(forward)).ok()?;
+                weight += batch.weight();
+                waiting.insert(id, (batch.weight(), batch.transactions, fate));
+            }
+            tokio::select! {
+                biased;
+                response = responses.next() => {
+                    let response::Kind::Forwarded(told) = response?.ok()? else { return None };
+                    let (freed, transactions, fate) = waiting.remove(&told.id)?;
+                    weight -= freed;
+                    let _ = fate.send(read_fate(&told.fate, transactions)?);
+                }
+                () = self.pushed.notified() => {}
+            }
+        }
+    }
+}

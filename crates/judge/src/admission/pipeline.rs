@@ -1,0 +1,78 @@
+//! How much a leader may have proposed and not yet applied: enough to keep the rules busy for a round
+//! trip, and a little longer. The rest waits in the fair queue, where a claim or a tick can overtake
+//! it; in the log nothing can.
+//!
+//! The bound is in time, at the speed that the rules are seen to have. A tick waits for the last, so
+//! a pipeline that took a second to drain would let log time gain one step a second.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::consensus::raft::Delays;
+
+/// An entry is closed once it has this much [weight](super::checked::Checked::weight): 2 ms of the rules' time
+/// at their best.
+pub const ENTRY_WEIGHT: u64 = 384 << 10;
+/// The part of a batch's weight that is not the rules': answering it, and reading the one that its
+/// sender puts in its place. Without it, a thousand lone picks would fit in one entry.
+pub const BATCH_WEIGHT: u64 = 4 << 10;
+const BEST_WEIGHT_PER_US: u64 = 200;
+/// How many entries are in flight beyond those that a round trip calls for.
+const SPARE_ENTRIES: u64 = 4;
+/// The longest that those may take the rules. In a storm every claim waits about this long.
+const SPARE_TIME: Duration = Duration::from_millis(8);
+const LONGEST_TRIP: Duration = Duration::from_millis(100);
+/// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
+const LEAST_ROOM: u64 = 160 << 10;
+/// What an entry takes the rules whatever it holds.
+const EMPTY_WEIGHT: u64 = 20 << 10;
+/// The speed is averaged over about this many entries.
+const SMOOTHING: u64 = 16;
+
+/// Of one leader term. It starts narrow.
+#[derive(Default)]
+pub struct Pipeline {
+    quickest_trip: Option<Duration>,
+    last_applied_at: Option<Instant>,
+    recent_weight: u64,
+    recent_us: u64,
+}
+
+impl Pipeline {
+    /// How long a commit takes when nothing is in its way.
+    pub fn trip(&self) -> Duration {
+        self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP)
+    }
+
+    pub fn room(&self) -> u64 {
+        if self.last_applied_at.is_none() {
+            return LEAST_ROOM;
+        }
+        let trip = self.trip();
+        let most = SPARE_ENTRIES * ENTRY_WEIGHT + BEST_WEIGHT_PER_US * trip.as_micros() as u64;
+        let time_us = (trip + SPARE_TIME).as_micros() as u64;
+        let timely = (self.recent_weight * time_us).checked_div(self.recent_us);
+        timely.unwrap_or(most).clamp(LEAST_ROOM, most)
+    }
+
+    /// The weight at which to close an entry.
+    pub fn entry_weight(&self) -> u64 {
+        ENTRY_WEIGHT.min(self.room() / SPARE_ENTRIES)
+    }
+
+    /// Only the time for which the rules had the entry counts against their speed, so slow disks and
+    /// distant peers are not taken for overload.
+    pub fn handle_applied(
+        &mut self,
+        weight: u64,
+        Delays { trip, committed_at, applied_at }: Delays,
+    ) {
+        self.quickest_trip = Some(self.quickest_trip.map_or(trip, |quickest| quickest.min(trip)));
+        let free_at = self.last_applied_at.replace(applied_at).unwrap_or(committed_at);
+        let took = applied_at - free_at.max(committed_at);
+        let fade = |recent: u64| recent - recent / SMOOTHING;
+        self.recent_weight = fade(self.recent_weight) + weight + EMPTY_WEIGHT;
+        self.recent_us = fade(self.recent_us) + took.as_micros() as u64;
+    }
+}

@@ -1,0 +1,102 @@
+//! All that is decided about a batch before the log, on the replica that it was sent to. The
+//! cheapest questions come first.
+
+use tollgate_protocol::{
+    Batch, Outcome, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
+};
+use tollgate_rules::Entry;
+
+use super::checked::Checked;
+use super::queue::Flow;
+use crate::state::{Command, Machine};
+
+/// The transactions of a batch that the rules need not hear of, by their places in it.
+pub struct Refusals(Vec<(usize, Refusal)>);
+
+impl Refusals {
+    /// The outcomes of the whole batch, given those of its other transactions.
+    pub fn among(self, others: Vec<Outcome>) -> Vec<Outcome> {
+        if self.0.is_empty() {
+            return others;
+        }
+        let (mut all, mut others) = (vec![], others.into_iter());
+        for (place, refusal) in self.0 {
+            all.extend(others.by_ref().take(place - all.len()));
+            all.push(Err(refusal));
+        }
+        all.extend(others);
+        all
+    }
+}
+
+pub struct Prechecked {
+    pub refusals: Refusals,
+    /// The other transactions, if there are any.
+    pub rest: Option<Checked>,
+}
+
+/// The refusals of a batch whose every transaction has come too late. A verdict is no secret, so
+/// there is no call to see the signature.
+pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
+    let transactions = batch.transactions.iter().enumerate();
+    let moot = transactions
+        .map(|(place, transaction)| Some((place, machine.hints.moot(transaction)?)))
+        .collect::<Option<_>>()?;
+    machine.meters.moot_acts.add(batch.transactions.len() as u64);
+    Some(Prechecked { refusals: Refusals(moot), rest: None })
+}
+
+/// Marks the transactions that are refused. They go to the log with the others, since one signature
+/// covers all.
+pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Prechecked, Refusal> {
+    let refusals = sift(machine, &batch)?;
+    let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
+    machine.meters.moot_acts.add(moot.count() as u64);
+    let full_cost = batch.body.full_cost();
+    let skipped = Vec::from_iter(refusals.iter().map(|(place, _)| *place as u16));
+    let transactions = Checked::count(&batch.body, &skipped);
+    let rest = (skipped.len() < batch.body.transactions.len()).then(|| Checked {
+        flow,
+        full_cost,
+        transactions,
+        secret: batch.secret,
+        command: encode_exactly(&Command::Rules(Entry::Transactions {
+            batch: batch.for_the_log(),
+            skipped,
+        })),
+    });
+    Ok(Prechecked { refusals: Refusals(refusals), rest })
+}
+
+/// A vector that doubled its way up to a full batch would copy it twice over.
+fn encode_exactly(command: &Command) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(encoded_len(command));
+    borsh::to_writer(&mut bytes, command).expect("writing to memory cannot fail");
+    bytes
+}
+
+/// Checks the signature, and then each transaction.
+fn sift(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>, Refusal> {
+    let Machine { hints, genesis, .. } = machine;
+    let mut stopwatch = machine.stopwatch("the signature of a batch");
+    let verified = batch.verify(genesis.cluster);
+    stopwatch.lap();
+    verified?;
+    stopwatch.subject = "an act before the log";
+    let mut refusals = vec![];
+    for (place, transaction) in batch.body.transactions.iter().enumerate() {
+        let refusal = hints
+            .moot(transaction)
+            .or_else(|| transaction.check(genesis.cluster, batch.signer).err());
+        refusals.extend(refusal.map(|refusal| (place, refusal)));
+        // Moves have nothing to check here, and reading the clock would be all their cost.
+        let is_trivial = matches!(
+            transaction,
+            Transaction::Challenge { .. } | Transaction::ChallengeMany { .. }
+        ) || transaction.lane() == TrafficClass::Moves;
+        if !is_trivial || place + 1 == batch.body.transactions.len() {
+            stopwatch.lap();
+        }
+    }
+    Ok(refusals)
+}

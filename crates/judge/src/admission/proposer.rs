@@ -1,0 +1,395 @@
+//! The leader's side: admitted batches and ticks become entries.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::raft::ClientWriteResult;
+use openraft::type_config::alias::CommittedLeaderIdOf;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use tollgate_protocol::{LogTime, encode};
+use tollgate_rules::Entry;
+
+use super::checked::{Applied, ApplyResult, Checked};
+use super::draws::Draws;
+use super::guarantee::{ClockPause, Guarantees};
+use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
+use super::queue::{FairQueue, Flow};
+use crate::ReplicaId;
+use crate::clock::follower_lag::LagBudget;
+use crate::clock::ticker::Ticker;
+use crate::consensus::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
+use crate::host::Job;
+use crate::leadership::pings::Pings;
+use crate::state::{Command, HEAD_PERIOD_MS, Machine};
+
+/// An entry that is not full goes at once if none is in flight. Otherwise it follows the last no sooner
+/// than this, or twice this behind several. Each costs four round trips and five flushes, whatever it
+/// holds, and would only wait for the flushes before it.
+const SPACING: Duration = Duration::from_millis(2);
+/// How often the tick rule is consulted when nothing else happens.
+const POLL: Duration = Duration::from_millis(4);
+/// What a tick of no length takes the rules while they have chores. An entry carries as much of
+/// those as it may of batches.
+const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
+/// The longest that batches wait for a late tick. The clock may be standing still for other reasons.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// Log time may crawl, and a party that has been served ahead of its guarantee waits for log time. So
+/// after each tick, one batch that has waited this long in real time goes first.
+const OVERDUE: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Proposer(Arc<Shared>);
+
+struct Shared {
+    queue: FairQueue<Waiting>,
+    /// The stage before, where batches can hold the clock too.
+    signatures: FairQueue<Job>,
+    guarantees: Guarantees,
+    admitted: Notify,
+    alarm: Mutex<Alarm>,
+    machine: Arc<Machine>,
+}
+
+/// When the proposer wants to be woken by a batch that is not the first to wait.
+#[derive(Clone, Copy)]
+struct Alarm {
+    /// Its own timer can be over a millisecond late.
+    at: Instant,
+    /// As much as fills an entry.
+    weight: u64,
+}
+
+pub struct Waiting {
+    command: Vec<u8>,
+    weight: u64,
+    fate: oneshot::Sender<Applied>,
+    _hold: Option<ClockPause>,
+}
+
+impl Proposer {
+    pub(super) fn new(machine: Arc<Machine>, signatures: FairQueue<Job>) -> Self {
+        Self(Arc::new(Shared {
+            queue: FairQueue::default(),
+            signatures,
+            guarantees: Guarantees::new(machine.genesis.settings),
+            admitted: Notify::new(),
+            alarm: Alarm { at: Instant::now(), weight: 0 }.into(),
+            machine,
+        }))
+    }
+
+    pub(super) fn queue(&self) -> &FairQueue<Waiting> {
+        &self.0.queue
+    }
+
+    /// Makes log time wait for `cost` of service to `flow`, as far as that is guaranteed.
+    pub(super) fn hold(&self, flow: Flow, cost: u64) -> Option<ClockPause> {
+        self.0.guarantees.hold(flow, cost)
+    }
+
+    /// Stops log time until the result is dropped.
+    pub fn stop_clock(&self) -> impl Send + use<> {
+        self.0.guarantees.stop(self.0.machine.genesis.replicas[0])
+    }
+
+    /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
+    pub fn admit(
+        &self,
+        batch: Checked,
+        hold: Option<ClockPause>,
+    ) -> impl Future<Output = ApplyResult> + use<> {
+        let (weight, Checked { flow, full_cost, command, .. }) = (batch.weight(), batch);
+        let (fate, told) = oneshot::channel();
+        let _hold = hold.or_else(|| self.hold(flow, full_cost));
+        let place = self.0.queue.push(flow, weight, Waiting { command, weight, fate, _hold });
+        let queued = self.0.queue.cost();
+        let alarm = *self.0.alarm.lock();
+        // Otherwise the proposer knows of the others and is waiting its turn, and waking it costs
+        // more than a claim.
+        if queued <= weight || queued >= alarm.weight || Instant::now() >= alarm.at {
+            self.0.admitted.notify_one();
+        }
+        async {
+            let _place = place;
+            told.await.ok()
+        }
+    }
+
+    /// Proposes entries whenever this replica leads.
+    ///
+    /// It belongs on the runtime that reads parties' requests: when that is too busy to read a
+    /// move, it is also too busy to tick.
+    pub async fn run(
+        self,
+        id: ReplicaId,
+        raft: Raft,
+        pings: Arc<Pings>,
+        mut leadership: watch::Receiver<Leadership>,
+    ) {
+        let ticker = Ticker::new(self.0.machine.genesis.settings.max_tick_ms);
+        let mut proposer = ProposerTask {
+            draws: Draws::new(self.0.machine.draw_secret()),
+            shared: self.0,
+            raft,
+            pings,
+            ticker,
+            flights: VecDeque::new(),
+            proposed_at: Instant::now(),
+            refused_at: None,
+            ticked_at: None,
+            called_at: None,
+            untrusted_since: None,
+            lag_budget: LagBudget::new(),
+            for_followers: None,
+            pipeline: Pipeline::default(),
+        };
+        let _closing = Closing(proposer.shared.clone());
+        loop {
+            let Leadership { term, leader } = *leadership.borrow_and_update();
+            let leading = leader == Some(id);
+            let again_at = match leading {
+                true => proposer.propose(term).await,
+                false => proposer.stand_down(),
+            };
+            *proposer.shared.alarm.lock() =
+                Alarm { at: again_at, weight: proposer.pipeline.entry_weight() };
+            tokio::select! {
+                biased;
+                _ = leadership.changed() => {}
+                landed = landing(&mut proposer.flights) => proposer.land(landed),
+                () = proposer.shared.admitted.notified() => {}
+                () = sleep_until(again_at), if leading => {}
+            }
+        }
+    }
+}
+
+/// Tells whoever still waits that the replica has stopped.
+struct Closing(Arc<Shared>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.queue.clear();
+    }
+}
+
+struct ProposerTask {
+    shared: Arc<Shared>,
+    raft: Raft,
+    pings: Arc<Pings>,
+    ticker: Ticker,
+    draws: Draws,
+    flights: VecDeque<Flight>,
+    proposed_at: Instant,
+    /// When Raft last refused an entry.
+    refused_at: Option<Instant>,
+    /// When the last tick was proposed.
+    ticked_at: Option<Instant>,
+    /// When a quorum had last called, as far as the ticker has been told.
+    called_at: Option<Instant>,
+    /// Since when the clock has waited for a quorum's call without that being counted.
+    untrusted_since: Option<Instant>,
+    lag_budget: LagBudget,
+    /// Stops the clock while it waits for followers that are behind.
+    for_followers: Option<ClockPause>,
+    pipeline: Pipeline,
+}
+
+type Landed = Landing<ClientWriteResult<Types>>;
+
+/// An entry that has been proposed and not yet applied.
+struct Flight {
+    landing: oneshot::Receiver<Landed>,
+    /// One for each of its first commands.
+    fates: Vec<oneshot::Sender<Applied>>,
+    weight: u64,
+    /// The log time that its tick leads to, if it has one.
+    ticks_to: Option<LogTime>,
+    chore_ticks: u64,
+    has_draw: bool,
+}
+
+async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
+    match flights.front_mut() {
+        Some(flight) => (&mut flight.landing).await.ok(),
+        None => pending().await,
+    }
+}
+
+impl ProposerTask {
+    /// Proposes all that may be proposed now, and says when to try again.
+    async fn propose(&mut self, term: u64) -> Instant {
+        // A leader that is handing over refuses each entry at once, and chores always make another.
+        if let Some(at) = self.refused_at.filter(|at| at.elapsed() < POLL) {
+            return at + POLL;
+        }
+        while self.weight_in_flight() < self.pipeline.room() {
+            let spaced_at = self.proposed_at + SPACING * self.flights.len().min(2) as u32;
+            if Instant::now() < spaced_at && self.shared.queue.cost() < self.pipeline.entry_weight()
+            {
+                return spaced_at;
+            }
+            if !self.propose_entry(term).await {
+                break;
+            }
+        }
+        Instant::now() + POLL
+    }
+
+    fn weight_in_flight(&self) -> u64 {
+        self.flights.iter().map(|flight| flight.weight).sum()
+    }
+
+    /// Whether the next tick should have been proposed by now. Moves and challenges beyond the
+    /// guarantee then wait for it, for a while. Their senders run out of credit, and a processor that
+    /// they had saturated is left to the tick.
+    fn is_clock_late(&self) -> bool {
+        let step = Duration::from_millis(self.shared.machine.genesis.settings.max_tick_ms);
+        let due = step + self.pipeline.trip();
+        self.ticked_at.is_some_and(|at| (due..due + LONGEST_PAUSE).contains(&at.elapsed()))
+    }
+
+    /// The log time at which an entry that is proposed now will be applied.
+    fn log_time(&self) -> LogTime {
+        let ticks_to = self.flights.iter().rev().find_map(|flight| flight.ticks_to);
+        ticks_to.unwrap_or_else(|| self.shared.machine.now())
+    }
+
+    fn arrears(&self) -> Vec<(Flow, Instant)> {
+        self.shared.guarantees.arrears(self.log_time())
+    }
+
+    /// A draw, if the claims that have been applied need one. It rides in an entry that goes anyway,
+    /// unless the clock is standing still and there has been none for a tick.
+    fn draw(&mut self, has_ride: bool) -> Option<Entry> {
+        let before = self.shared.machine.progress().borrow().awaits_draw?;
+        let tick = Duration::from_millis(self.shared.machine.genesis.settings.max_tick_ms);
+        let is_due = (has_ride || self.proposed_at.elapsed() > tick)
+            && !self.flights.iter().any(|flight| flight.has_draw);
+        is_due.then(|| self.draws.next(before))
+    }
+
+    fn note_calls(&mut self) {
+        let called_at = self.pings.path_probe.quorum_called_at();
+        if std::mem::replace(&mut self.called_at, called_at) != called_at {
+            self.ticker.handle_quorum_call();
+        }
+        let held_ms = self.untrusted_since.map_or(0, |since| since.elapsed().as_millis() as u64);
+        self.shared.machine.meters.uncalled_held_clock_ms.add(held_ms);
+        let since = self
+            .untrusted_since
+            .map_or_else(Instant::now, |it| it + Duration::from_millis(held_ms));
+        let is_held = self.ticked_at.is_some() && !self.ticker.is_trusted();
+        self.untrusted_since = is_held.then_some(since);
+    }
+
+    fn note_laggards(&mut self) {
+        let Shared { machine, guarantees, .. } = &*self.shared;
+        let holds = self.lag_budget.holds(machine.now(), self.pings.path_probe.laggards());
+        let stop = || {
+            machine.meters.backlog_holds.add(1);
+            guarantees.stop(machine.genesis.replicas[0])
+        };
+        self.for_followers = holds.then(|| self.for_followers.take().unwrap_or_else(stop));
+    }
+
+    async fn propose_entry(&mut self, term: u64) -> bool {
+        self.note_calls();
+        self.note_laggards();
+        for (flow, _) in self.arrears() {
+            self.shared.signatures.expedite(flow);
+            self.shared.queue.expedite(flow);
+        }
+        let is_late = self.is_clock_late();
+        let (mut batches, mut weight) = (vec![], 0);
+        while weight < self.pipeline.entry_weight()
+            && let Some(batch) = self.shared.queue.pop_for(is_late)
+        {
+            weight += batch.weight;
+            batches.push(batch);
+        }
+        let mut commands =
+            Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
+        let mut fates = Vec::with_capacity(batches.len());
+        // Each hold ends here, with its batch ahead of any tick.
+        for batch in batches {
+            commands.extend_from_slice(&batch.command);
+            fates.push(batch.fate);
+        }
+        let now = Instant::now();
+        let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
+        self.ticker.handle_distance(self.pings.distance());
+        let step_ms = self.ticker.poll(now.into_std(), Some(term), oldest.map(Instant::into_std));
+        let has_deferred = self.shared.machine.progress().borrow().has_deferred
+            && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
+        let chore_ticks =
+            if has_deferred { self.pipeline.entry_weight().div_ceil(CHORE_WEIGHT) } else { 0 };
+        for step_ms in step_ms.into_iter().chain((0..chore_ticks).map(|_| 0)) {
+            commands.extend(encode(&Command::Rules(Entry::Tick { step_ms })));
+        }
+        let periods = |now: LogTime| now.0 / HEAD_PERIOD_MS;
+        if step_ms.is_some_and(|it| periods(self.log_time().after(it)) > periods(self.log_time()))
+            && let Some(unix_ms) = self.shared.machine.unix_ms()
+        {
+            commands.extend(encode(&Command::WallClock { unix_ms }));
+        }
+        let draw = self.draw(!commands.is_empty());
+        let has_draw = draw.is_some();
+        commands.extend(draw.into_iter().flat_map(|draw| encode(&Command::Rules(draw))));
+        if step_ms.is_some() {
+            self.shared.signatures.rescue(OVERDUE);
+            self.shared.queue.rescue(OVERDUE);
+        }
+        if commands.is_empty() {
+            return false;
+        }
+        let (responder, landing) = Responder::new();
+        let ticks_to = step_ms.map(|step_ms| self.log_time().after(step_ms));
+        self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks, has_draw });
+        self.proposed_at = now;
+        self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
+        // The cache keeps what it is given, spare capacity included.
+        let write =
+            self.raft.write(Commands(commands.into_boxed_slice().into())).responder(responder);
+        write.with_leader(CommittedLeaderIdOf::<Types>::new(term)).await.is_ok()
+    }
+
+    fn land(&mut self, landed: Option<Landed>) {
+        let flight = self.flights.pop_front().expect("only a flight can land");
+        if flight.ticks_to.is_some() {
+            self.ticker.handle_settled(Instant::now().into_std());
+        }
+        if let Some(Landing { result: Ok(applied), delays }) = landed {
+            let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);
+            if let Some(delays) = delays {
+                let answering = flight.fates.len() as u64 * BATCH_WEIGHT;
+                let chores = flight.chore_ticks * CHORE_WEIGHT;
+                self.pipeline.handle_applied(flight.weight - answering + chores, delays);
+            }
+            let entry = crate::consensus::raft::position(applied.log_id);
+            for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
+                let _ = fate.send(Applied { effects, entry, trip_us });
+            }
+        } else {
+            self.shared.machine.meters.refused_entries.add(1);
+            self.refused_at = Some(Instant::now());
+        }
+    }
+
+    /// Sends everyone elsewhere. What is in flight may still commit; a retry is harmless.
+    fn stand_down(&mut self) -> Instant {
+        let now = Instant::now();
+        self.ticker.poll(now.into_std(), None, None);
+        self.called_at = self.pings.path_probe.quorum_called_at();
+        self.untrusted_since = None;
+        self.for_followers = None;
+        self.shared.queue.clear();
+        self.pipeline = Pipeline::default();
+        self.flights.iter_mut().for_each(|flight| flight.fates.clear());
+        now
+    }
+}

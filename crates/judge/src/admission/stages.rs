@@ -1,0 +1,302 @@
+//! Takes one batch through the stages, in their order.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{oneshot, watch};
+use tollgate_protocol::{
+    Batch, Effect, Identity, Outcome, PartyKey, Query, Refusal, Reply, SignedBatch,
+};
+use tollgate_wire::Response;
+
+use super::checked::{Applied, ApplyResult, Checked, Logged};
+use super::forward::Forwarder;
+use super::guarantee::{ClockPause, paid_ms};
+use super::metrics::{Latencies, queue_readings};
+use super::origin::Origin;
+use super::precheck::{self, Prechecked};
+use super::proposer::Proposer;
+use super::queue::{FairQueue, Flow};
+use super::quota::{Charge, Payer, Quotas, Sizes};
+use crate::clock::follower_lag::{Backlog, Wait};
+use crate::consensus::peer::Peers;
+use crate::consensus::raft::{Leadership, Raft};
+use crate::halt::Halt;
+use crate::host::{Cpu, Host, Job, Pool};
+use crate::leadership::pings::Pings;
+use crate::metrics::Reading;
+use crate::recovery::Rejoin;
+use crate::state::{Effects, Machine};
+use crate::{Config, ReplicaId};
+
+/// So few are signed sooner than another thread is woken to do it.
+const RECEIPTS_IN_PLACE: u64 = 2;
+
+pub(crate) struct Admission {
+    pub proposer: Proposer,
+    pub latencies: Latencies,
+    pub(super) machine: Arc<Machine>,
+    id: ReplicaId,
+    identity: Identity,
+    cpu: Arc<dyn Cpu>,
+    halt: Halt,
+    rejoin: Arc<Rejoin>,
+    leadership: watch::Receiver<Leadership>,
+    forwarder: Forwarder,
+    backlog: Backlog,
+    signatures: FairQueue<Job>,
+    quotas: Quotas,
+    origins: AtomicU64,
+}
+
+impl Admission {
+    pub fn new(
+        config: &Config,
+        host: &Host,
+        machine: Arc<Machine>,
+        rejoin: Arc<Rejoin>,
+        leadership: watch::Receiver<Leadership>,
+        backlog: Backlog,
+        halt: Halt,
+    ) -> Self {
+        let forwarder = Forwarder::default();
+        let signatures = FairQueue::default();
+        let proposer = Proposer::new(machine.clone(), signatures.clone());
+        Self {
+            proposer,
+            latencies: Latencies::default(),
+            machine,
+            id: config.id,
+            identity: config.identity.clone(),
+            cpu: host.cpu.clone(),
+            halt,
+            rejoin,
+            leadership,
+            forwarder,
+            backlog,
+            signatures,
+            quotas: Quotas::new(config.genesis.settings.max_tick_ms),
+            origins: AtomicU64::new(0),
+        }
+    }
+
+    /// Starts to forward and to propose, on the calling runtime.
+    pub fn start(&self, raft: Raft, peers: Peers, pings: Arc<Pings>) {
+        let Self { id, halt, leadership, .. } = self;
+        halt.spawn(self.forwarder.clone().run(peers, leadership.clone()));
+        halt.spawn(self.proposer.clone().run(*id, raft, pings, leadership.clone()));
+    }
+
+    /// For a new connection.
+    pub fn origin(&self) -> Arc<Origin> {
+        Arc::new(Origin::new(self.origins.fetch_add(1, Ordering::Relaxed)))
+    }
+
+    /// The leader, if this replica serves parties and knows of one.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        let leader = self.leadership.borrow().leader;
+        leader.filter(|_| self.rejoin.is_serving() && self.halt.check().is_ok())
+    }
+
+    pub fn readings(&self) -> [Reading; 2] {
+        queue_readings(&[
+            self.signatures.depth_and_age(),
+            self.forwarder.queue().depth_and_age(),
+            self.proposer.queue().depth_and_age(),
+        ])
+    }
+
+    /// The response to a batch that was sent in `term`, and what became of it in the log.
+    pub(super) async fn answer(
+        self: &Arc<Self>,
+        batch: SignedBatch,
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> (Response, Option<Logged>) {
+        match self.outcomes(batch, cost, term, origin).await.filter(|_| self.halt.check().is_ok()) {
+            Some(Ok((outcomes, logged))) => (Response::Outcomes(outcomes), logged),
+            Some(Err(refusal)) => (Response::Refused(refusal), None),
+            None => (self.elsewhere(), None),
+        }
+    }
+
+    /// Nothing, if this replica cannot tell.
+    async fn outcomes(
+        self: &Arc<Self>,
+        batch: SignedBatch,
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
+        let leading = self.leader()? == self.id;
+        let (lane, signer) = (batch.body.lane(), batch.signer);
+        // Held from now, so that the wait for a signature check is not log time.
+        let flow = origin.flow(&batch.body, &self.machine);
+        let take_hold = || match leading {
+            true => (self.proposer.hold(flow, batch.body.full_cost()), None),
+            false => (None, self.wait(flow, batch.body.full_cost())),
+        };
+        let mut hold = if matches!(flow, Flow::Bonded(..)) { take_hold() } else { (None, None) };
+
+        if let Some(Prechecked { refusals, .. }) = precheck::moot(&self.machine, &batch.body) {
+            return Some(Ok((refusals.among(vec![]), None)));
+        }
+        let sizes = Sizes::of(&batch.body);
+        let upkeep =
+            Sizes::of_upkeep(&batch.body).filter(|_| signer != self.machine.genesis.operator);
+        // A connection's owner pays at once. A signer pays only for what it is known to have signed.
+        let paid = match flow {
+            Flow::Bonded(owner, _) => {
+                Some(self.quotas.charge(Payer::Bonded(owner, lane), &sizes).await)
+            }
+            // Its debt runs off slowly, and the clock must not wait for that.
+            Flow::Buyer(owner) => {
+                let charge = self.quotas.charge(Payer::Account(owner), &sizes).await;
+                hold = take_hold();
+                Some(charge)
+            }
+            Flow::Stranger(_) => None,
+        };
+        let screened = self.screen(batch, flow, cost, term).await;
+        // To check signatures is no progress for those that wait to be forwarded.
+        hold.1.iter().filter(|_| self.forwarder.queue().is_empty()).for_each(Wait::note_progress);
+        let (refusals, rest) = match screened {
+            Some(Ok(Prechecked { refusals, rest: Some(rest) })) => (refusals, rest),
+            unlogged => {
+                paid.into_iter().for_each(Charge::cancel);
+                return Some(unlogged?.map(|it| (it.refusals.among(vec![]), None)));
+            }
+        };
+        let charge = match paid {
+            Some(charge) => charge,
+            None => self.quotas.charge(self.payer(signer).await?, &sizes).await,
+        };
+        let upkeep = match upkeep {
+            Some(sizes) => Some(self.quotas.charge(Payer::Upkeep(signer), &sizes).await),
+            None => None,
+        };
+        let Some(Applied { effects, entry, trip_us }) = self.commit_batch(rest, term, hold).await
+        else {
+            charge.cancel();
+            return None;
+        };
+        let outcomes = refusals.among(self.seal(flow, effects).await?);
+        self.quotas.settle(&charge, &sizes, &outcomes);
+        let room = cost * upkeep.iter().map(Charge::room).fold(charge.room(), u64::min);
+        let trip = Duration::from_micros(trip_us);
+        Some(Ok((outcomes, Some(Logged { entry, trip, room }))))
+    }
+
+    /// What stands for a hold on a follower. None if the clock does not wait for `flow`.
+    fn wait(&self, flow: Flow, cost: u64) -> Option<Wait> {
+        let owner = match flow {
+            Flow::Bonded(party, lane) => (party, Some(lane)),
+            Flow::Buyer(buyer) => (buyer, None),
+            Flow::Stranger(_) => return None,
+        };
+        Some(self.backlog.wait(owner, paid_ms(&self.machine.genesis.settings, flow, cost)?))
+    }
+
+    /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
+    async fn screen(
+        self: &Arc<Self>,
+        batch: SignedBatch,
+        flow: Flow,
+        cost: u64,
+        term: u64,
+    ) -> Option<Result<Prechecked, Refusal>> {
+        let admission = self.clone();
+        let check = move || {
+            (!admission.is_stale(term)).then(|| precheck::check(&admission.machine, batch, flow))
+        };
+        self.sign_or_verify(flow, cost, check).await?
+    }
+
+    /// Who pays for a batch from a stranger's connection. None if the replica is stopping.
+    async fn payer(&self, signer: PartyKey) -> Option<Payer> {
+        let has_account = self.machine.was_bonded(signer) || {
+            let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
+            matches!(account, Reply::Account(Some(_)))
+        };
+        Some(if has_account { Payer::Account(signer) } else { Payer::Nobody })
+    }
+
+    async fn commit_batch(
+        &self,
+        batch: Checked,
+        term: u64,
+        (hold, wait): (Option<ClockPause>, Option<Wait>),
+    ) -> ApplyResult {
+        match self.leader().filter(|_| !self.is_stale(term))? == self.id {
+            true => self.proposer.admit(batch, hold).await,
+            false => self.forwarder.forward(batch, wait).await,
+        }
+    }
+
+    /// The leader's part in a batch that a follower has screened. It is refused if the follower was wrong.
+    pub async fn take_forwarded(self: Arc<Self>, batch: Checked) -> Result<ApplyResult, Refusal> {
+        // Nor is the cost believed yet. It only decides the turn.
+        let (flow, cost) = (batch.flow, batch.full_cost.min(u32::MAX.into()));
+        let (hold, admission) = (self.proposer.hold(flow, cost), self.clone());
+        // The job ends the hold, so a follower that stops reading answers does not hold the clock.
+        let admit = move || {
+            batch.check_again(&admission.machine).map(|()| admission.proposer.admit(batch, hold))
+        };
+        match self.sign_or_verify(flow, cost, admit).await {
+            Some(admitted) => Ok(admitted?.await),
+            None => Ok(None),
+        }
+    }
+
+    /// Signs the receipts.
+    async fn seal(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
+        let receipts =
+            effects.iter().filter(|it| matches!(it, Ok(Effect::Claimed(_)))).count() as u64;
+        let admission = self.clone();
+        let seal = move || {
+            let seal =
+                |done: Effect| done.seal(admission.machine.genesis.cluster, &admission.identity);
+            effects.into_iter().map(|effect| effect.map(seal)).collect()
+        };
+        if receipts > RECEIPTS_IN_PLACE {
+            // Making a signature takes about half as long as checking one.
+            self.sign_or_verify(flow, receipts * Batch::SIGNATURE_COST / 2, seal).await
+        } else {
+            Some(seal())
+        }
+    }
+
+    /// Runs `work` on a signature thread, in its turn. None if the replica is stopping.
+    async fn sign_or_verify<T: Send + 'static>(
+        &self,
+        flow: Flow,
+        cost: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        let queue = self.signatures.clone();
+        let _place = queue.push(flow, cost, Box::new(move || drop(done.send(work()))));
+        // The pool serves in order of arrival. So it is given one turn for each job, and a thread
+        // that takes a turn runs whichever job is next by then.
+        self.cpu.spawn(
+            Pool::Signatures,
+            Box::new(move || queue.pop().into_iter().for_each(|job| job())),
+        );
+        result.await.ok()
+    }
+
+    pub(super) fn term(&self) -> u64 {
+        self.leadership.borrow().term
+    }
+
+    /// Whether a batch that was sent in `term` has been given up on by its sender, or soon will be.
+    pub(super) fn is_stale(&self, term: u64) -> bool {
+        term < self.term()
+    }
+
+    pub(super) fn elsewhere(&self) -> Response {
+        Response::Elsewhere { leader: self.leader() }
+    }
+}

@@ -1,0 +1,399 @@
+//! How a replica answers its peers. Raft hears of nothing that the rejoin rule does not let through.
+
+use std::future::ready;
+use std::io;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, try_join};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use openraft::storage::{Snapshot, SnapshotMeta};
+use tollgate_protocol::encode;
+
+use crate::admission::MOST_FORWARDED;
+use crate::consensus::peer::snapshot::{self, Received};
+use crate::consensus::peer::{Footing, Peers, refuse, unexpected};
+use crate::consensus::raft::{self, Commands, SnapshotData, Types, Wire};
+use crate::consensus::reads;
+use crate::host::{Caller, Export};
+use crate::proto::request::Kind as Asked;
+use crate::proto::response::Kind as Answer;
+use crate::proto::snapshot_part::End;
+use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote};
+use crate::state::Command;
+use crate::state_sync::snapshot_quorum::{Arrival, Inquiry};
+use crate::{Position, Replica, ReplicaId};
+
+/// About half a second of a storm: more than a save makes a healthy follower fall behind.
+const UNAPPLIED_ENTRIES: u64 = 256;
+/// How many appends of one call have their signatures checked side by side.
+const CHECKED_AT_ONCE: usize = 8;
+
+/// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
+
+type Answers = BoxStream<'static, io::Result<Answer>>;
+
+/// The messages of `$requests` for as long as they are of one kind.
+macro_rules! only {
+    ($kind:path, $requests:expr) => {
+        $requests
+            .scan((), |(), request| ready(if let $kind(it) = request { Some(it) } else { None }))
+    };
+}
+
+impl Replica {
+    /// Holds one conversation with a peer, or with the operator. The transport has established which.
+    pub fn exchange(
+        &self,
+        caller: Caller,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<Response>> {
+        let answer = |requests| self.answer(caller, self.ceiling.limit(requests));
+        self.roster.fence(caller != Caller::Operator, requests, answer)
+    }
+
+    fn answer(
+        &self,
+        caller: Caller,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<Response>> {
+        let replica = self.clone();
+        let mut requests = requests.filter_map(|request| ready(request.kind));
+        let answers = async move {
+            let first = requests.next().await;
+            let answers = match first {
+                Some(first) if may_ask(caller, &first) => {
+                    let rest = requests.take_while(move |asked| ready(may_ask(caller, asked)));
+                    replica.converse(caller, first, rest.boxed()).await
+                }
+                Some(_) => Err(io::Error::new(
+                    io::ErrorKind::PermissionDenied,
+                    "only a replica can ask that, and only in its own name",
+                )),
+                None => Ok(stream::empty().boxed()),
+            };
+            answers.unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
+        };
+        answers
+            .flatten_stream()
+            .map(|answer| Ok(Response { kind: Some(answer?), ..Response::default() }))
+            .boxed()
+    }
+
+    async fn converse(
+        &self,
+        caller: Caller,
+        first: Asked,
+        rest: BoxStream<'static, Asked>,
+    ) -> io::Result<Answers> {
+        self.halt.check()?;
+        let all = |first| stream::iter([first]).chain(rest);
+        let answer = match first {
+            Asked::Append(_) => return self.follow(all(first)),
+            Asked::Forward(_) => {
+                let Caller::Replica(follower) = caller else { return Err(unexpected()) };
+                return Ok(self.take_forwards(follower, only!(Asked::Forward, all(first))));
+            }
+            Asked::Snapshot(SnapshotPart { position, end, anchor_digest, .. }) => {
+                let Caller::Replica(sender) = caller else { return Err(unexpected()) };
+                let entry = Wire::required(position.or(end.and_then(|end| end.position)))?;
+                let parts = only!(Asked::Snapshot, all(first));
+                self.install(sender, raft::position(entry), anchor_digest, parts).await?
+            }
+            Asked::Footing(_) => {
+                let footing = Footing {
+                    earliest: self.witness.take_earliest(),
+                    last: self.host.log.state().last,
+                    admits_leader: self.rejoin.gate().admits_leader(),
+                    has_witness: self.witness.has_witness(),
+                };
+                Answer::Footing(encode(&footing).into())
+            }
+            Asked::Testify(entry) => {
+                let entry = raft::position(Wire::decode(entry)?);
+                // The gate speaks of the log, so it is read first.
+                let is_open = self.rejoin.gate().is_open();
+                let testimony = self.witness.testify(entry, self.host.log.state().last, is_open)?;
+                Answer::Testimony(encode(&testimony).into())
+            }
+            Asked::Export(_) => return self.export().await,
+            Asked::HandOver(wish) => {
+                self.pacing.wait_to_hand_over().await;
+                Answer::Leader(self.hand_over(wish.heir).await?)
+            }
+            Asked::Succession(it) => {
+                self.pacing.handle_succession();
+                self.handover.succeed(it).await.map(|()| Answer::Done(Nothing {}))?
+            }
+            Asked::Doubt(leader) => Answer::Candidacy(self.fast_election.candidacy(leader).await?),
+            Asked::Campaign(campaign) => self.vote(campaign).await?,
+            Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
+            Asked::RollCall(_) => {
+                Answer::Report(encode(&self.rejoin.answer_roll_call().await?).into())
+            }
+            Asked::Vouch(vouch) => {
+                let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
+                Answer::Report(encode(&report).into())
+            }
+            Asked::Salvage(order) => {
+                let report = self.rejoin.salvage(&borsh::from_slice(&order)?).await?;
+                Answer::Report(encode(&report).into())
+            }
+            Asked::Contradicts(entry) => {
+                let entry = raft::position(Wire::decode(entry)?);
+                Answer::Contradicts(self.contradictions.contradicts(entry).await?)
+            }
+            Asked::Milestones(_) => Answer::Milestones(encode(&self.machine.milestones()).into()),
+            Asked::Ping(_) if self.leadership.borrow().leader != Some(self.id) => {
+                Answer::Done(Nothing {})
+            }
+            Asked::Progress(_) | Asked::Ping(_) => {
+                Answer::Committed(raft::log_id(self.machine.applied()).encode())
+            }
+            Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
+            Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
+            Asked::IsSure(_) => {
+                Answer::IsSure(self.stall_guard.is_sure() && self.rejoin.is_serving())
+            }
+            Asked::Sounding(it) => Answer::Echo(self.pings.path_probe.handle_sounding(it)?),
+            Asked::Survey(_) => {
+                Answer::Reached(self.pings.path_probe.survey(&self.handover.peers).await)
+            }
+            Asked::Barrier(_) => self.commit(Commands::default()).await?,
+            Asked::HashState(_) => {
+                Answer::Committed(raft::log_id(self.commit_hash().await?).encode())
+            }
+            Asked::WantSnapshot(_) => {
+                self.publisher.want_snapshot();
+                Answer::Done(Nothing {})
+            }
+            Asked::Hashes(wanted) => {
+                Answer::Hashes(encode(&self.comparison.answer(borsh::from_slice(&wanted)?)).into())
+            }
+            Asked::StateHash(index) => {
+                Answer::StateHash(encode(&self.machine.hash_at(index).await?).into())
+            }
+        };
+        Ok(stream::iter([Ok(answer)]).boxed())
+    }
+
+    fn admit_leader(&self) -> io::Result<()> {
+        if self.rejoin.gate().admits_leader() { Ok(()) } else { Err(rejoining()) }
+    }
+
+    fn follow(&self, requests: impl Stream<Item = Asked> + Send + 'static) -> io::Result<Answers> {
+        self.admit_leader()?;
+        let appends =
+            only!(Asked::Append, requests).scan((), |(), append| ready(Wire::decode(append).ok()));
+        let append_validation = self.append_validation.clone();
+        let checked =
+            appends.map(move |append| append_validation.check(append)).buffered(CHECKED_AT_ONCE);
+        let append_validation = self.append_validation.clone();
+        let timely =
+            checked.and_then(move |checked| append_validation.clone().wait_until_due(checked));
+        let appends = timely.scan((), |(), append| ready(append.ok()));
+        let replica = self.clone();
+        let appends = appends.then(move |append| replica.clone().compare(append));
+        let appends = appends.scan((), |(), append| ready(append.ok()));
+        let replica = self.clone();
+        let results =
+            self.raft.stream_append(appends.then(move |append| replica.clone().pace(append)));
+        Ok(results
+            .map(|result| Ok(Answer::Appended(result.map_err(io::Error::other)?.encode())))
+            .boxed())
+    }
+
+    /// Refuses an append that [contradicts](crate::recovery::undone_entries) what is committed here.
+    /// After a [stall](crate::recovery::stall_guard), each waits.
+    async fn compare(
+        self,
+        append: AppendEntriesRequest<Types>,
+    ) -> io::Result<AppendEntriesRequest<Types>> {
+        self.stall_guard.wait_until(true).await;
+        let entries = append.entries.iter().map(|entry| entry.log_id);
+        let entries = entries.chain(append.prev_log_id).chain(append.leader_commit);
+        let entries = Vec::from_iter(entries.map(raft::position));
+        self.contradictions.check(append.vote.leader_id.term, &entries).await.map(|()| append)
+    }
+
+    /// Holds entries back while the rules are far behind. Raft reads ahead of them by count, and
+    /// would keep a catching-up replica's whole backlog in memory.
+    async fn pace(self, append: AppendEntriesRequest<Types>) -> AppendEntriesRequest<Types> {
+        if !append.entries.is_empty() {
+            let committed = raft::committed(&self.raft);
+            let mut progress = self.machine.progress();
+            let _ = progress.wait_for(|it| it.applied.index + UNAPPLIED_ENTRIES >= committed).await;
+        }
+        append
+    }
+
+    async fn vote(&self, campaign: Campaign) -> io::Result<Answer> {
+        let request = VoteRequest::<Types>::decode(campaign)?;
+        let term = request.vote.leader_id.term;
+        let last = request.last_log_id.map(raft::position).unwrap_or_default();
+        self.stall_guard.wait_until(true).await;
+        let gate = self.rejoin.gate();
+        let ballot = match campaign.binding {
+            true if gate.admits_vote(term, last) => self.raft.vote(request).await,
+            false if gate.admits_candidate(last) => self.raft.pre_vote(request).await,
+            _ => return Err(rejoining()),
+        };
+        Ok(Answer::Ballot(ballot.map_err(io::Error::other)?.encode()))
+    }
+
+    async fn install(
+        &self,
+        sender: ReplicaId,
+        entry: Position,
+        anchor_digest: Option<u64>,
+        parts: impl Stream<Item = SnapshotPart> + Unpin,
+    ) -> io::Result<Answer> {
+        self.admit_leader()?;
+        tracing::info!("too far behind for the log; receiving a snapshot");
+        let peers = Peers::new(self.host.network.clone());
+        let mut inquiry = Inquiry::new(peers, &self.witness, self.id, sender, entry);
+        let Received { staged, end, last_head, hash } = tokio::select! {
+            biased;
+            received = snapshot::receive(parts, &self.host, &self.halt) => received?,
+            never = inquiry.gather() => match never {},
+        };
+        let position = match anchor_digest {
+            Some(_) => raft::position(Wire::required(end.position)?).min(entry),
+            None => entry,
+        };
+        let has_anchors_digest = anchor_digest.map(|digest| digest == staged.digest());
+        let arrival = Arrival { hash: (position == entry).then_some(hash), has_anchors_digest };
+        // Side by side, since each waits out the peers that are silent.
+        let rows = inquiry.confirm(arrival, self.rejoin.gate().is_open());
+        let head = OptionFuture::from(last_head.map(|head| self.comparison.admit(head)));
+        if let Err(refusal) = try_join(rows, head.map(Option::transpose)).await {
+            snapshot::discard(staged, &self.host);
+            return Err(refusal);
+        }
+        let last_log_id = Some(raft::log_id(position));
+        let term = end.vote.map_or(0, |vote| vote.term);
+        self.contradictions
+            .check_snapshot(term, last_log_id.map(raft::position).unwrap_or_default())
+            .await?;
+        let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
+        let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(staged) };
+        let installed = self.raft.install_full_snapshot(Wire::required(end.vote)?, snapshot).await;
+        Ok(Answer::Installed(installed.map_err(io::Error::other)?.vote.encode()))
+    }
+
+    /// The rows at an entry that is committed after this call began, and that every replica hashes.
+    async fn hashed_rows(&self) -> io::Result<Export> {
+        let rows = self.machine.next_hashed_rows();
+        let index = self.order_hash().await?;
+        let (mut head, mut export) = rows.await.map_err(io::Error::other)?;
+        // They may be those of an earlier entry, which was ahead in the queue or was being written.
+        while head.index < index {
+            // Anybody's order will do. Its hash may be forgotten by the time that this one's turn comes.
+            (head, export) = tokio::select! {
+                biased;
+                rows = self.machine.next_hashed_rows() => rows.map_err(io::Error::other)?,
+                Err(why) = self.order_hash() => return Err(why),
+            };
+        }
+        Ok(export)
+    }
+
+    /// Has every replica hash its rows, and says at which index.
+    async fn order_hash(&self) -> io::Result<u64> {
+        let leader = self.leadership.borrow().leader;
+        match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
+            leader if leader == self.id => Ok(self.commit_hash().await?.index),
+            leader => Peers::new(self.host.network.clone()).hash_state(leader).await,
+        }
+    }
+
+    async fn commit_hash(&self) -> io::Result<Position> {
+        let (raft, commands) = (self.raft.clone(), Commands(encode(&Command::HashState).into()));
+        let order = async move {
+            Ok(raft::position(raft.client_write(commands).await.map_err(io::Error::other)?.log_id))
+        };
+        self.pacing.share_hash(self.machine.clone(), &self.halt, order).await
+    }
+
+    async fn export(&self) -> io::Result<Answers> {
+        let export = tokio::time::timeout(CHECKPOINT_PATIENCE, self.hashed_rows()).await??;
+        let end = End { vote: None, position: Some(raft::log_id(export.position).encode()) };
+        let parts = snapshot::parts(export, end, self.host.cpu.clone(), self.halt.clone());
+        Ok(parts.map(|part| Ok(Answer::Exported(part))).boxed())
+    }
+
+    async fn commit(&self, commands: Commands) -> io::Result<Answer> {
+        let written = self.raft.client_write(commands).await.map_err(io::Error::other)?;
+        Ok(Answer::Committed(written.log_id.encode()))
+    }
+
+    fn lead_reads(&self, reads: impl Stream<Item = Nothing> + Send + 'static) -> Answers {
+        let raft = self.raft.clone();
+        let lead = move |Nothing {}| {
+            let raft = raft.clone();
+            async move { reads::lead_read(&raft).await.map(Answer::ReadIndex) }
+        };
+        reads.then(lead).boxed()
+    }
+
+    fn take_forwards(
+        &self,
+        follower: ReplicaId,
+        forwards: impl Stream<Item = Forward> + Send + 'static,
+    ) -> Answers {
+        let admission = self.admission.clone();
+        let fates = forwards.map(move |Forward { id, batch }| {
+            let fate =
+                borsh::from_slice(&batch).map(|batch| admission.clone().take_forwarded(batch));
+            async move {
+                let fate = fate.map_err(|why| refuse(follower, why))?.await;
+                let fate = encode(&fate.map_err(|why| refuse(follower, why))?).into();
+                Ok(Answer::Forwarded(Forwarded { id, fate }))
+            }
+        });
+        fates.buffer_unordered(MOST_FORWARDED).boxed()
+    }
+}
+
+/// The operator's calls put no transaction and no tick in the log. A replica leads and campaigns
+/// only as itself.
+fn may_ask(caller: Caller, asked: &Asked) -> bool {
+    let is_own = |vote: Option<Vote>| vote.is_some_and(|it| caller == Caller::Replica(it.replica));
+    match asked {
+        Asked::RollCall(_)
+        | Asked::Progress(_)
+        | Asked::Vouch(_)
+        | Asked::Salvage(_)
+        | Asked::UnixTime(_)
+        | Asked::HashState(_)
+        | Asked::StateHash(_)
+        | Asked::HandOver(_)
+        | Asked::Export(_) => true,
+        Asked::Append(append) => is_own(append.vote),
+        Asked::Campaign(campaign) => is_own(campaign.vote),
+        Asked::Succession(succession) => is_own(succession.vote),
+        Asked::Snapshot(SnapshotPart { end: Some(end), .. }) => is_own(end.vote),
+        Asked::Sounding(sounding) => caller == Caller::Replica(sounding.caller),
+        Asked::Snapshot(_)
+        | Asked::Survey(_)
+        | Asked::Forward(_)
+        | Asked::ReadIndex(_)
+        | Asked::Barrier(_)
+        | Asked::LogTime(_)
+        | Asked::Ping(_)
+        | Asked::IsSure(_)
+        | Asked::Doubt(_)
+        | Asked::Hashes(_)
+        | Asked::Footing(_)
+        | Asked::Testify(_)
+        | Asked::Contradicts(_)
+        | Asked::Milestones(_)
+        | Asked::WantSnapshot(_) => caller != Caller::Operator,
+    }
+}
+
+fn rejoining() -> io::Error {
+    io::Error::other("this replica is rejoining")
+}

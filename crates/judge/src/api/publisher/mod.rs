@@ -1,0 +1,104 @@
+//! The signed log, for anyone who asks: `entries`, `heads` and `snapshots`.
+//!
+//! Readers are strangers. Each is only a position, so a slow one holds back neither the log's
+//! compaction nor its clock. The leader sends nothing but its heads, and followers read their disks
+//! for one reader at a time, in no more than half of the time.
+
+mod entries;
+mod heads;
+mod snapshots;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
+use tollgate_protocol::Identity;
+use tollgate_wire::{LogPart, LogRequest};
+
+use crate::consensus::raft::Leadership;
+use crate::halt::Halt;
+use crate::host::Pool;
+use crate::recovery::Rejoin;
+use crate::state::Machine;
+use crate::{Config, Host, ReplicaId};
+
+/// A part ends with the entry or the row that takes it past this.
+const PART_BYTES: usize = 256 << 10;
+
+pub(crate) struct Publisher {
+    id: ReplicaId,
+    identity: Identity,
+    host: Host,
+    halt: Halt,
+    machine: Arc<Machine>,
+    rejoin: Arc<Rejoin>,
+    leadership: watch::Receiver<Leadership>,
+    /// The turn to read from a disk.
+    turn: Arc<Semaphore>,
+    /// Places for those who are sent a snapshot, or wait for the next.
+    downloads: Arc<Semaphore>,
+    /// Whether a follower has lately asked for a snapshot to be made.
+    is_snapshot_wanted: AtomicBool,
+}
+
+impl Publisher {
+    pub fn new(
+        config: &Config,
+        host: &Host,
+        machine: Arc<Machine>,
+        rejoin: Arc<Rejoin>,
+        leadership: watch::Receiver<Leadership>,
+        halt: Halt,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            id: config.id,
+            identity: config.identity.clone(),
+            host: host.clone(),
+            halt,
+            machine,
+            rejoin,
+            leadership,
+            turn: Arc::new(Semaphore::new(1)),
+            downloads: Arc::new(Semaphore::new(snapshots::DOWNLOADS)),
+            is_snapshot_wanted: AtomicBool::new(false),
+        })
+    }
+
+    pub fn serve(self: Arc<Self>, request: LogRequest) -> BoxStream<'static, LogPart> {
+        match request {
+            // An old disk's last head would look like a rollback, though it is none.
+            _ if !self.rejoin.is_serving() => stream::empty().boxed(),
+            LogRequest::Entries { after } => self.entries(after).boxed(),
+            LogRequest::Heads { from } => self.heads(from).boxed(),
+            LogRequest::Snapshot => self.snapshot().boxed(),
+        }
+    }
+
+    fn leads(&self) -> bool {
+        self.leadership.borrow().leader == Some(self.id)
+    }
+
+    /// Runs `read` in its turn. None if the replica is stopping.
+    ///
+    /// The calling task must not be one that waits for a connection, or it would hold up the line.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let turn = self.turn.clone().acquire_owned().await.ok()?;
+        let (began_at, reading) = (Instant::now(), self.host.cpu.run(pool, read));
+        let (done, result) = tokio::sync::oneshot::channel();
+        // The turn outlasts a reader that hangs up.
+        self.halt.spawn(async move {
+            let _ = done.send(reading.await);
+            sleep(began_at.elapsed()).await;
+            drop(turn);
+        });
+        self.halt.disk(result.await.ok()?.ok()?).ok()
+    }
+}

@@ -1,0 +1,144 @@
+//! When snapshots are made, and how they are sent.
+//!
+//! Replicas make their checkpoints at different entries, so a state that three can sign takes an
+//! entry at which all hash their rows. That costs a read of the whole state, and the leader rations it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{FutureExt, Stream, stream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{Snapshot, encode};
+use tollgate_wire::{LogPart, Row};
+
+use super::{PART_BYTES, Publisher};
+use crate::consensus::peer::Peers;
+use crate::consensus::raft::{Commands, Raft};
+use crate::host::{Export, Pool};
+use crate::state::Command;
+
+/// How many may be sent at once. Each keeps the rows that it reads from being freed.
+pub const DOWNLOADS: usize = 4;
+/// A reader may keep the replica waiting this long in all,
+const GRACE: Duration = Duration::from_secs(10);
+/// and this much longer for each part. That asks for a mebibyte a second.
+const TIME_PER_PART: Duration = Duration::from_millis(250);
+/// How often a follower tells the leader that it has a reader waiting.
+const ASKING_PAUSE: Duration = Duration::from_millis(500);
+/// A snapshot that is asked for follows the last one no sooner than this,
+const LEAST_PAUSE: Duration = Duration::from_secs(10);
+/// or than so many times what that one took.
+const PAUSE_FACTOR: u32 = 10;
+/// In a storm, the checkpoint stops the rules while it saves every open dispute. So a snapshot waits for
+/// calm, but only this long, or whoever kept disputes changing would keep every late mirror out.
+const LONGEST_DELAY: Duration = Duration::from_secs(60);
+/// One is made unasked after this much log, or as much as the state if that is more. So a mirror can
+/// let go of older entries, and hashing costs no more than a pass over the log.
+const LEAST_LOG_BYTES: u64 = 128 << 20;
+/// Or after so many entries, which are six hours of an idle log. A mirror indexes each in memory.
+const MOST_ENTRIES: u64 = 1 << 20;
+
+impl Publisher {
+    /// A follower has a reader waiting.
+    pub fn want_snapshot(&self) {
+        self.is_snapshot_wanted.store(true, Ordering::Relaxed);
+    }
+
+    /// Has snapshots made while this replica leads.
+    pub async fn order_snapshots(self: Arc<Self>, raft: Raft) {
+        let (mut heads, started_at) = (self.machine.heads(), self.machine.applied().index);
+        let mut put_off_since = None;
+        while heads.changed().await.is_ok() {
+            let is_calm = self.machine.is_calm();
+            let is_wanted = self.is_snapshot_wanted.swap(false, Ordering::Relaxed);
+            let last = self.machine.hashes().borrow().snapshots.keys().next_back().copied();
+            let is_old = self.machine.applied().index >= last.unwrap_or(started_at) + MOST_ENTRIES;
+            let is_due = self.leads() && self.is_snapshot_due(is_wanted || is_old);
+            put_off_since = put_off_since.or(is_due.then(Instant::now)).filter(|_| !is_calm);
+            if is_due && put_off_since.is_none_or(|since| since.elapsed() >= LONGEST_DELAY) {
+                put_off_since = None;
+                let _ = raft.client_write(Commands(encode(&Command::HashState).into())).await;
+            }
+        }
+    }
+
+    fn is_snapshot_due(&self, is_wanted: bool) -> bool {
+        let hashes = self.machine.hashes();
+        let (last, is_hashing) = {
+            let hashes = hashes.borrow();
+            (hashes.last, hashes.snapshots.values().any(Option::is_none))
+        };
+        let has_rested = last.is_none_or(|last| {
+            last.began_at.elapsed() >= LEAST_PAUSE.max(last.took * PAUSE_FACTOR)
+        });
+        let due_at_bytes =
+            last.map_or(LEAST_LOG_BYTES, |it| it.log_bytes + it.state_bytes.max(LEAST_LOG_BYTES));
+        let is_due = is_wanted || self.machine.meters.log_bytes.get() >= due_at_bytes;
+        is_due && has_rested && !is_hashing
+    }
+
+    pub(super) fn snapshot(self: Arc<Self>) -> impl Stream<Item = LogPart> {
+        let (parts, mut received) = mpsc::channel(1);
+        // A task of its own, so that it lets go of the rows even if the stream is never polled again.
+        self.halt.clone().spawn(async move {
+            tokio::select! {
+                biased;
+                () = parts.closed() => {}
+                _ = self.send_snapshot(&parts) => {}
+            }
+        });
+        stream::poll_fn(move |context| received.poll_recv(context))
+    }
+
+    async fn send_snapshot(&self, parts: &mpsc::Sender<LogPart>) -> Option<()> {
+        let _place = (!self.leads()).then(|| self.downloads.acquire())?.await.ok()?;
+        let (head, mut export) = tokio::select! {
+            biased;
+            rows = self.machine.next_hashed_rows() => rows.ok()?,
+            () = self.ask_leader() => return None,
+        };
+        let mut patience = GRACE;
+        let mut part = LogPart::Start(head);
+        loop {
+            let offered_at = Instant::now();
+            timeout(patience, parts.send(part)).await.ok()?.ok()?;
+            patience = (patience + TIME_PER_PART).saturating_sub(offered_at.elapsed()).min(GRACE);
+            let read = move || read_part(&mut export).map(|rows| (export, rows));
+            let rows;
+            (export, rows) = self.in_turn(Pool::Disk, read).await?;
+            if rows.is_empty() {
+                break;
+            }
+            part = LogPart::Rows(rows);
+        }
+        drop(export);
+        let rows = self.machine.hash_at(head.index).await.ok()?;
+        timeout(GRACE, parts.send(self.sign(Snapshot { head, rows })).map(drop)).await.ok()
+    }
+
+    /// Keeps asking for a snapshot. Ends if this replica comes to lead.
+    async fn ask_leader(&self) {
+        let peers = Peers::new(self.host.network.clone());
+        while !self.leads() {
+            let leader = self.leadership.borrow().leader;
+            if let Some(leader) = leader {
+                let _ = peers.want_snapshot(leader).await;
+            }
+            sleep(ASKING_PAUSE).await;
+        }
+    }
+}
+
+fn read_part(export: &mut Export) -> io::Result<Vec<Row>> {
+    let (mut rows, mut bytes) = (vec![], 0);
+    while bytes < PART_BYTES
+        && let Some(row) = export.rows.next().transpose()?
+    {
+        bytes += row.key.len() + row.value.len();
+        rows.push(row);
+    }
+    Ok(rows)
+}

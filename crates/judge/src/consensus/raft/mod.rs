@@ -1,0 +1,104 @@
+//! `openraft`, fitted to this replica's disks, network and state.
+//!
+//! The members are fixed, so only the founding entry names them. A lost replica is replaced by an
+//! empty one under the same number, and the rejoin rule makes that safe.
+
+mod applier;
+mod choosing;
+mod compaction;
+mod convert;
+mod handle;
+mod leadership;
+mod log;
+mod network;
+mod patience;
+mod piggyback;
+mod responder;
+mod runtime;
+mod stall;
+mod types;
+
+use std::fmt;
+use std::sync::Arc;
+
+use openraft::SnapshotPolicy;
+
+use self::applier::Applier;
+pub(crate) use self::applier::SnapshotData;
+pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
+pub(crate) use self::convert::{Wire, log_id, members, position, vote};
+pub(crate) use self::handle::{Raft, committed, is_replicating};
+use self::leadership::LEASE;
+pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
+use self::log::LogStore;
+use self::patience::Patience;
+pub(crate) use self::responder::{Delays, Landing, Responder};
+use self::runtime::Seeded;
+pub(crate) use self::stall::OutboundBlock;
+pub(crate) use self::types::{Commands, Types};
+use crate::consensus::peer::Peers;
+use crate::halt::{Halt, Stopped};
+use crate::state::Machine;
+use crate::{Host, ReplicaId};
+
+/// Starts Raft, with elections off until the rejoin rule allows them.
+pub(crate) async fn start(
+    id: ReplicaId,
+    host: &Host,
+    machine: Arc<Machine>,
+    transfers: Transfers,
+    block: OutboundBlock,
+    halt: &Halt,
+) -> Result<Raft, Stopped> {
+    let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
+    let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
+    let applier = Applier::new(machine.clone());
+    let patience = Patience::new(host.log.clone(), halt.clone());
+    let log = LogStore::new(host, patience.clone(), halt.clone());
+    let network = Arc::new(stall::Muffled { network: host.network.clone(), block: block.clone() });
+    let chooser = choosing::Chooser {
+        id,
+        peers: Peers::new(network),
+        log: host.log.clone(),
+        machine: machine.clone(),
+        block: block.clone(),
+        hash_wanted: transfers.hash_wanted.clone(),
+    };
+    let peers = network::Connector::new(chooser, host, transfers, patience, halt);
+    let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
+    let starting = host.consensus.spawn(starting);
+    let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {
+        let unfit = format!("the log and the state do not fit together: {error}");
+        halt.check().map_or_else(|first| Stopped::disk(&first), |()| Stopped::DiskFailed(unfit))
+    })?;
+    // Raft has now dropped a log that does not reach the state.
+    machine.open_anchor().await.map_err(|error| Stopped::disk(&error))?;
+    let _consensus = host.consensus.enter();
+    halt.spawn(stall::watch_state(raft.clone(), machine.progress(), block));
+    Ok(raft)
+}
+
+fn settings() -> openraft::Config {
+    let lease_ms = LEASE.as_millis() as u64;
+    openraft::Config {
+        election_timeout_min: lease_ms / 2,
+        election_timeout_max: lease_ms,
+        // One is in flight at a time, so this and two round trips must fit in the lease: see X29.
+        heartbeat_interval: 100,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear must fall silent, or nobody would replace it.
+        quorum_loss_probe_interval: Some(3 * lease_ms),
+        backoff: Some("20ms 40ms 80ms ...200ms".to_owned()),
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        // Checkpoints and purges go by bytes, which openraft does not count.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        // A transfer may take as long as the state is large. Keep-alives catch a dead peer.
+        install_snapshot_timeout: 24 * 3_600_000,
+        max_payload_entries: 4096,
+        broadcast_submitted_on_append: Some(true),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,297 @@
+//! Raft's view of its peers.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::impls::EmptyNode;
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+    RaftNetworkFactory,
+};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::applier::SnapshotData;
+use super::choosing::Chooser;
+use super::compaction::Transfers;
+use super::convert::{Wire, log_id};
+use super::patience::Patience;
+use super::piggyback::piggyback;
+use super::types::Types;
+use crate::consensus::peer::snapshot::Chosen;
+use crate::consensus::peer::{Peers, others, refuse, snapshot, unexpected};
+use crate::halt::Halt;
+use crate::host::{Cpu, Link};
+use crate::proto::{self, request, response, snapshot_part};
+use crate::{Host, ReplicaId};
+
+#[derive(Clone)]
+pub struct Connector {
+    peers: Peers,
+    chooser: Chooser,
+    cpu: Arc<dyn Cpu>,
+    transfers: Transfers,
+    patience: Patience,
+    halt: Halt,
+}
+
+impl Connector {
+    pub fn new(
+        chooser: Chooser,
+        host: &Host,
+        transfers: Transfers,
+        patience: Patience,
+        halt: &Halt,
+    ) -> Self {
+        let peers = chooser.peers.clone();
+        Self { peers, chooser, cpu: host.cpu.clone(), transfers, patience, halt: halt.clone() }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Connector {
+    type Network = Connection;
+
+    async fn new_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Connection {
+        Connection { via: self.clone(), peer, appends: Link::Log }
+    }
+
+    async fn new_heartbeat_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Connection {
+        Connection { via: self.clone(), peer, appends: Link::Control }
+    }
+}
+
+pub struct Connection {
+    via: Connector,
+    peer: ReplicaId,
+    appends: Link,
+}
+
+impl Connection {
+    async fn campaign(&self, campaign: proto::Campaign) -> io::Result<VoteResponse<Types>> {
+        let (peers, question) = (&self.via.peers, request::Kind::Campaign(campaign));
+        let answer = match campaign.binding {
+            // A vote waits for the voter's disk, however slow that is.
+            true => peers.wait(self.peer, question).await,
+            false => peers.ask(self.peer, question).await,
+        };
+        match answer? {
+            response::Kind::Ballot(ballot) => Wire::decode(ballot),
+            _ => Err(unexpected()),
+        }
+    }
+}
+
+fn unreachable<E: From<Unreachable<Types>>>(error: io::Error) -> E {
+    Unreachable::new(&error).into()
+}
+
+/// Whether a higher `vote` in an answer elects the replica `id` that asked, or one that does not exist.
+/// Raft would take it up, and lead in a term that may have another leader.
+fn is_made_up(id: ReplicaId, vote: &VoteOf<Types>) -> bool {
+    vote.committed && !others(id).any(|peer| peer == vote.leader_id.voted_for)
+}
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
+
+/// Fails once the follower holds too much of the log back. Raft then purges, and sends a snapshot.
+fn until_left_behind(
+    appended: BoxStream<'static, io::Result<AppendResult<Types>>>,
+    transfers: &Transfers,
+) -> BoxStream<'static, io::Result<AppendResult<Types>>> {
+    let stored = Arc::new(AtomicU64::new(0));
+    let left_behind = transfers.left_behind(stored.clone()).boxed();
+    let appended = appended.inspect(move |result| {
+        if let Ok(Ok(Some(last))) = result {
+            stored.store(last.index, Relaxed);
+        }
+    });
+    let results = stream::unfold(Some((appended, left_behind)), async |state| {
+        let (mut appended, mut left_behind) = state?;
+        tokio::select! {
+            biased;
+            () = &mut left_behind => Some((Err(io::Error::other("it is too far behind")), None)),
+            result = appended.next() => Some((result?, Some((appended, left_behind)))),
+        }
+    });
+    results.boxed()
+}
+
+impl NetStreamAppend<Types> for Connection {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        appends: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (peer, last_sent) = (self.peer, Arc::new(AtomicU64::new(0)));
+        let (id, noted) = (self.via.chooser.id, last_sent.clone());
+        let may_conflict = Arc::new(AtomicBool::new(false));
+        let has_previous = may_conflict.clone();
+        let appends = appends.inspect(move |append| {
+            has_previous.fetch_or(append.prev_log_id.is_some(), Relaxed);
+            let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
+            noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
+        });
+        let requests = piggyback(appends).map(|append| request::Kind::Append(append.encode()));
+        let responses = self.via.peers.exchange(self.peer, self.appends, requests);
+        let appended = responses.map(move |response| match response? {
+            response::Kind::Appended(appended) => match Wire::decode(appended)? {
+                // Raft would believe it, and look for that entry in its own log.
+                AppendResult::<Types>::Ok(Some(last)) if last.index > last_sent.load(Relaxed) => {
+                    Err(refuse(peer, "it says that it has an entry which it was not sent"))
+                }
+                // Raft would panic, if this is a heartbeat.
+                Err(AppendError::Conflict { .. }) if !may_conflict.load(Relaxed) => {
+                    Err(refuse(peer, "it says that it lacks an entry, and none was named"))
+                }
+                Err(AppendError::HigherVote(vote)) if is_made_up(id, &vote) => Err(unexpected()),
+                result => Ok(result),
+            },
+            _ => Err(unexpected()),
+        });
+        let appended = match self.appends {
+            Link::Log => until_left_behind(appended.boxed(), &self.via.transfers),
+            _ => appended.boxed(),
+        };
+        futures::future::ok(appended.map(|result| result.map_err(unreachable)).boxed()).boxed()
+    }
+}
+
+impl NetVote<Types> for Connection {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.campaign(request.encode()).await.map_err(unreachable)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if !self.via.patience.admits_election() {
+            return Err(unreachable(io::Error::other("the last election may yet succeed")));
+        }
+        self.campaign(proto::Campaign { binding: false, ..request.encode() })
+            .await
+            .map_err(unreachable)
+    }
+}
+
+impl NetSnapshot<Types> for Connection {
+    type SnapshotData = SnapshotData;
+
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<Types>,
+        snapshot: SnapshotOf<Types, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // The rows may be of a later entry. Raft goes on from this one, and the follower skips the rest.
+        // An anchor's are of an earlier one. The follower then refuses an append, and Raft goes back.
+        let index = snapshot.meta.last_log_id.map_or(0, |last| last.index);
+        let Connector { chooser, transfers, .. } = &self.via;
+        let sending = async {
+            let mut kept = transfers.keep(index);
+            let chosen = chooser.rows_for(self.peer, transfers.has_failed(self.peer)).await?;
+            if chosen.export.position.index < index {
+                kept = transfers.keep(chosen.export.position.index);
+            }
+            let installed = self.send_snapshot(vote, chosen, kept).await;
+            let rest = transfers.rest_after(self.peer, installed.is_ok());
+            if !rest.is_zero() {
+                sleep(rest).await;
+            }
+            installed
+        };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            installed = sending => installed.map_err(unreachable),
+        }
+    }
+}
+
+impl Connection {
+    async fn send_snapshot(
+        &self,
+        vote: VoteOf<Types>,
+        Chosen { export, entry, anchor_digest }: Chosen,
+        kept: Arc<u64>,
+    ) -> io::Result<SnapshotResponse<Types>> {
+        let position = Some(log_id(export.position).encode());
+        let end = snapshot_part::End { vote: Some(vote.encode()), position };
+        let Connector { peers, cpu, transfers, halt, .. } = self.via.clone();
+        let sending = Arc::<Sending>::default();
+        let parts = snapshot::parts(export, end, cpu, halt.clone()).map({
+            let sending = sending.clone();
+            move |part| {
+                sending.progress.notify_one();
+                if part.end.is_some() {
+                    sending.done_at.get_or_init(Instant::now);
+                }
+                let position = Some(log_id(entry).encode());
+                request::Kind::Snapshot(proto::SnapshotPart { position, anchor_digest, ..part })
+            }
+        });
+        let mut responses = peers.exchange(self.peer, Link::Bulk, parts);
+        let (Sending { progress, done_at }, peer) = (&*sending, self.peer);
+        let grace = || done_at.get().map(|_| transfers.install_grace(peer)).unwrap_or_default();
+        let transfer = transfers.keep_during(peer, kept, &halt, progress, grace, responses.next());
+        let response = match transfer.await {
+            Some(response) => response,
+            // To begin again would not hasten an install, and this holds nothing any more.
+            None if done_at.get().is_some() => responses.next().await,
+            None => return Err(io::Error::other("it takes no more of its snapshot")),
+        };
+        let response::Kind::Installed(theirs) = response.ok_or_else(unexpected)?? else {
+            return Err(unexpected());
+        };
+        done_at.get().inspect(|done_at| transfers.handle_install(peer, done_at.elapsed()));
+        match Wire::decode(theirs)? {
+            theirs if theirs > vote && is_made_up(self.via.chooser.id, &theirs) => {
+                Err(unexpected())
+            }
+            theirs => Ok(SnapshotResponse::new(theirs)),
+        }
+    }
+}
+
+/// How far a snapshot has been read.
+#[derive(Default)]
+struct Sending {
+    progress: Notify,
+    done_at: OnceLock<Instant>,
+}
+
+impl NetTransferLeader<Types> for Connection {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let succession = request::Kind::Succession(request.encode());
+        self.via.peers.ask(self.peer, succession).await.map(|_| Ok(())).map_err(unreachable)
+    }
+}
+
+impl NetBackoff<Types> for Connection {
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}

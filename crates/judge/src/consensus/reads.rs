@@ -1,0 +1,208 @@
+//! Linearizable reads, on any replica.
+//!
+//! A read waits until this replica has applied all that the leader had committed when the read
+//! began. Asking the leader can cost a round of heartbeats, so reads that arrive together share one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use openraft::raft::linearizable_read::LinearizerOption;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tollgate_protocol::{Identity, PartyKey, Query, Reply};
+use tollgate_wire::Unavailable;
+
+use crate::consensus::peer::{Peers, ReadIndexes};
+use crate::consensus::raft::{self, Leadership, Raft};
+use crate::consensus::read_queue::{Owner, ReadQueue};
+use crate::recovery::Rejoin;
+use crate::state::Machine;
+use crate::{Position, ReplicaId};
+
+/// A replica that takes longer is cut off or far behind, and another will do better.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
+const NEXT_ENTRY: Duration = Duration::from_millis(5);
+/// Queries share the rules' thread, and an entry waits behind no more than this weight of them.
+/// Places are taken up once in each round of the parties' thread, so small queries need many.
+const RUNNING_FOR_PARTIES: u32 = 4 * Query::PAGE_WEIGHT;
+/// The same for strangers, who wait in a line of their own.
+const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
+/// The same for holders of accounts, who are not bonded.
+const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
+
+const LONGEST_REST: Duration = Duration::from_millis(6);
+
+/// Which line a query waits in. How long the lines get is bounded by the ports.
+#[derive(Clone, Copy)]
+pub(crate) enum Asker {
+    Party(Owner),
+    Holder(PartyKey),
+    Stranger,
+}
+
+pub(crate) struct Reads {
+    id: ReplicaId,
+    identity: Identity,
+    rejoin: Arc<Rejoin>,
+    machine: Arc<Machine>,
+    asking: mpsc::UnboundedSender<oneshot::Sender<Position>>,
+    parties: ReadQueue,
+    holders: ReadQueue,
+    strangers: Arc<Semaphore>,
+}
+
+impl Reads {
+    /// The reads, and the task that asks the leader for them.
+    pub fn new(
+        id: ReplicaId,
+        identity: Identity,
+        raft: Raft,
+        peers: Peers,
+        rejoin: Arc<Rejoin>,
+        machine: Arc<Machine>,
+        mut leadership: watch::Receiver<Leadership>,
+    ) -> (Self, impl Future<Output = ()>) {
+        let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<Position>>();
+        let task = async move {
+            let (mut readers, mut call) = (vec![], None);
+            while asked.recv_many(&mut readers, usize::MAX).await > 0 {
+                let now = *leadership.borrow_and_update();
+                let asking = async {
+                    match now.leader? {
+                        leader if leader == id => lead_read(&raft).await.ok(),
+                        leader => {
+                            let open = call.take().filter(|(opened_under, _)| *opened_under == now);
+                            let open =
+                                open.map_or_else(|| ReadIndexes::open(&peers, leader), |it| it.1);
+                            let (index, open) = open.ask().await?;
+                            call = Some((now, open));
+                            Some(index)
+                        }
+                    }
+                };
+                let index = tokio::select! {
+                    biased;
+                    index = asking => index,
+                    _ = leadership.changed() => None,
+                };
+                let rest = rest_after(readers.len());
+                for reader in readers.drain(..) {
+                    // One that is dropped learns that there is no leader to be had.
+                    if let Some(index) = index {
+                        let _ = reader.send(Position { term: now.term, index });
+                    }
+                }
+                if !rest.is_zero() {
+                    tokio::time::sleep(rest).await;
+                }
+            }
+        };
+        let parties = ReadQueue::new(RUNNING_FOR_PARTIES);
+        let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
+        let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);
+        (Self { id, identity, rejoin, machine, asking, parties, holders, strangers }, task)
+    }
+}
+
+/// A round costs the same packets however many reads share it. So a crowd waits a little, to need
+/// fewer rounds. One party that asks one thing at a time never waits.
+fn rest_after(readers: usize) -> Duration {
+    LONGEST_REST.min(Duration::from_millis(2 * (readers as u64 - 1)))
+}
+
+/// The index that a read must wait for, once a quorum has confirmed that this replica still leads.
+/// No lease is used, so a paused process or a jumping clock cannot make a read stale.
+///
+/// Acknowledgements of entries confirm it as well as those of heartbeats do, and cost nothing more.
+/// So while entries are under way, the next is given a moment to come.
+pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
+    let by_entries =
+        LinearizerOption::new(Some(Duration::ZERO), false).with_wait_timeout(NEXT_ENTRY);
+    if raft::is_replicating(raft)
+        && let Ok(read) = raft.get_read_linearizer(by_entries).await
+    {
+        return Ok(read.read_log_id().index());
+    }
+    let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
+    Ok(read.read_log_id().index())
+}
+
+impl Reads {
+    /// The reply that the leader would have given at some moment during this call.
+    pub async fn read(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        self.become_current().await?;
+        self.ask_rules(query, asker).await
+    }
+
+    /// The first half of a read: waits until all that was committed before this call has been applied.
+    pub async fn become_current(&self) -> Result<(), Unavailable> {
+        if !self.rejoin.is_serving() {
+            return Err(self.unavailable("is rejoining"));
+        }
+        let current = tokio::time::timeout(TIMEOUT, self.catch_up()).await;
+        current
+            .map_err(|_| self.unavailable("is behind"))?
+            .ok_or_else(|| self.unavailable("cannot reach a leader"))
+    }
+
+    /// The second half. A query keeps its place until it has run, even if its asker has given up.
+    pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        let in_turn = async |line: &ReadQueue, owner, query: Query| {
+            let mut turn = line.take(owner, query.weight()).await;
+            self.machine.query(query, move || turn.begin()).await
+        };
+        let is_for_receipt = matches!(query, Query::Answer { games_from: Query::NO_GAMES, .. });
+        let reply = match asker {
+            Asker::Party(owner) => in_turn(&self.parties, owner, query).await,
+            Asker::Holder(key) => in_turn(&self.holders, Some(key), query).await,
+            Asker::Stranger => {
+                let place = self.strangers.clone().acquire_many_owned(query.weight()).await;
+                self.machine.query(query, move || _ = &place).await
+            }
+        };
+        let mut reply = reply.map_err(|_| self.unavailable("has stopped"))?;
+        if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
+            let signed = self.identity.sign(self.machine.genesis.cluster, view.receipt.clone());
+            view.signature = Some(signed.signature);
+        }
+        Ok(reply)
+    }
+
+    fn unavailable(&self, why: &str) -> Unavailable {
+        Unavailable(format!("replica {} {why}; ask another replica", self.id))
+    }
+
+    /// The leader's index is never before its own first entry. So a replica that is past it in an
+    /// earlier term holds entries that have been [undone](crate::recovery::undone_entries), and has yet to notice.
+    async fn catch_up(&self) -> Option<()> {
+        let (reader, position) = oneshot::channel();
+        self.asking.send(reader).ok()?;
+        let Position { term, index } = position.await.ok()?;
+        self.machine
+            .progress()
+            .wait_for(|progress| progress.applied.index >= index && progress.applied.term >= term)
+            .await
+            .ok()
+            .map(drop)
+    }
+}
+
+#[tokio::test]
+async fn a_party_s_query_does_not_wait_behind_strangers() {
+    use futures::FutureExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    let replica = judge.replica(judge.ready().await).unwrap();
+    let _running = replica.reads.strangers.acquire_many(RUNNING_FOR_STRANGERS as u32).await;
+    let mut crowd = Vec::from_iter(
+        (0..5000).map(|_| replica.reads.ask_rules(Query::Models, Asker::Stranger).boxed()),
+    );
+    assert!(crowd.iter_mut().all(|query| query.now_or_never().is_none()));
+    assert_eq!(
+        replica.reads.ask_rules(Query::Models, Asker::Party(None)).await,
+        Ok(Reply::Models(vec![]))
+    );
+}

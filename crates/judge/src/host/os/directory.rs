@@ -1,0 +1,115 @@
+//! The mark on a data directory, which says in which format all that is in it was written.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+/// Changes with the layout of the directory, and with the encoding of the log or of its commands.
+pub const FORMAT: u32 = 5;
+const PREFIX: &str = "format-";
+
+/// Marks `data` as being in this release's format, unless it is marked as being in another.
+///
+/// The mark is an empty file's name, so that no crash can leave half of one.
+pub fn claim_directory(data: &Path) -> io::Result<()> {
+    create_directory(data)?;
+    let ours = format!("{PREFIX}{FORMAT}");
+    for entry in fs::read_dir(data)? {
+        let name = entry?.file_name();
+        if let Some(name) = name.to_str().filter(|name| name.starts_with(PREFIX) && *name != ours) {
+            let why = format!("it is in {name}, not {ours}; run the release that wrote it");
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
+    }
+    File::create(data.join(ours))?;
+    flush_directory(data)
+}
+
+/// Takes any release's mark off `data`, which must hold nothing that the mark speaks of.
+pub fn release_directory(data: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(data)? {
+        let name = entry?.file_name();
+        if name.to_str().is_some_and(|name| name.starts_with(PREFIX)) {
+            fs::remove_file(data.join(name))?;
+        }
+    }
+    flush_directory(data)
+}
+
+/// Makes `path` and whatever is missing above it, such that a power cut cannot undo that.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
+    fs::create_dir_all(&path)?;
+    // Whoever made one that is there may not have flushed its name.
+    for parent in path.ancestors().skip(1).take(missing.max(1)) {
+        match flush_directory(parent) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            flushed => flushed?,
+        }
+    }
+    Ok(())
+}
+
+/// Makes the names in a directory durable.
+pub fn flush_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    #[cfg(test)]
+    tests::note_flush(path);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::collections::BTreeSet;
+    use std::path::PathBuf;
+
+    use super::*;
+    use crate::host::StateDisk;
+    use crate::host::os::{FileLog, FileState};
+
+    thread_local! {
+        /// The names that a power cut would leave, of those that this thread has made.
+        static DURABLE: RefCell<BTreeSet<PathBuf>> = RefCell::default();
+    }
+
+    fn names_in(directory: &Path) -> Vec<PathBuf> {
+        fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()).collect()
+    }
+
+    pub fn note_flush(directory: &Path) {
+        DURABLE.with_borrow_mut(|durable| durable.extend(names_in(directory)));
+    }
+
+    #[test]
+    fn every_name_on_the_way_to_the_log_and_the_tables_is_flushed_before_they_are_used() {
+        let root = tempfile::tempdir().unwrap();
+        let assert_durable = |paths: &[PathBuf]| {
+            assert!(!paths.is_empty());
+            let names =
+                paths.iter().flat_map(|it| it.ancestors().take_while(|&it| it != root.path()));
+            for name in names {
+                assert!(DURABLE.with_borrow(|it| it.contains(name)), "{name:?} was not flushed");
+            }
+        };
+        let assert_chosen = |generation: PathBuf| {
+            assert_durable(&names_in(&generation.join("keyspaces")));
+            assert_durable(&[generation.join("chosen")]);
+        };
+        let data = root.path().join("two/missing/data");
+        claim_directory(&data).unwrap();
+        assert_durable(&names_in(&data));
+        let state = FileState::open(&data.join("state")).unwrap();
+        assert_chosen(data.join("state/0"));
+        let _log = FileLog::open(&data.join("log")).unwrap();
+        assert_durable(&names_in(&data.join("log")));
+        state.stage().unwrap().install(<_>::default()).unwrap();
+        assert_chosen(data.join("state/1"));
+
+        let made_by_hand = root.path().join("other");
+        fs::create_dir(&made_by_hand).unwrap();
+        claim_directory(&made_by_hand).unwrap();
+        assert_durable(&[made_by_hand]);
+    }
+}

@@ -1,0 +1,176 @@
+//! A market test market with nothing behind it. The judge cannot tell a made-up claim from a real
+//! one until a game reaches a step, and the very first step of a run is easy to prove.
+
+use std::sync::Arc;
+
+use tollgate_client::{Client, Party};
+use tollgate_merkle::Tree;
+use tollgate_protocol::{
+    AnswerNo, Bisection, Claim, ClusterId, Credits, FloorSpeed, GameParams, Identity, Interval,
+    Lengths, LogTime, Manifest, NodeIndex, Order, PartyKey, Root, Sampling, StepIndex, Tariff,
+    Task, Token, Transaction,
+};
+use tollgate_vm::{
+    Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
+    tokens_root,
+};
+
+pub const PROMPT: [Token; 100] = [5; 100];
+pub const OUTPUT: [Token; 24] = [6; 24];
+pub const VOCABULARY: u32 = 32_000;
+pub const FORTUNE: Credits = Credits(1 << 46);
+
+pub fn identity(number: u32) -> Identity {
+    Identity::from_secret(*blake3::hash(&number.to_le_bytes()).as_bytes())
+}
+
+/// A model whose every node only counts, and its program.
+pub fn counting_model() -> (Manifest, Program) {
+    let count = Routine::new(|code| {
+        let counter = code.address(Segment::Cache, 0);
+        code.repeat(10_000, || counter.store::<u32>(0, counter.load::<u32>(0).apply(Op::Add, 1)));
+    });
+    let (program, graph) = link(&[(100, vec![count])]);
+    let depths = Depths { program: program.depth(), weights: 0, cache: 0, scratch: 0 };
+    let image = Image::new(depths, program.root(), Tree::new(&[], 0, 0).root());
+    let floor = FloorSpeed {
+        prefill_ns: 10_000,
+        decode_ns: 10_000,
+        attention_ns: 0,
+        steer_ns: 0,
+        step_ns: 0,
+        move_ns: 0,
+    };
+    let manifest = Manifest {
+        name: "count".into(),
+        image,
+        graph,
+        vocabulary: VOCABULARY,
+        context: 2048,
+        floor,
+        tokenizer: None,
+    };
+    (manifest, program)
+}
+
+pub struct TestMarket {
+    cluster: ClusterId,
+    operator: Party,
+    user: Identity,
+    manifest: Manifest,
+    task: Task,
+    /// The intervals of a game in which every pick is of the first segment, the lone step last.
+    pub path: Vec<Interval>,
+    first_step: Arc<[u8]>,
+}
+
+impl TestMarket {
+    /// Registers the model and funds the user.
+    pub async fn open(client: &Client, operator: &Identity) -> Self {
+        let (manifest, program) = counting_model();
+        let nothing = Tree::new(&[], 0, 0);
+        let (prompt_len, max_tokens) = (PROMPT.len() as u32, OUTPUT.len() as u32);
+        let prompt_root = tokens_root(&PROMPT);
+        let task = Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens,
+        };
+
+        let mut ram = Ram::default();
+        ram.set(Segment::Header, &Header::new(&task).to_leaf());
+        ram.set(Segment::Prompt, PROMPT.map(u32::to_le_bytes).as_flattened());
+        let rom = Rom {
+            image: &manifest.image,
+            program: &program,
+            weights: &[],
+            rows: 0,
+            past: &(),
+            cache_tree: &nothing,
+        };
+        let first_step =
+            Prover { machine: Machine::entering(NodeIndex(0)), ram }.prove(rom, &nothing).into();
+
+        let bisection = Bisection::new(&manifest.graph, GameParams::default().arity);
+        let whole = bisection.whole(Lengths::plain(prompt_len, max_tokens));
+        let first_segment =
+            |&at: &Interval| bisection.segment(at, 0).filter(|_| at.lone_step().is_none());
+        let path = std::iter::successors(Some(whole), first_segment).collect();
+
+        let (operator, user) = (client.party(operator.clone()), identity(u32::MAX));
+        operator.register(manifest.clone()).await.unwrap();
+        operator.issue(user.key(), FORTUNE).await.unwrap();
+        Self { cluster: client.cluster(), operator, user, manifest, task, path, first_step }
+    }
+
+    /// A bonded party that talks through `client`.
+    pub async fn party(&self, client: &Client, number: u32) -> Party {
+        let party = client.party(identity(number));
+        self.fund(party.key()).await;
+        party.stake(FORTUNE).await.unwrap();
+        party
+    }
+
+    pub async fn fund(&self, party: PartyKey) {
+        self.operator.issue(party, FORTUNE).await.unwrap();
+    }
+
+    /// A claim of [`PROMPT`] and [`OUTPUT`].
+    pub fn claim(&self, server: PartyKey, nonce: u64) -> Claim {
+        self.claim_of(&self.user, server, nonce, &self.task, &OUTPUT)
+    }
+
+    pub fn claim_of(
+        &self,
+        user: &Identity,
+        server: PartyKey,
+        nonce: u64,
+        task: &Task,
+        output: &[Token],
+    ) -> Claim {
+        let order = Order {
+            nonce: u128::from(nonce).to_le_bytes(),
+            server,
+            model: self.manifest.root(),
+            task: task.clone(),
+            tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
+            expires_at: LogTime(u64::MAX),
+            audit: false,
+        };
+        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
+        let cache_root = made_up(nonce, 0);
+        let root = self.manifest.image.final_root(task, output_len, output_root, cache_root);
+        Claim { order: user.sign(self.cluster, order), output_len, output_root, cache_root, root }
+    }
+
+    pub fn dissection(&self, answer: AnswerNo, interval: Interval) -> Transaction {
+        let cuts = Bisection::new(&self.manifest.graph, GameParams::default().arity).cuts(interval);
+        Transaction::Dissect {
+            answer,
+            interval,
+            roots: cuts.map(|cut| made_up(answer.0, cut)).collect(),
+        }
+    }
+
+    pub fn proof(&self, answer: AnswerNo) -> Transaction {
+        Transaction::Prove {
+            answer,
+            node: NodeIndex(0),
+            step: StepIndex(0),
+            proof: self.first_step.clone(),
+        }
+    }
+}
+
+fn made_up(seed: u64, cut: u32) -> Root {
+    Root::from(
+        *blake3::Hasher::new()
+            .update(&seed.to_le_bytes())
+            .update(&cut.to_le_bytes())
+            .finalize()
+            .as_bytes(),
+    )
+}

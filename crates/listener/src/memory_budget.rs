@@ -1,0 +1,66 @@
+//! The memory that a port's connections share.
+
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpStream;
+
+use crate::usage::SharedUsageTable;
+use crate::usage_table::UsageTable;
+use crate::{Connection, Owner, Usage};
+
+/// The buffers of TLS and HTTP/2.
+pub const CONNECTION_BYTES: usize = 96 << 10;
+
+/// A [`Listener`](crate::Listener) without its socket, for a port that looks at each connection
+/// before it lets it in. Clones are the same room.
+#[derive(Clone)]
+pub struct MemoryBudget {
+    books: SharedUsageTable,
+    connection_bytes: usize,
+    capacity: usize,
+}
+
+impl MemoryBudget {
+    /// Its connections hold at most `bytes`, and take at most half of the process's files.
+    /// Strangers can count on `strangers_bytes` of that, and the others on the rest.
+    pub fn new(bytes: usize, strangers_bytes: usize) -> Self {
+        let connection_bytes = CONNECTION_BYTES.max(bytes / files() * 2);
+        let books = Arc::new(UsageTable::new(bytes, strangers_bytes).into());
+        Self { books, connection_bytes, capacity: bytes / connection_bytes }
+    }
+
+    /// How many idle connections fit.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// What the connections hold.
+    pub fn held_bytes(&self) -> usize {
+        self.books.lock().held_bytes()
+    }
+
+    /// How often a party has lost a connection only because there were too many parties.
+    pub fn parties_crowded_out(&self) -> u64 {
+        self.books.lock().parties_crowded_out()
+    }
+
+    /// Lets `stream` in, which may evict others.
+    pub fn admit(&self, stream: TcpStream, owner: Owner) -> Connection {
+        // This fails only on a connection that has ended already.
+        let _ = stream.set_nodelay(true);
+        let (tab, eviction) = Usage::open(&self.books, owner);
+        tab.attach(stream.as_raw_fd());
+        tab.adjust(0, self.connection_bytes);
+        Connection { stream, eviction, tab, file: None, unread: <_>::default() }
+    }
+}
+
+/// Lets the process open as many files as it may, and says how many that is.
+pub(crate) fn files() -> usize {
+    let most = getrlimit(Resource::Nofile).maximum;
+    // Where this is not allowed, there is merely room for fewer.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize
+}

@@ -1,0 +1,162 @@
+//! What one connection is charged.
+
+use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tonic::transport::server::TlsConnectInfo;
+
+use crate::Owner;
+use crate::grpc::FRAME_BYTES;
+use crate::unreceived::{self, Callback};
+use crate::usage_table::{UsageNo, UsageTable};
+
+pub(crate) type SharedUsageTable = Arc<Mutex<UsageTable<Arc<Eviction>>>>;
+
+/// A connection's page in its listener's books. Clones are the same tab.
+#[derive(Clone)]
+pub struct Usage {
+    books: SharedUsageTable,
+    number: UsageNo,
+    ending: Arc<Ending>,
+}
+
+/// What it takes to learn how a connection ends.
+#[derive(Default)]
+struct Ending {
+    /// It is here only while it is open.
+    socket: Mutex<Option<RawFd>>,
+    on_loss: Mutex<Option<Callback>>,
+}
+
+impl PartialEq for Usage {
+    fn eq(&self, other: &Self) -> bool {
+        self.number == other.number && Arc::ptr_eq(&self.books, &other.books)
+    }
+}
+
+impl Usage {
+    pub(crate) fn open(books: &SharedUsageTable, owner: Owner) -> (Self, Arc<Eviction>) {
+        let eviction = Arc::<Eviction>::default();
+        let number = books.lock().open(owner, eviction.clone());
+        (Self { books: books.clone(), number, ending: Arc::default() }, eviction)
+    }
+
+    /// The tab must be [closed](Self::close) before `socket` is.
+    pub(crate) fn attach(&self, socket: RawFd) {
+        *self.ending.socket.lock() = Some(socket);
+    }
+
+    pub(crate) fn close(&self) {
+        *self.ending.socket.lock() = None;
+        self.books.lock().close(self.number);
+    }
+
+    /// The tab of whoever made the request that has these extensions.
+    pub fn of(extensions: &tonic::Extensions) -> &Self {
+        let under_tls = extensions.get::<TlsConnectInfo<Self>>().map(TlsConnectInfo::get_ref);
+        under_tls.or_else(|| extensions.get()).expect("it came through a listener")
+    }
+
+    /// Who answers for the connection, unless it has ended.
+    pub fn owner(&self) -> Option<Owner> {
+        self.books.lock().owner(self.number)
+    }
+
+    /// The connection has proved whose it is.
+    pub fn identify(&self, owner: Owner) {
+        self.books.lock().transfer(self.number, owner);
+    }
+
+    /// Whether the connection has ended, or the kernel has its peer's close or reset. Its task may not know yet.
+    pub fn has_hung_up(&self) -> bool {
+        self.ending.socket.lock().is_none_or(unreceived::has_hung_up)
+    }
+
+    /// Calls `on_loss` if the peer turns out to have closed the connection before the end of what has been
+    /// written reached it. Another request on the connection shows that it had not.
+    pub fn if_unreceived(&self, on_loss: impl FnOnce() + Send + 'static) {
+        *self.ending.on_loss.lock() = Some(Box::new(on_loss));
+    }
+
+    pub(crate) fn take_on_loss(&self) -> Option<Callback> {
+        self.ending.on_loss.lock().take()
+    }
+
+    /// Puts `bytes` on the tab. That may evict any connection, this one included.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.adjust(0, bytes);
+        Charge { tab: self.clone(), bytes: bytes.into() }
+    }
+
+    /// `bytes`, charged for until the last copy of them is dropped. `with` is kept as long.
+    pub(crate) fn charge_until_sent(&self, bytes: Bytes, with: impl Send + 'static) -> Bytes {
+        let _kept = (self.charge(bytes.len() + FRAME_BYTES), with);
+        Bytes::from_owner(Unsent { bytes, _kept })
+    }
+
+    pub(crate) fn adjust(&self, from: usize, to: usize) {
+        if from == to {
+            return;
+        }
+        let evicted = self.books.lock().adjust(self.number, from, to);
+        for eviction in evicted {
+            eviction.is_due.store(true, Ordering::Release);
+            eviction.waker.wake();
+            eviction.watcher.wake();
+        }
+    }
+}
+
+/// Some of what is on a tab, until it is dropped. One task at a time may change it.
+pub struct Charge {
+    tab: Usage,
+    bytes: AtomicUsize,
+}
+
+impl Charge {
+    /// Changes the amount.
+    pub fn set(&self, bytes: usize) {
+        self.tab.adjust(self.bytes.swap(bytes, Ordering::Relaxed), bytes);
+    }
+
+    /// Whether its connection has neither ended nor been evicted.
+    pub(crate) fn is_open(&self) -> bool {
+        self.tab.owner().is_some()
+    }
+
+    /// For a buffer, which grows and never shrinks.
+    pub fn raise(&self, bytes: usize) {
+        self.set(bytes.max(self.bytes.load(Ordering::Relaxed)));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+struct Unsent<K> {
+    bytes: Bytes,
+    _kept: K,
+}
+
+impl<K> AsRef<[u8]> for Unsent<K> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// How the books tell a connection to end.
+#[derive(Default)]
+pub(crate) struct Eviction {
+    pub is_due: AtomicBool,
+    /// Of whoever reads and writes the connection.
+    pub waker: AtomicWaker,
+    /// Of whoever waits for [`Connection::evicted`](crate::Connection::evicted).
+    pub watcher: AtomicWaker,
+}

@@ -1,0 +1,90 @@
+//! Every family of models that can be imported. To add one whose parts the engine has, add it here, and
+//! hold it against llama.cpp with `testing/bench/fidelity`.
+
+use tollgate_model::{Activation, Architecture, Pairing};
+
+use super::metadata::Known;
+use crate::gguf::GgufError;
+
+/// What a name in `general.architecture` stands for, beyond what a file's own keys say.
+pub(super) struct Family {
+    /// That name, with which its keys begin too.
+    pub name: &'static str,
+    /// What its layers are made of, but for their windows.
+    pub layers: Architecture,
+    pub pairing: Pairing,
+    /// The distance between global layers in a file that has sliding windows and does not state it.
+    pub window_period: Option<usize>,
+    /// Whether an embedding is multiplied by the square root of its length.
+    pub scales_embedding: bool,
+    /// In a model of so many layers, scores are scaled as if the heads added up to the residual stream.
+    /// No key says so.
+    pub layers_with_nominal_heads: Option<usize>,
+    /// The keys that its files may have besides those of every family.
+    pub own_keys: &'static [(&'static str, Known)],
+}
+
+const LLAMA: Family = Family {
+    name: "llama",
+    layers: Architecture::LLAMA,
+    pairing: Pairing::Adjacent,
+    window_period: None,
+    scales_embedding: false,
+    layers_with_nominal_heads: None,
+    own_keys: &[],
+};
+
+const FAMILIES: &[Family] = &[
+    LLAMA,
+    Family {
+        name: "qwen2",
+        layers: Architecture { biases: true, ..Architecture::LLAMA },
+        pairing: Pairing::Halves,
+        ..LLAMA
+    },
+    Family {
+        name: "qwen3",
+        layers: Architecture { head_norms: true, ..Architecture::LLAMA },
+        pairing: Pairing::Halves,
+        ..LLAMA
+    },
+    Family {
+        name: "gemma3",
+        layers: Architecture {
+            head_norms: true,
+            post_norms: true,
+            activation: Activation::Gelu,
+            ..Architecture::LLAMA
+        },
+        pairing: Pairing::Halves,
+        window_period: Some(6),
+        scales_embedding: true,
+        layers_with_nominal_heads: Some(62),
+        own_keys: &[
+            ("attention.sliding_window", Known::Read),
+            ("attention.sliding_window_pattern", Known::Read),
+            ("rope.freq_base_swa", Known::Read),
+        ],
+    },
+    Family {
+        name: "mistral3",
+        own_keys: &[
+            ("attention.temperature_scale", Known::Read),
+            ("rope.scaling.yarn_log_multiplier", Known::Read),
+        ],
+        ..LLAMA
+    },
+];
+
+impl Family {
+    pub fn named(name: &str) -> Result<&'static Self, GgufError> {
+        let family = FAMILIES.iter().find(|family| family.name == name);
+        family.ok_or_else(|| unsupported(format!("the architecture {:.64}", name)))
+    }
+}
+
+/// Refuses `what`, and names every family.
+pub(super) fn unsupported(what: String) -> GgufError {
+    let names: Vec<_> = FAMILIES.iter().map(|family| family.name).collect();
+    GgufError::UnsupportedModel { what, supported: names.join(", ") }
+}

@@ -1,0 +1,101 @@
+//! How messages reach the shards, among which the answers are shared out by number.
+
+use std::iter;
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tollgate_client::{Feed, News};
+use tollgate_player::{Line, PartyNo};
+use tollgate_protocol::{
+    AnswerNo, Event, Interval, LogTime, Outcome, PendingMove, Scope, Status, Transaction,
+};
+
+/// Shards that are this far behind hold up the feed, which in the end tells them of a gap.
+const MOST_UNREAD_NEWS: usize = 256;
+
+pub(crate) enum Message<D> {
+    /// From the player runtime's owner.
+    Call(Box<dyn FnOnce(&mut D) + Send>),
+    News(News, OwnedSemaphorePermit),
+    Move(Line, Interval, Transaction),
+    /// Transcripts that were asked for have come.
+    Fetched,
+    Outcomes(PartyNo, Vec<(Transaction, Outcome)>),
+    PendingMoves(PartyNo, Scope, Vec<PendingMove>),
+    Status(AnswerNo, Status, LogTime),
+}
+
+/// It needs no bound: all but calls and news are replies to what its shard has asked for.
+pub(crate) type Inbox<D> = mpsc::UnboundedSender<Message<D>>;
+
+/// Every shard's inbox.
+pub(crate) struct Inboxes<D>(Vec<Inbox<D>>);
+
+impl<D> Inboxes<D> {
+    /// Also gives the receiving end of each.
+    pub fn new(shards: usize) -> (Self, Vec<mpsc::UnboundedReceiver<Message<D>>>) {
+        let (inboxes, receivers) = (0..shards).map(|_| mpsc::unbounded_channel()).unzip();
+        (Self(inboxes), receivers)
+    }
+
+    pub fn of_shard(&self, number: usize) -> &Inbox<D> {
+        &self.0[number]
+    }
+
+    pub fn send(&self, answer: AnswerNo, message: Message<D>) {
+        _ = self.0[self.shard_of(answer)].send(message);
+    }
+
+    pub fn call_all(&self, call: impl FnOnce(&mut D) + Clone + Send + 'static) {
+        self.0.iter().for_each(|inbox| _ = inbox.send(Message::Call(Box::new(call.clone()))));
+    }
+
+    /// Gives each shard its part of all that a party owes.
+    pub fn send_pending_moves(
+        &self,
+        party: PartyNo,
+        scope: &Scope,
+        pending_moves: Vec<PendingMove>,
+    ) {
+        for (inbox, pending_moves) in
+            iter::zip(&self.0, self.sort(pending_moves, |pending_move| pending_move.answer))
+        {
+            _ = inbox.send(Message::PendingMoves(party, scope.clone(), pending_moves));
+        }
+    }
+
+    /// Gives each shard its part of the feed, for ever.
+    pub async fn forward_feed(self: Arc<Self>, mut feed: Feed) {
+        let (unread, mut told) = (Arc::new(Semaphore::new(MOST_UNREAD_NEWS)), LogTime(0));
+        loop {
+            let parts: Vec<_> = match feed.next().await {
+                gap @ News::Gap { .. } => vec![Some(gap); self.0.len()],
+                News::Events { now, events } => {
+                    let is_later = std::mem::replace(&mut told, now) != now;
+                    let is_news = |events: &Vec<_>| is_later || !events.is_empty();
+                    let part = |events| is_news(&events).then_some(News::Events { now, events });
+                    self.sort(events, Event::answer).into_iter().map(part).collect()
+                }
+            };
+            // After a gap the first shard asks for everyone's pending moves. They must not overtake
+            // the gap.
+            for (inbox, news) in iter::zip(&self.0, parts).rev() {
+                if let Some(news) = news
+                    && let Ok(permit) = unread.clone().acquire_owned().await
+                {
+                    _ = inbox.send(Message::News(news, permit));
+                }
+            }
+        }
+    }
+
+    fn sort<T>(&self, items: Vec<T>, answer: impl Fn(&T) -> AnswerNo) -> Vec<Vec<T>> {
+        let mut parts: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        items.into_iter().for_each(|item| parts[self.shard_of(answer(&item))].push(item));
+        parts
+    }
+
+    fn shard_of(&self, answer: AnswerNo) -> usize {
+        (answer.0 % self.0.len() as u64) as usize
+    }
+}

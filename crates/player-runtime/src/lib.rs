@@ -1,0 +1,259 @@
+//! Plays the games of a set of servers, of their standbys, or of a set of challengers, against the judge.
+//!
+//! A move goes this way. The feed's news reaches a `shard`, which keeps the [`GameTracker`] for a
+//! share of the answers. The game tracker asks for a move; the `scheduler` gives it its turn; and
+//! the `solver` works it out, once for all the parties, from a trace that is in the `cache` or is
+//! made again. The shard then has the client send it, and tells the game tracker the outcome.
+//!
+//! A player runtime has no disk. Whenever its feed starts or skips, it asks the judge what its
+//! parties owe, so a restart is nothing special.
+
+mod cache;
+mod fitness;
+mod inboxes;
+mod scheduler;
+mod setup;
+mod shard;
+mod slowness;
+mod solver;
+mod spare;
+mod speeds;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tollgate_client::{Client, Party};
+pub use tollgate_player::{Challenger, Defender, PartyNo, Standby};
+use tollgate_player::{GameTracker, Trace};
+use tollgate_protocol::{AnswerNo, Event, PartyKey, Refusal, Speed, Transcript};
+
+pub use crate::fitness::{check_fitness, thread_time};
+use crate::inboxes::{Inboxes, Message};
+use crate::scheduler::MOST_KEYS;
+pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
+use crate::shard::{Shard, Shared};
+use crate::solver::Solver;
+pub use crate::spare::{Audit, Check, SpareWork};
+pub use crate::speeds::Speeds;
+
+/// After a gap, thousands of parties may all want to ask the judge at once.
+const MAX_QUERIES: usize = 32;
+
+/// A handle on a running player runtime, which stops when the last one is dropped.
+pub struct PlayerRuntime<D>(Arc<Handle<D>>);
+
+struct Handle<D> {
+    shared: Arc<Shared<D>>,
+    _tasks: JoinSet<()>,
+}
+
+/// What a player runtime has done and holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Runs that it has had to re-execute.
+    pub replays: u64,
+    /// Moves that it has worked out.
+    pub moves: u64,
+    /// Moves that it has yet to work out.
+    pub backlog: usize,
+    /// Answers on which its parties have games.
+    pub open_answers: usize,
+    /// The memory that its traces hold.
+    pub cached_bytes: usize,
+}
+
+impl PlayerRuntime<Defender> {
+    /// Starts defending every answer of `servers`, on the current runtime.
+    pub fn defend(client: &Client, servers: Vec<Party>, setup: Setup) -> Self {
+        let keys: Vec<_> = servers.iter().map(Party::key).collect();
+        Self::start(client, servers, &keys, setup, 1, || Defender::new(&keys))
+    }
+}
+
+impl PlayerRuntime<Standby> {
+    /// Starts lodging the dissections that servers are late with, on the current runtime. Each server's
+    /// key comes with the standby that signs for it. An overloaded judge guarantees the owner of a
+    /// connection the rate of one server, so each needs a key and a client of its own to be safe from that.
+    pub fn stand_by(client: &Client, servers: Vec<(PartyKey, Party)>, setup: Setup) -> Self {
+        let (keys, standbys): (Vec<_>, _) = servers.into_iter().unzip();
+        let settings = client.genesis().settings;
+        let player_runtime =
+            Self::start(client, standbys, &keys, setup, 1, || Standby::new(&keys, &settings));
+        // Its servers may raise their speeds at any time, and do not tell it.
+        player_runtime
+            .0
+            .shared
+            .solver
+            .plan(|scheduler| scheduler.keep_up_with(Speed::new(u64::MAX)));
+        player_runtime
+    }
+}
+
+impl PlayerRuntime<Challenger> {
+    /// Starts playing every game of `challengers`, and doing their audits, on the current runtime.
+    pub fn prosecute(client: &Client, challengers: Vec<Party>, setup: Setup) -> Self {
+        let keys: Vec<_> = challengers.iter().map(Party::key).collect();
+        let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
+        let strategy = setup.strategy.clone();
+        let tracker = || {
+            let tracker = Challenger::new(&keys, graph.clone(), settings, strategy.clone());
+            if (2..=MOST_KEYS).contains(&keys.len()) { tracker.with_arrivals() } else { tracker }
+        };
+        // Keeping track of a move is a small part of working it out, so shards need be only few.
+        let shards = if keys.len() == 1 { 1 } else { setup.workers.count().get().isqrt() };
+        Self::start(client, challengers, &keys, setup, shards, tracker)
+    }
+
+    /// Replays one more batch of an answer on the caller's thread, from `trace` if it has been begun.
+    pub fn check(&self, transcript: &Arc<Transcript>, trace: Option<Box<dyn Trace>>) -> Check {
+        // An audit is only one party's, and any others still need to be told of a lie.
+        let gives_way = self.0.shared.parties.len() == 1;
+        self.0.shared.solver.check(transcript, trace, gives_way)
+    }
+
+    /// Tells it of the new claims among `events`, so that it need not fetch those that it is drawn to audit.
+    pub fn handle_claims(&self, events: &[Event]) {
+        let Shared { setup, solver, .. } = &*self.0.shared;
+        let model = setup.manifest.root();
+        let own = events.iter().filter_map(|event| match event {
+            Event::Claimed(transcript) if transcript.model == model => Some(transcript.clone()),
+            _ => None,
+        });
+        if own.clone().next().is_some() {
+            solver.plan(|scheduler| own.for_each(|it| scheduler.handle_claim(it)));
+        }
+    }
+
+    /// How far it is with its audit of `answer`. None if it has none, or no longer.
+    pub fn audit_of(&self, answer: AnswerNo) -> Option<Audit> {
+        self.0.shared.solver.audit_of(answer)
+    }
+
+    /// Has each of `challengers` challenge an answer, and keep trying while its window is open. While it
+    /// [is too slow](Self::is_too_slow), that waits.
+    pub fn challenge(&self, transcript: Arc<Transcript>, challengers: Vec<PartyNo>) {
+        if self.puts_off(transcript.answer, &challengers) {
+            return;
+        }
+        let (answer, solver) = (transcript.answer, self.0.shared.solver.clone());
+        let call = move |tracker: &mut Challenger| {
+            tracker.challenge(&transcript, &challengers);
+            solver.expect_pending_moves(transcript);
+        };
+        self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));
+    }
+
+    /// Has a lone challenger challenge an answer that an earlier process found wrong. It needs no worker.
+    /// The game is [inherited](Notice::Inherited), so the answer is replayed only for its moves.
+    pub fn inherit_challenge(&self, transcript: Arc<Transcript>) {
+        let solver = &self.0.shared.solver;
+        if !solver.has_inherited(transcript.answer) {
+            solver.inherit(transcript.answer);
+            self.challenge(transcript, vec![PartyNo(0)]);
+        }
+    }
+}
+
+impl<D: GameTracker + 'static> PlayerRuntime<D> {
+    /// Each of the `shards` sends in its own order of deadlines, and they share a key's rate of moves
+    /// equally. Opponents choose answers, and so can starve one shard. So only a crowd of challengers
+    /// in one process, which is promised nothing, may have more than one.
+    fn start(
+        client: &Client,
+        parties: Vec<Party>,
+        principals: &[PartyKey],
+        setup: Setup,
+        shards: usize,
+        tracker: impl Fn() -> D,
+    ) -> Self {
+        let (inboxes, messages) = Inboxes::new(shards);
+        let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
+        tasks.spawn(inboxes.clone().forward_feed(client.feed(tracker().topics())));
+        let to_shards = inboxes.clone();
+        let deliver = move |answer, line, interval, transaction| {
+            to_shards.send(answer, Message::Move(line, interval, transaction));
+        };
+        let shared = Arc::new(Shared {
+            client: client.clone(),
+            keys: parties.iter().map(Party::key).collect(),
+            parties,
+            principals: principals.into(),
+            solver: Solver::new(&setup, &client.genesis().settings, Box::new(deliver)),
+            setup,
+            inboxes,
+            query_permits: Semaphore::new(MAX_QUERIES),
+            open_answers: AtomicUsize::new(0),
+            put_off: Mutex::default(),
+        });
+        for (number, messages) in messages.into_iter().enumerate() {
+            tasks.spawn(Shard::new(shared.clone(), number, tracker()).run(messages));
+        }
+        tasks.spawn(keep_up_with_declared_speeds(shared.clone()));
+        Self(Arc::new(Handle { shared, _tasks: tasks }))
+    }
+
+    /// Has `party`, which is one of its own, declare `speed`, and works at that pace from now on.
+    pub async fn declare(&self, party: &Party, speed: Speed) -> Result<(), Refusal> {
+        self.0.shared.solver.plan(|scheduler| scheduler.keep_up_with(speed));
+        party.declare(speed).await
+    }
+
+    /// Offers a trace that is at hand anyway. It saves a replay if a game needs it before the memory
+    /// is needed for something else.
+    pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
+        self.0.shared.solver.keep(transcript, trace);
+    }
+
+    /// Has its workers call `step`, in the time that moves leave them, until that says that no more
+    /// is left. A move may have to wait for one call, so each should be short.
+    pub fn spare(&self, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {
+        self.0.shared.solver.spare(step)
+    }
+
+    /// What it was given to work with.
+    pub fn setup(&self) -> &Setup {
+        &self.0.shared.setup
+    }
+
+    /// Waits until its workers have nothing to do. Other work on the same processors should.
+    pub async fn idle(&self) {
+        self.0.shared.solver.idle().await;
+    }
+
+    /// Its workers take up no more runs once those that they hold have so many positions together.
+    /// Other replays in the same memory should keep to that too. It is never zero.
+    pub fn hand_positions(&self) -> u64 {
+        self.0.shared.setup.hand_positions()
+    }
+
+    /// What it has done and holds.
+    pub fn stats(&self) -> Stats {
+        let open_answers = self.0.shared.open_answers.load(Ordering::Relaxed);
+        Stats { open_answers, ..self.0.shared.solver.stats() }
+    }
+}
+
+/// A declaration outlasts a restart.
+async fn keep_up_with_declared_speeds<D>(shared: Arc<Shared<D>>) {
+    for party in &shared.parties {
+        if let Some(account) = shared.client.account(party.key()).await
+            && account.speed > Speed::FLOOR
+        {
+            shared.solver.plan(|scheduler| scheduler.keep_up_with(account.speed));
+        }
+    }
+}
+
+impl<D> Clone for PlayerRuntime<D> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<D> Drop for Handle<D> {
+    fn drop(&mut self) {
+        self.shared.solver.close();
+    }
+}

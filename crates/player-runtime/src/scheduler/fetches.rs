@@ -1,0 +1,63 @@
+//! Which transcripts to fetch for the moves that wait.
+//!
+//! Opponents choose how many moves are owed, and a transcript can be 64 KiB and more. So the most urgent
+//! moves have theirs, up to a budget, and the others get theirs as those are worked out.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use tollgate_protocol::AnswerNo;
+
+use super::{Candidate, TRANSCRIPT_BYTES};
+
+/// As many as a player runtime's queries can ask for at once.
+const MOST_UNDER_WAY: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Fetches {
+    /// The answers that have a pending move, and a transcript neither here nor on its way.
+    pub wanted: BTreeSet<Candidate>,
+    /// The memory of the transcripts whose moves wait for a worker.
+    pub waiting_bytes: usize,
+    /// The size that each is expected to have, and the sum.
+    under_way: FxHashMap<AnswerNo, usize>,
+    under_way_bytes: usize,
+    /// That of the last to come, which stands in for any that has never been here.
+    latest_bytes: usize,
+}
+
+impl Fetches {
+    pub fn is_under_way(&self, answer: AnswerNo) -> bool {
+        self.under_way.contains_key(&answer)
+    }
+
+    /// Says whether a wanted transcript of `known_bytes`, or 0 if unknown, is to be fetched now. One that
+    /// is needed before the `last` of those that are here takes its place.
+    pub fn begin(
+        &mut self,
+        wanted: Candidate,
+        known_bytes: usize,
+        last: Option<Candidate>,
+    ) -> bool {
+        let bytes = if known_bytes > 0 { known_bytes } else { self.latest_bytes };
+        let staying = if last.is_some_and(|last| wanted < last) { 0 } else { self.waiting_bytes };
+        let may_begin = self.under_way.len() < MOST_UNDER_WAY
+            && staying + self.under_way_bytes + bytes <= TRANSCRIPT_BYTES;
+        if may_begin {
+            self.wanted.remove(&wanted);
+            self.under_way.insert(wanted.1, bytes);
+            self.under_way_bytes += bytes;
+        }
+        may_begin
+    }
+
+    /// A transcript of so many `bytes` has come, whether or not it was fetched.
+    pub fn handle_arrival(&mut self, answer: AnswerNo, bytes: usize) {
+        self.latest_bytes = bytes;
+        self.end(answer);
+    }
+
+    pub fn end(&mut self, answer: AnswerNo) {
+        self.under_way_bytes -= self.under_way.remove(&answer).unwrap_or(0);
+    }
+}

@@ -1,0 +1,360 @@
+//! The task for one share of the answers: it tells its game tracker all that happens, and does what
+//! the game tracker asks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+use tollgate_client::{Client, Listener, News, Party};
+use tollgate_player::{Arrival, GameTracker, PartyNo, Request};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Event, LogTime, Outcome, PartyKey, PendingMove, Refusal, Scope, Status,
+    Transaction, Turn,
+};
+
+use crate::inboxes::{Inbox, Inboxes, Message};
+use crate::scheduler::Scheduler;
+use crate::solver::Solver;
+use crate::{Notice, Setup};
+
+/// What so many messages lead to is sent off before the next are read, so that the judge and the
+/// workers need not wait for the end of a burst.
+const MESSAGES_AT_ONCE: usize = 128;
+
+/// Transcripts are fetched this many at a time, so that work starts before the last has come.
+pub(crate) const TRANSCRIPTS_AT_ONCE: usize = 128;
+
+/// How many overturned answers a shard remembers. It forgets the oldest claims first.
+const MOST_FALLEN: usize = 1 << 14;
+
+/// The answers that the feed has shown to be overturned, and how.
+type Fallen = Arc<Mutex<BTreeMap<AnswerNo, Status>>>;
+
+/// Passes the outcomes of one party's transactions to a shard.
+struct Forwarder<D> {
+    party: PartyNo,
+    inbox: Inbox<D>,
+    fallen: Fallen,
+}
+
+impl<D: 'static> Listener for Forwarder<D> {
+    /// A move on an answer that has fallen while it waited gets the judge's refusal here. The judge would
+    /// charge the connection for it, and hold the moves behind it to the guaranteed rate.
+    fn wants(&self, transaction: &Transaction) -> bool {
+        let (&Transaction::Pick { answer, .. } | &Transaction::Prove { answer, .. }) = transaction
+        else {
+            return true;
+        };
+        let status = self.fallen.lock().expect("no holder panics").get(&answer).copied();
+        let Some(status) = status else { return true };
+        self.hear(vec![(transaction.clone(), Err(Refusal::Settled(status)))]);
+        false
+    }
+
+    fn hear(&self, outcomes: Vec<(Transaction, Outcome)>) {
+        _ = self.inbox.send(Message::Outcomes(self.party, outcomes));
+    }
+}
+
+/// What a player runtime's shards have in common.
+pub(crate) struct Shared<D> {
+    pub client: Client,
+    /// Who signs for each of the game tracker's parties.
+    pub parties: Vec<Party>,
+    /// Whose pending moves those are. Only a standby signs for someone else.
+    pub principals: Vec<PartyKey>,
+    pub keys: BTreeSet<PartyKey>,
+    pub setup: Setup,
+    pub solver: Arc<Solver>,
+    pub inboxes: Arc<Inboxes<D>>,
+    pub query_permits: Semaphore,
+    pub open_answers: AtomicUsize,
+    /// The challenges that wait until it is fast enough again.
+    pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
+}
+
+pub(crate) struct Shard<D> {
+    shared: Arc<Shared<D>>,
+    number: usize,
+    tracker: D,
+    /// For each party.
+    listeners: Vec<Arc<dyn Listener>>,
+    fallen: Fallen,
+    queries: JoinSet<()>,
+    /// The time that the scheduler was last told.
+    planned_at: LogTime,
+    /// Its part of the shared count.
+    open_answers: usize,
+    /// Whether the judge has said what was owed at the start.
+    has_looked: bool,
+    /// Whether a move or a fetch has ended, and so may have made room for more transcripts.
+    may_have_room: bool,
+}
+
+impl<D: GameTracker + 'static> Shard<D> {
+    pub fn new(shared: Arc<Shared<D>>, number: usize, tracker: D) -> Self {
+        let inbox = shared.inboxes.of_shard(number);
+        let fallen = Fallen::default();
+        let listener = |party| {
+            Arc::new(Forwarder { party, inbox: inbox.clone(), fallen: fallen.clone() }) as _
+        };
+        let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
+        let (queries, planned_at, open_answers, has_looked) = Default::default();
+        let may_have_room = false;
+        Self {
+            shared,
+            number,
+            tracker,
+            listeners,
+            fallen,
+            queries,
+            planned_at,
+            open_answers,
+            has_looked,
+            may_have_room,
+        }
+    }
+
+    pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
+        let window_ms = self.shared.client.genesis().settings.response_window_ms;
+        let lag_ms = window_ms / 10;
+        let mut timer = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The clock is followed for a window after the game tracker last waited for anything.
+        let (mut clock, mut waited_at) = (None, LogTime(0));
+        loop {
+            tokio::select! {
+                biased;
+                // Time comes from the feed, so that nothing is given up on while news of it is
+                // still on its way. But a feed that lags far behind must not stop the game
+                // tracker's timers.
+                _ = timer.tick(), if clock.is_some() => {
+                    let now = self.shared.client.now();
+                    self.tracker.handle_time(LogTime(now.0.saturating_sub(lag_ms)));
+                }
+                Some(message) = messages.recv() => self.handle_message(message),
+            }
+            for _ in 0..messages.len().min(MESSAGES_AT_ONCE) {
+                messages.try_recv().into_iter().for_each(|message| self.handle_message(message));
+            }
+            self.flush();
+            let now = self.shared.client.now();
+            if !self.tracker.is_idle() {
+                clock.get_or_insert_with(|| self.shared.client.clock());
+                waited_at = now;
+            } else if now.since(waited_at) > window_ms {
+                clock = None;
+            }
+        }
+    }
+
+    fn handle_news(&mut self, news: News) {
+        match news {
+            News::Gap { now } => self.tracker.handle_gap(now),
+            News::Events { now, events } => {
+                for event in &events {
+                    self.tracker.handle_event(event);
+                    if let Event::Settled {
+                        answer, status: status @ Status::Overturned(_), ..
+                    } = *event
+                    {
+                        let mut fallen = self.fallen.lock().expect("no holder panics");
+                        fallen.insert(answer, status);
+                        if fallen.len() > MOST_FALLEN {
+                            fallen.pop_first();
+                        }
+                    }
+                    if let Event::Dismissed { answer, challenger, by } = *event
+                        && self.shared.keys.contains(&challenger)
+                    {
+                        self.notify(Notice::Dismissed(answer, challenger, by));
+                    }
+                }
+                self.tracker.handle_feed_time(now);
+                self.tracker.handle_time(now);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, message: Message<D>) {
+        match message {
+            Message::Call(call) => call(&mut self.tracker),
+            Message::News(news, _unread) => self.handle_news(news),
+            Message::Move(line, interval, transaction) => {
+                self.may_have_room = true;
+                self.tracker.handle_move(line, interval, transaction);
+            }
+            Message::Fetched => self.may_have_room = true,
+            Message::Outcomes(party, outcomes) => {
+                for (transaction, outcome) in outcomes {
+                    self.tracker.handle_outcome(party, transaction, outcome);
+                }
+            }
+            Message::PendingMoves(party, scope, pending_moves) => {
+                if matches!(scope, Scope::From(_))
+                    && pending_moves.iter().any(|it| it.deadline.is_some())
+                {
+                    self.shared.solver.plan(Scheduler::fall_behind);
+                }
+                if matches!(scope, Scope::From(_)) && !mem::replace(&mut self.has_looked, true) {
+                    self.inherit(&pending_moves);
+                }
+                self.tracker.handle_pending_moves(party, &scope, pending_moves);
+            }
+            Message::Status(answer, status, now) => {
+                self.tracker.handle_status(answer, status, now);
+                if status != Status::Pending {
+                    self.notify(Notice::Settled(answer, status));
+                }
+            }
+        }
+    }
+
+    /// A crowd's other parties may still have to challenge what one of them has.
+    fn inherit(&self, pending_moves: &[PendingMove]) {
+        let is_game =
+            |pending_move: &&PendingMove| !matches!(pending_move.turn, Turn::Dissect | Turn::Audit);
+        if self.shared.parties.len() == 1 {
+            pending_moves
+                .iter()
+                .filter(is_game)
+                .for_each(|pending_move| self.shared.solver.inherit(pending_move.answer));
+        }
+    }
+
+    fn flush(&mut self) {
+        let requests = std::iter::from_fn(|| self.tracker.poll_request()).collect();
+        let arrivals = std::iter::from_fn(|| self.tracker.poll_arrival()).collect();
+        self.serve(requests, arrivals);
+        while let Some((party, transactions)) = self.tracker.poll_transactions() {
+            let Shared { setup, parties, .. } = &*self.shared;
+            setup.courier.send(
+                &parties[party.index()],
+                transactions,
+                &self.listeners[party.index()],
+            );
+        }
+        while self.queries.try_join_next().is_some() {}
+        let before = mem::replace(&mut self.open_answers, self.tracker.open_answers());
+        let change = self.open_answers.wrapping_sub(before);
+        self.shared.open_answers.fetch_add(change, Ordering::Relaxed);
+    }
+
+    /// Takes the scheduler's lock once for all the requests, and does the rest of them without it.
+    fn serve(&mut self, requests: Vec<Request>, arrivals: Vec<Arrival>) {
+        let now = self.shared.client.now();
+        let may_have_room = mem::take(&mut self.may_have_room);
+        if mem::replace(&mut self.planned_at, now) == now
+            && !may_have_room
+            && requests.is_empty()
+            && arrivals.is_empty()
+        {
+            return;
+        }
+        let (mut to_fetch, mut discarded) = (Vec::new(), Vec::new());
+        let rest: Vec<_> = self.shared.solver.plan(|scheduler| {
+            scheduler.handle_time(now);
+            self.shared.solver.review_lag(scheduler);
+            // These go first, so that none is noted for an answer that a request has since closed.
+            arrivals.into_iter().for_each(|arrival| scheduler.handle_arrival(arrival));
+            let plan = |request| match request {
+                Request::Respond(line, pending_move) => {
+                    let answer = pending_move.answer;
+                    to_fetch.extend(scheduler.add(line, pending_move).then_some(answer));
+                    None
+                }
+                Request::Promote(line, answer, interval, sequence) => {
+                    scheduler.promote(line, answer, interval, sequence);
+                    None
+                }
+                Request::Withdraw(answer, interval) => {
+                    scheduler.withdraw(answer, interval);
+                    None
+                }
+                Request::Forget(answer) => {
+                    discarded.extend(scheduler.abandon(answer));
+                    None
+                }
+                Request::Close(answer, _) => {
+                    discarded.extend(scheduler.abandon(answer));
+                    Some(request)
+                }
+                Request::Reread(..) | Request::Report(..) => Some(request),
+            };
+            let rest = requests.into_iter().filter_map(plan).collect();
+            to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+            rest
+        });
+        for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
+            let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
+            let inbox = self.shared.inboxes.of_shard(self.number).clone();
+            self.ask(async move {
+                let found = client.transcripts_of(answers.clone()).await;
+                solver.supply(answers, found);
+                _ = inbox.send(Message::Fetched);
+            });
+        }
+        rest.into_iter().for_each(|request| self.serve_unlocked(request));
+    }
+
+    fn serve_unlocked(&mut self, request: Request) {
+        let (shared, number) = (self.shared.clone(), self.number);
+        match request {
+            Request::Respond(..)
+            | Request::Promote(..)
+            | Request::Withdraw(..)
+            | Request::Forget(_) => {}
+            // All shards want these at the same moments, so the first asks for them all.
+            Request::Reread(_, Scope::From(_)) if number > 0 => {}
+            Request::Reread(party, scope) => self.ask(async move {
+                let key = shared.principals[party.index()];
+                let pending_moves = shared.client.pending_moves(key, scope.clone()).await;
+                match scope {
+                    Scope::From(_) => {
+                        shared.inboxes.send_pending_moves(party, &scope, pending_moves)
+                    }
+                    Scope::Only(_) => {
+                        _ = shared.inboxes.of_shard(number).send(Message::PendingMoves(
+                            party,
+                            scope,
+                            pending_moves,
+                        ))
+                    }
+                }
+            }),
+            Request::Close(answer, Some(status)) => {
+                self.notify(Notice::Settled(answer, status));
+            }
+            // The feed may have skipped the verdict.
+            Request::Close(answer, None) => self.ask(async move {
+                if let Some(view) = shared.client.answer(AnswerRef::No(answer)).await {
+                    shared.inboxes.send(answer, Message::Status(answer, view.status, view.now));
+                }
+            }),
+            Request::Report(party, answer, refusal) => {
+                let key = self.shared.parties[party.index()].key();
+                self.notify(Notice::Refused(answer, key, refusal));
+            }
+        }
+    }
+
+    fn notify(&self, notice: Notice) {
+        (self.shared.setup.notify)(notice);
+    }
+
+    fn ask(&mut self, query: impl Future<Output = ()> + Send + 'static) {
+        let shared = self.shared.clone();
+        self.queries.spawn(async move {
+            let _permit = shared.query_permits.acquire().await;
+            query.await;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,220 @@
+//! A shard whose judge's clock stands still, so that only its own messages can wake it.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
+use tollgate_model::Model;
+use tollgate_player::{Honest, Line};
+use tollgate_protocol::*;
+use tollgate_wire::{
+    Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission, Unavailable,
+};
+
+use super::*;
+use crate::{PlayerRuntime, Workers};
+
+const INTERVAL: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
+
+#[derive(Clone)]
+struct Standstill {
+    model: Root,
+    prompt_len: usize,
+    asked: Arc<Mutex<BTreeSet<AnswerNo>>>,
+}
+
+impl Standstill {
+    fn transcript(&self, answer: AnswerNo) -> Transcript {
+        self.asked.lock().unwrap().insert(answer);
+        let Self { model, prompt_len, .. } = *self;
+        let task = Task {
+            prompt_len: 1,
+            steering_len: 0,
+            prompt_root: model,
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens: 1,
+        };
+        Transcript {
+            answer,
+            id: AnswerId([0; 32]),
+            server: PartyKey([0; 32]),
+            model,
+            task,
+            prompt: vec![0; prompt_len],
+            output: vec![0],
+            root: model,
+            window_closes_at: LogTime(0),
+        }
+    }
+}
+
+impl Dial for Standstill {
+    fn replicas(&self) -> u64 {
+        5
+    }
+
+    fn dial(&self, _: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        ready(Ok(Arc::new(self.clone()) as _)).boxed()
+    }
+}
+
+impl Judge for Standstill {
+    fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
+        let heartbeat =
+            Heartbeat { term: 1, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
+        stream::repeat(heartbeat)
+            .then(|it| sleep(Duration::from_millis(20)).map(move |()| it))
+            .boxed()
+    }
+
+    fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        stream::pending().boxed()
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let Query::Transcripts(Scope::Only(answers)) = query else { panic!("{query:?}") };
+        let items = answers.into_iter().map(|answer| self.transcript(answer)).collect();
+        ready(Ok(Reply::Transcripts(Page { items, next: None }))).boxed()
+    }
+
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
+        stream::pending().boxed()
+    }
+}
+
+/// It asks for what a test has put in it, and nothing else.
+#[derive(Default)]
+struct Scripted(VecDeque<Request>);
+
+impl GameTracker for Scripted {
+    fn topics(&self) -> Topics {
+        Topics::default()
+    }
+
+    fn handle_gap(&mut self, _: LogTime) {}
+
+    fn handle_time(&mut self, _: LogTime) {}
+
+    fn handle_event(&mut self, _: &Event) {}
+
+    fn handle_pending_moves(&mut self, _: PartyNo, _: &Scope, _: Vec<PendingMove>) {}
+
+    fn handle_move(&mut self, _: Line, _: Interval, _: Transaction) {}
+
+    fn handle_outcome(&mut self, _: PartyNo, _: Transaction, _: Outcome) {}
+
+    fn poll_request(&mut self) -> Option<Request> {
+        self.0.pop_front()
+    }
+
+    fn poll_transactions(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
+        None
+    }
+
+    fn open_answers(&self) -> usize {
+        0
+    }
+}
+
+/// The tests make the moves.
+struct Absent;
+
+impl Workers for Absent {
+    fn count(&self) -> NonZeroUsize {
+        NonZeroUsize::MIN
+    }
+
+    fn spawn(&self, _: Box<dyn FnOnce() + Send>) {}
+}
+
+struct Rig(PlayerRuntime<Scripted>, Standstill);
+
+impl Rig {
+    fn new(prompt_len: usize) -> Self {
+        let (model, key) = (Arc::new(Model::tiny()), Identity::from_secret([1; 32]).key());
+        let manifest = tollgate_player::manifest(&model, "tiny");
+        let judge = Standstill { model: manifest.root(), prompt_len, asked: Arc::default() };
+        let genesis = Genesis {
+            cluster: ClusterId([1; 32]),
+            operator: key,
+            replicas: [key; _],
+            settings: GameParams::default(),
+            terms: Economics::default(),
+        };
+        let setup = Setup::new(manifest, Arc::new(Honest::single_threaded(model)));
+        let setup = Setup { workers: Arc::new(Absent), ..setup };
+        let client = Client::new(genesis, judge.clone(), 0);
+        Self(PlayerRuntime::start(&client, vec![], &[], setup, 1, Scripted::default), judge)
+    }
+
+    fn owe(&self, answers: std::ops::Range<u64>) {
+        let pending_move = |answer| PendingMove {
+            answer: AnswerNo(answer),
+            interval: INTERVAL,
+            round: 0,
+            turn: Turn::Dissect,
+            deadline: Some(LogTime(answer)),
+            sequence: Some(SequenceNo(answer)),
+            grace_ms: 0,
+            is_lodged: false,
+            is_following: false,
+        };
+        let requests = answers.map(move |it| Request::Respond(Line::default(), pending_move(it)));
+        self.0.0.shared.inboxes.call_all(|tracker| tracker.0.extend(requests));
+    }
+
+    /// How many transcripts have been asked for, once nothing is left to run.
+    async fn asked(&self) -> usize {
+        sleep(Duration::from_secs(1)).await;
+        self.1.asked.lock().unwrap().len()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_transcripts_are_fetched_as_soon_as_a_fetch_ends() {
+    let rig = Rig::new(1);
+    rig.owe(0..5000);
+    assert_eq!(rig.asked().await, 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_transcripts_are_fetched_as_soon_as_a_move_has_made_room() {
+    let rig = Rig::new(1 << 21);
+    // The first shows how large they are.
+    rig.owe(0..1);
+    assert_eq!(rig.asked().await, 1);
+    rig.owe(1..20);
+    assert_eq!(rig.asked().await, 7);
+
+    let Shared { solver, inboxes, .. } = &*rig.0.0.shared;
+    solver.plan(|scheduler| scheduler.take().map(|job| scheduler.finish(job))).unwrap();
+    let transaction = Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 };
+    inboxes.send(AnswerNo(0), Message::Move(Line::default(), INTERVAL, transaction));
+    assert_eq!(rig.asked().await, 8);
+}
+
+/// W60.
+#[tokio::test(start_paused = true)]
+async fn a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent() {
+    let rig = Rig::new(1);
+    let mut shard = Shard::new(rig.0.0.shared.clone(), 0, Scripted::default());
+    let (inbox, mut messages) = mpsc::unbounded_channel::<Message<Scripted>>();
+    let listener = Forwarder { party: PartyNo(0), inbox, fallen: shard.fallen.clone() };
+    let (answer, status) = (AnswerNo(7), Status::Overturned(By::Step));
+    let pick = |answer| Transaction::Pick { answer, round: 0, segment: 0 };
+    assert!(listener.wants(&pick(answer)));
+
+    let settled =
+        Event::Settled { answer, id: AnswerId([0; 32]), server: PartyKey([0; 32]), status };
+    shard.handle_news(News::Events { now: LogTime(0), events: vec![settled] });
+    assert!(listener.wants(&pick(AnswerNo(8))) && messages.is_empty());
+    assert!(!listener.wants(&pick(answer)), "it is sent");
+    let Ok(Message::Outcomes(_, outcomes)) = messages.try_recv() else {
+        panic!("it is not heard of")
+    };
+    assert_eq!(outcomes, [(pick(answer), Err(Refusal::Settled(status)))]);
+}

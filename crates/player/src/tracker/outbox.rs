@@ -1,0 +1,93 @@
+//! Moves that wait to be sent.
+//!
+//! The queues hold keys and not acts. By the time that a key's turn comes its answer may be settled,
+//! or several more picks may be known, and only then is it turned into transactions.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::mem;
+
+use tollgate_protocol::LogTime;
+
+use crate::PartyNo;
+
+/// The most transactions that one party has on their way. Even the smallest then fill every batch
+/// that the judge guarantees it; the rest wait here, where the most urgent can still go first.
+const WINDOW: usize = 1024;
+
+/// For each party, what it has to send, the least key first.
+pub(super) struct Outbox<Key> {
+    queues: Vec<Queue<Key>>,
+    /// The parties that may have something to send.
+    ready: VecDeque<PartyNo>,
+    held: BTreeMap<LogTime, Vec<(PartyNo, Key)>>,
+    now: LogTime,
+}
+
+struct Queue<Key> {
+    due: BinaryHeap<Reverse<Key>>,
+    in_flight: usize,
+    is_ready: bool,
+}
+
+impl<Key: Copy + Ord> Outbox<Key> {
+    pub fn new(parties: usize) -> Self {
+        let queue = |_| Queue { due: BinaryHeap::new(), in_flight: 0, is_ready: false };
+        let queues = (0..parties).map(queue).collect();
+        Self { queues, ready: VecDeque::new(), held: BTreeMap::new(), now: LogTime(0) }
+    }
+
+    /// Queues `key`, to be sent no sooner than `from`.
+    pub fn push(&mut self, party: PartyNo, from: LogTime, key: Key) {
+        if from > self.now {
+            self.held.entry(from).or_default().push((party, key));
+        } else {
+            self.mark_ready(party).due.push(Reverse(key));
+        }
+    }
+
+    pub fn handle_time(&mut self, now: LogTime) {
+        self.now = now;
+        while let Some(held) = self.held.first_entry().filter(|held| *held.key() <= now) {
+            for (party, key) in held.remove() {
+                self.push(party, now, key);
+            }
+        }
+    }
+
+    /// One of the party's transactions has had its outcome.
+    pub fn handle_return(&mut self, party: PartyNo) {
+        self.mark_ready(party).in_flight -= 1;
+    }
+
+    /// The next party's transactions. `write` appends those that a key now stands for.
+    pub fn poll<Transaction>(
+        &mut self,
+        mut write: impl FnMut(PartyNo, Key, &mut Vec<Transaction>),
+    ) -> Option<(PartyNo, Vec<Transaction>)> {
+        while let Some(party) = self.ready.pop_front() {
+            let queue = &mut self.queues[party.index()];
+            let mut transactions =
+                Vec::with_capacity(WINDOW.saturating_sub(queue.in_flight).min(queue.due.len()));
+            queue.is_ready = false;
+            while queue.in_flight + transactions.len() < WINDOW
+                && let Some(Reverse(key)) = queue.due.pop()
+            {
+                write(party, key, &mut transactions);
+            }
+            if !transactions.is_empty() {
+                queue.in_flight += transactions.len();
+                return Some((party, transactions));
+            }
+        }
+        None
+    }
+
+    fn mark_ready(&mut self, party: PartyNo) -> &mut Queue<Key> {
+        let queue = &mut self.queues[party.index()];
+        if !mem::replace(&mut queue.is_ready, true) {
+            self.ready.push_back(party);
+        }
+        queue
+    }
+}

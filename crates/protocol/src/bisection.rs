@@ -1,0 +1,212 @@
+//! Where the cuts of a game fall. The judge and both players work this out for themselves, from the
+//! manifest and the lengths; no move ever carries an end point or a step count.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_vm::Graph;
+
+use crate::{Lengths, NodeIndex, StepIndex};
+
+/// A stretch of a run. The players agree on the state at its start, and not on the one at its end.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Interval {
+    /// Phase one: two or more nodes of the graph.
+    Nodes {
+        /// The first node.
+        start: NodeIndex,
+        /// The node after the last.
+        end: NodeIndex,
+    },
+    /// Phase two: steps of one node's routine in the VM.
+    Steps {
+        /// The node.
+        node: NodeIndex,
+        /// The first step.
+        start: StepIndex,
+        /// The step after the last.
+        end: StepIndex,
+    },
+}
+
+impl Interval {
+    /// The interval that is just this step.
+    pub fn of_step(node: NodeIndex, step: StepIndex) -> Self {
+        Self::Steps { node, start: step, end: StepIndex(step.0.saturating_add(1)) }
+    }
+
+    /// The one step that is left, once there is nothing more to dissect.
+    pub fn lone_step(self) -> Option<(NodeIndex, StepIndex)> {
+        match self {
+            Self::Steps { node, start, .. } if self == Self::of_step(node, start) => {
+                Some((node, start))
+            }
+            Self::Nodes { .. } | Self::Steps { .. } => None,
+        }
+    }
+}
+
+impl fmt::Display for Interval {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nodes { start, end } => write!(f, "nodes {}..{}", start.0, end.0),
+            Self::Steps { node, start, end } => {
+                write!(f, "steps {}..{} of node {}", start.0, end.0, node.0)
+            }
+        }
+    }
+}
+
+/// The geometry of every game on one model. Its methods take only intervals that it made itself.
+///
+/// A game narrows to one position, then to one node of it, then to one step of that. Positions come
+/// first because a root between positions falls out of a batched replay.
+#[derive(Clone, Copy, Debug)]
+pub struct Bisection<'a> {
+    graph: &'a Graph,
+    arity: u32,
+}
+
+/// An interval as `units` equal units, to be shared out among `segments`.
+struct Ruler {
+    start: u32,
+    unit: u32,
+    units: u32,
+    segments: u32,
+}
+
+impl Ruler {
+    fn mark(&self, index: u32) -> u32 {
+        let units = u64::from(self.units) * u64::from(index) / u64::from(self.segments);
+        self.start + units as u32 * self.unit
+    }
+}
+
+impl<'a> Bisection<'a> {
+    /// The bisection over `graph` on which a dissection has at most `arity` segments.
+    pub fn new(graph: &'a Graph, arity: u8) -> Self {
+        assert!(arity >= 2, "an interval cannot be narrowed by cutting it in one");
+        Self { graph, arity: arity.into() }
+    }
+
+    /// Where every game on an answer of these lengths begins.
+    pub fn whole(&self, lengths: Lengths) -> Interval {
+        let end = NodeIndex(lengths.positions() * self.graph.nodes_per_position());
+        Interval::Nodes { start: NodeIndex(0), end }
+    }
+
+    /// How many segments a dissection of `interval` has: one more than its roots.
+    pub fn segments(&self, interval: Interval) -> u8 {
+        self.ruler(interval).segments as u8
+    }
+
+    /// The node indexes (phase one) or step indexes (phase two) at which a dissection of `interval`
+    /// states roots, in ascending order.
+    pub fn cuts(&self, interval: Interval) -> impl Iterator<Item = u32> + use<> {
+        let ruler = self.ruler(interval);
+        (1..ruler.segments).map(move |index| ruler.mark(index))
+    }
+
+    /// Where picking segment `index` of `interval` leads. A single node is handed over to the VM at
+    /// once: the result is then all of its steps.
+    pub fn segment(&self, interval: Interval, index: u8) -> Option<Interval> {
+        let (ruler, index) = (self.ruler(interval), u32::from(index));
+        if index >= ruler.segments {
+            return None;
+        }
+        let (start, end) = (ruler.mark(index), ruler.mark(index + 1));
+        Some(match interval {
+            Interval::Steps { node, .. } => {
+                Interval::Steps { node, start: StepIndex(start), end: StepIndex(end) }
+            }
+            Interval::Nodes { .. } if end - start == 1 => {
+                let node = NodeIndex(start);
+                let end = StepIndex(self.graph.steps(node));
+                Interval::Steps { node, start: StepIndex(0), end }
+            }
+            Interval::Nodes { .. } => {
+                Interval::Nodes { start: NodeIndex(start), end: NodeIndex(end) }
+            }
+        })
+    }
+
+    /// The most steps that any node of such an answer takes.
+    pub fn most_steps(&self, lengths: Lengths) -> u32 {
+        let last = lengths.positions() - 1;
+        let bounds = self.graph.stages.iter().flat_map(|stage| &stage.nodes);
+        bounds.map(|bound| bound.at(last)).max().unwrap_or(0)
+    }
+
+    /// The most rounds, each a dissection and a pick, that a game on such an answer can last.
+    pub fn round_bound(&self, lengths: Lengths) -> u8 {
+        let sizes =
+            [lengths.positions(), self.graph.nodes_per_position(), self.most_steps(lengths)];
+        sizes.map(|units| self.rounds(units) as u8).iter().sum()
+    }
+
+    fn ruler(&self, interval: Interval) -> Ruler {
+        let position = self.graph.nodes_per_position();
+        let (start, len, unit) = match interval {
+            Interval::Nodes { start, end } if end.0 - start.0 > position => {
+                (start.0, end.0 - start.0, position)
+            }
+            Interval::Nodes { start, end } => (start.0, end.0 - start.0, 1),
+            Interval::Steps { start, end, .. } => (start.0, end.0 - start.0, 1),
+        };
+        let units = len / unit;
+        // The fewest segments that finish in the fewest rounds: at arity 32, 80 positions are cut
+        // 9 by 9 and not 32 by 3, which takes the same two rounds and half the roots.
+        let rounds = self.rounds(units);
+        let (mut too_few, mut segments) = (0, self.arity);
+        while segments - too_few > 1 {
+            let middle = too_few.midpoint(segments);
+            if middle.saturating_pow(rounds) >= units {
+                segments = middle
+            } else {
+                too_few = middle
+            }
+        }
+        Ruler { start, unit, units, segments }
+    }
+
+    fn rounds(&self, units: u32) -> u32 {
+        if units > 1 { (units - 1).ilog(self.arity) + 1 } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use tollgate_vm::{Stage, StepBound};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_path_reaches_one_step_within_the_round_bound(
+            (prompt, output) in (1..5000u32, 1..3000u32),
+            (repeat, base, per_position) in (2..400u32, 2..5_000_000u32, 0..9000u32),
+            arity in 2..=120u8,
+            picks in vec(any::<u8>(), 64),
+        ) {
+            let nodes = vec![StepBound { base, per_position }];
+            let graph = Graph { stages: vec![Stage { repeat, nodes }] };
+            let (bisection, lengths) = (Bisection::new(&graph, arity), Lengths::plain(prompt, output));
+            let mut interval = bisection.whole(lengths);
+            for pick in &picks[..bisection.round_bound(lengths).into()] {
+                if interval.lone_step().is_some() {
+                    break;
+                }
+                let segments = bisection.segments(interval);
+                prop_assert!((2..=arity).contains(&segments));
+                prop_assert!(bisection.cuts(interval).is_sorted_by(|a, b| a < b));
+                prop_assert_eq!(bisection.segment(interval, segments), None);
+                interval = bisection.segment(interval, pick % segments).unwrap();
+            }
+            prop_assert!(interval.lone_step().is_some());
+        }
+    }
+}

@@ -1,0 +1,422 @@
+//! Everything that a party can ask the judge to do.
+//!
+//! Each transaction names the state that it leads to, never an increment, so doing it twice is the
+//! same as doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AnswerNo, Answers, Batch, ClaimPart, ClusterId, Credits, Economics, Equivocation, Funds,
+    Interval, LogTime, Manifest, NodeIndex, PartyKey, Permit, Refusal, Root, Speed, StepIndex,
+    Tariff,
+};
+
+/// The most that one transaction, and so any one check, may take up.
+pub const MAX_TRANSACTION_BYTES: usize = 4096;
+
+/// One thing for the judge to check and do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Transaction {
+    /// A server files a claim, or part of one.
+    Claim(Box<ClaimPart>),
+    /// A bonded party starts its one game on an answer.
+    Challenge {
+        /// The answer.
+        answer: AnswerNo,
+        /// Whether it offers to buy the purchase: to pay the user the price now, and be paid out of
+        /// the escrow if the answer falls. The offer is taken if nobody has refunded the user yet,
+        /// and the challenger's balance covers it. The challenge stands either way. The answer's
+        /// auditor offers the same for an ordered audit.
+        refunds: bool,
+    },
+    /// A server states roots inside an interval, for every game that is there or arrives later.
+    /// Its standby may sign this too: see [`Effect::Lodged`](crate::Effect::Lodged).
+    Dissect {
+        /// The answer.
+        answer: AnswerNo,
+        /// An interval that a game has reached.
+        interval: Interval,
+        /// One for each of the [`cuts`](crate::Bisection::cuts).
+        #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
+        roots: Arc<[Root]>,
+    },
+    /// A challenger chooses the first segment whose end it rejects.
+    Pick {
+        /// The answer.
+        answer: AnswerNo,
+        /// How many picks it has made in this game. Dissections never change, so its own earlier
+        /// picks fix the position that this one is for.
+        round: u8,
+        /// The segment, counted from 0.
+        segment: u8,
+    },
+    /// Anyone shows what one disputed step really does.
+    Prove {
+        /// The answer.
+        answer: AnswerNo,
+        /// The node.
+        node: NodeIndex,
+        /// The step of its routine.
+        step: StepIndex,
+        /// The parts of the machine that the step touches.
+        proof: Arc<[u8]>,
+    },
+    /// Anyone shows that a server streamed other tokens than it claimed.
+    Contradict(Box<Equivocation>),
+    /// A party moves credits from its balance to its stake.
+    Stake {
+        /// All that it has ever staked, this included.
+        total: Credits,
+    },
+    /// A party moves stake that is not at risk back to its balance.
+    Unstake {
+        /// All that it has ever unstaked, this included.
+        total: Credits,
+    },
+    /// A server says what it sells, or that it sells nothing. The same offer again renews it.
+    Offer {
+        /// Higher than that of its last offer.
+        version: u64,
+        /// The new offer.
+        offer: Option<Box<Offer>>,
+    },
+    /// The operator gives a party credits, opening its account if need be.
+    Issue {
+        /// The party.
+        to: PartyKey,
+        /// All that it has ever been issued, this included.
+        total: Credits,
+    },
+    /// The operator admits a model, for good.
+    Register(Box<Manifest>),
+    /// The operator changes the terms for later claims and challenges.
+    Amend {
+        /// Higher than that of the terms in force, which start at 0.
+        version: u64,
+        /// The new terms.
+        terms: Box<Economics>,
+    },
+    /// A party says how fast it is. It may raise its speed at any time, and lower it only when it has
+    /// no answer pending and no game open.
+    Declare {
+        /// Higher than that of its last declaration.
+        version: u64,
+        /// The new speed.
+        speed: Speed,
+    },
+    /// A server names the key that may lodge dissections for it, on old answers and new.
+    NameStandby {
+        /// Higher than that of its last naming.
+        version: u64,
+        /// None to do without.
+        standby: Option<PartyKey>,
+    },
+    /// A [`Challenge`](Self::Challenge) of each of some answers in turn. Each is a check of its own,
+    /// and is done or refused by itself: see [`Effect::Each`](crate::Effect::Each).
+    ChallengeMany {
+        /// The answers.
+        answers: Answers,
+        /// The same for them all.
+        refunds: bool,
+    },
+    /// The auditor of an answer shows that it has replayed it, and reached the claimed state. If it
+    /// has reached another, it sends a [`Challenge`](Self::Challenge), which then needs no stake and
+    /// is not bound by the window.
+    Pass {
+        /// The answer.
+        answer: AnswerNo,
+        /// The two children of the claim's cache root, left first.
+        children: Box<[Root; 2]>,
+    },
+    /// A bonded party that sells nothing takes a seat for a model's audits, or leaves it. It gets its
+    /// bond back when it has finished the audits that it was given before it left.
+    Seat {
+        /// Higher than that of its last such transaction for this model.
+        version: u64,
+        /// The model's root.
+        model: Root,
+        /// Whether it takes the seat.
+        is_taken: bool,
+    },
+    /// The operator lets a party take seats beyond the ration, or bars it from them.
+    Permit {
+        /// The party, which must have an account.
+        to: PartyKey,
+        /// What is decided.
+        permit: Permit,
+    },
+    /// The operator has the judge forget the games and step proofs of old answers. Their ids, roots and
+    /// verdicts stay.
+    Prune {
+        /// The first answer to keep. It may be [`prunable_before`](crate::Overview::prunable_before)
+        /// at most.
+        before: AnswerNo,
+    },
+    /// A server has the judge refuse its claims on every model but one, and withdraw its offer of any other.
+    /// A claim that an earlier process sent can then no longer land where nobody defends it. A later offer
+    /// confines the server to that offer's model.
+    Confine {
+        /// Higher than that of its last offer, which this counts as.
+        version: u64,
+        /// The model's root. With none, every new claim is refused.
+        model: Option<Root>,
+    },
+    /// A challenger that has timed out takes its game up again where it stood. That needs all that a
+    /// [`Challenge`](Self::Challenge) would, a new bond included.
+    Resume {
+        /// The answer.
+        answer: AnswerNo,
+        /// As for a challenge.
+        refunds: bool,
+        /// A log time from the loss of the game up to the present. So this transaction cannot undo
+        /// a later loss.
+        at: LogTime,
+    },
+    /// A [`Stake`](Self::Stake), an [`Unstake`](Self::Unstake) or an [`Issue`](Self::Issue) of an exact
+    /// amount. It is taken only while the total stands at `from`. After that it is
+    /// [`Repeated`](Refusal::Repeated) if it was taken, [`Overtaken`](Refusal::Overtaken) if it was not,
+    /// and [`Forgotten`](Refusal::Forgotten) if the judge can no longer tell.
+    Raise {
+        /// Which total.
+        total: Total,
+        /// Where the sender saw it.
+        from: Credits,
+        /// Where it is to be, which is higher.
+        to: Credits,
+        /// Random. It tells a copy of this transaction from another sender's raise by the same
+        /// amount.
+        id: u64,
+    },
+}
+
+/// One of an account's running totals, which only grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Total {
+    /// All that the signer has ever staked.
+    Staked,
+    /// All that the signer has ever unstaked.
+    Unstaked,
+    /// All that this party has ever been issued.
+    Issued(PartyKey),
+}
+
+impl Total {
+    /// Where it stands in its account's `funds`.
+    pub fn of(self, funds: Funds) -> Credits {
+        match self {
+            Self::Staked => funds.total_staked,
+            Self::Unstaked => funds.total_unstaked,
+            Self::Issued(_) => funds.total_issued,
+        }
+    }
+
+    /// The party whose total it is, in a transaction of `signer`'s.
+    pub fn owner(self, signer: PartyKey) -> PartyKey {
+        if let Self::Issued(party) = self { party } else { signer }
+    }
+}
+
+/// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
+fn write_roots(roots: &[Root], writer: &mut impl io::Write) -> io::Result<()> {
+    u32::try_from(roots.len()).map_err(io::Error::other)?.serialize(writer)?;
+    writer.write_all(bytemuck::cast_slice(roots))
+}
+
+fn read_roots(reader: &mut impl io::Read) -> io::Result<Arc<[Root]>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > Batch::ROOM / size_of::<Root>() {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut roots = Arc::from_iter(std::iter::repeat_n(Root::from([0; 32]), count));
+    reader.read_exact(bytemuck::cast_slice_mut(Arc::make_mut(&mut roots)))?;
+    Ok(roots)
+}
+
+/// A server's listing, by which gateways find it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// What it calls itself. Anyone can take any name; only keys are unique.
+    pub name: String,
+    /// The URL at which it takes orders.
+    pub endpoint: String,
+    /// The model that it runs.
+    pub model: Root,
+    /// What it charges. It accepts no more than that either, since its collateral follows the price.
+    pub tariff: Tariff,
+}
+
+/// The judge's queues, most urgent first.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum TrafficClass {
+    /// Transactions that a deadline hangs on.
+    Moves,
+    /// Transactions that must land before a window closes.
+    Challenges,
+    /// New answers.
+    Claims,
+    /// Accounts, offers and the operator's transactions.
+    Other,
+}
+
+impl TrafficClass {
+    /// Every lane, in order.
+    pub const ALL: [Self; 4] = [Self::Moves, Self::Challenges, Self::Claims, Self::Other];
+
+    /// That of the least urgent of `transactions`, so that nothing jumps a queue behind a move.
+    pub fn of(transactions: &[Transaction]) -> Self {
+        transactions.iter().map(Transaction::lane).max().unwrap_or(Self::Other)
+    }
+
+    /// Whether a deadline or a window hangs on its transactions.
+    pub fn is_timed(self) -> bool {
+        self <= Self::Challenges
+    }
+}
+
+impl Transaction {
+    /// A challenge that offers the user no refund.
+    pub fn challenge(answer: AnswerNo) -> Self {
+        Self::Challenge { answer, refunds: false }
+    }
+
+    /// The queue that it waits in.
+    pub fn lane(&self) -> TrafficClass {
+        match self {
+            Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } | Self::Pass { .. } => {
+                TrafficClass::Moves
+            }
+            Self::Challenge { .. }
+            | Self::ChallengeMany { .. }
+            | Self::Resume { .. }
+            | Self::Contradict(_) => TrafficClass::Challenges,
+            Self::Claim(_) => TrafficClass::Claims,
+            Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Raise { .. }
+            | Self::Declare { .. }
+            | Self::Offer { .. }
+            | Self::Confine { .. }
+            | Self::NameStandby { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Seat { .. }
+            | Self::Permit { .. }
+            | Self::Prune { .. }
+            | Self::Amend { .. } => TrafficClass::Other,
+        }
+    }
+
+    /// How many signatures [`check`](Self::check) verifies.
+    pub fn signatures(&self) -> u64 {
+        match self {
+            Self::Claim(_) | Self::Contradict(_) => 1,
+            Self::Challenge { .. }
+            | Self::Resume { .. }
+            | Self::ChallengeMany { .. }
+            | Self::Dissect { .. }
+            | Self::Pick { .. }
+            | Self::Prove { .. }
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Raise { .. }
+            | Self::Declare { .. }
+            | Self::Offer { .. }
+            | Self::Confine { .. }
+            | Self::NameStandby { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Pass { .. }
+            | Self::Seat { .. }
+            | Self::Permit { .. }
+            | Self::Prune { .. }
+            | Self::Amend { .. } => 0,
+        }
+    }
+
+    /// How many checks the rules make of it.
+    pub fn checks(&self) -> usize {
+        if let Self::ChallengeMany { answers, .. } = self { answers.count() } else { 1 }
+    }
+
+    /// The single challenges that it stands for, if it is a challenge of many answers.
+    pub fn parts(&self) -> Option<impl Iterator<Item = Self>> {
+        let &Self::ChallengeMany { ref answers, refunds } = self else { return None };
+        Some(answers.iter().map(move |answer| Self::Challenge { answer, refunds }))
+    }
+
+    /// The one answer that it disputes, defends or passes.
+    pub fn answer(&self) -> Option<AnswerNo> {
+        match self {
+            Self::Challenge { answer, .. }
+            | Self::Resume { answer, .. }
+            | Self::Dissect { answer, .. }
+            | Self::Pick { answer, .. }
+            | Self::Pass { answer, .. }
+            | Self::Prove { answer, .. } => Some(*answer),
+            Self::Contradict(contradiction) => Some(contradiction.answer),
+            Self::Claim(_)
+            | Self::ChallengeMany { .. }
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Raise { .. }
+            | Self::Declare { .. }
+            | Self::Offer { .. }
+            | Self::Confine { .. }
+            | Self::NameStandby { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Seat { .. }
+            | Self::Permit { .. }
+            | Self::Prune { .. }
+            | Self::Amend { .. } => None,
+        }
+    }
+
+    /// All the checks that need no state. Every replica makes them before it stores the
+    /// transaction; the rules take them as made.
+    pub fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
+        match self {
+            Self::Claim(piece) => piece.check(cluster, signer),
+            Self::Contradict(evidence) if !evidence.excerpt.body.is_well_formed() => {
+                Err(Refusal::malformed("an excerpt holds from 1 to 256 tokens"))
+            }
+            Self::Contradict(evidence) => evidence.excerpt.verify(cluster),
+            Self::Offer { offer: Some(offer), .. }
+                if offer.name.len() > 64 || offer.endpoint.len() > 256 =>
+            {
+                Err(Refusal::malformed("a name is at most 64 bytes long, and an endpoint 256"))
+            }
+            Self::NameStandby { standby, .. } if *standby == Some(signer) => {
+                Err(Refusal::malformed("a server cannot be its own standby; name another key"))
+            }
+            Self::Raise { from, to, .. } if to <= from => {
+                Err(Refusal::malformed("a raise must lead to a higher total than it starts from"))
+            }
+            Self::Register(manifest) => manifest.check(),
+            Self::Amend { terms, .. } => terms.check(),
+            Self::Challenge { .. }
+            | Self::Resume { .. }
+            | Self::ChallengeMany { .. }
+            | Self::Dissect { .. }
+            | Self::Pick { .. }
+            | Self::Prove { .. }
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Raise { .. }
+            | Self::Declare { .. }
+            | Self::Offer { .. }
+            | Self::Confine { .. }
+            | Self::NameStandby { .. }
+            | Self::Pass { .. }
+            | Self::Seat { .. }
+            | Self::Permit { .. }
+            | Self::Prune { .. }
+            | Self::Issue { .. } => Ok(()),
+        }
+    }
+}

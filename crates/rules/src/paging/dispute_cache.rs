@@ -1,0 +1,285 @@
+//! Where disputes are kept: in the store, with those in use also in memory.
+//!
+//! Nothing that the rules decide may depend on what is in memory, for that differs between replicas.
+//! So there is no such thing as a full judge, and nobody can fill one to keep a watcher out.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::RangeBounds;
+
+use tollgate_meter::prepaid;
+use tollgate_protocol::{AnswerNo, Refusal, Status};
+
+use super::by_answer::ByAnswer;
+use super::paged_list::{Pages, Weight};
+use super::prefetch::prefetch;
+use super::records::answer_key;
+use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
+use super::{MISS, Observer, Paged, Pager};
+use crate::answer::Answer;
+use crate::dispute::Dispute;
+use crate::game::pending;
+use crate::state::State;
+
+#[derive(Default)]
+pub(crate) struct DisputeCache {
+    /// The disputes that have an alarm: a game or an audit is open, or deferred steps are left.
+    /// Others cost no memory.
+    live: BTreeSet<AnswerNo>,
+    held: ByAnswer<Held>,
+    unsaved: BTreeSet<AnswerNo>,
+    /// Those of the unsaved that have stopped being live. Nothing is gained by saving them later.
+    ended: BTreeSet<AnswerNo>,
+    /// Of all that are held. A query can add to it, by reading their pages.
+    weight: Cell<Weight>,
+    /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
+    hand: AnswerNo,
+}
+
+/// A dispute that is in memory.
+struct Held {
+    dispute: Dispute,
+    is_unsaved: bool,
+    saved_in: Option<Table>,
+    /// What it counts for in the dispute cache's weight.
+    counted: Cell<Weight>,
+}
+
+impl Dispute {
+    fn rolls(&self) -> [&dyn Pages; 2] {
+        [&self.subgames, &self.games]
+    }
+
+    fn rolls_mut(&mut self) -> [&mut dyn Pages; 2] {
+        [&mut self.subgames, &mut self.games]
+    }
+
+    /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
+    pub fn pages(&self) -> usize {
+        self.rolls().iter().map(|roll| roll.pages()).sum()
+    }
+
+    /// About the size of its own row.
+    fn row_bytes(&self) -> usize {
+        let lists = size_of_val(&self.deposits[..]) + size_of_val(&self.stirred[..]);
+        let rolls: usize = self.rolls().iter().map(|roll| roll.row_bytes()).sum();
+        size_of::<Self>() + lists + rolls + self.boxed_bytes()
+    }
+
+    fn boxed_bytes(&self) -> usize {
+        self.followers.bytes() + self.answer.audit.as_deref().map_or(0, size_of_val)
+    }
+}
+
+impl Paged for Dispute {
+    fn load_missed(&self, store: &dyn Store) -> Option<bool> {
+        self.rolls().iter().find_map(|roll| roll.load_missed(store))
+    }
+
+    fn changes(&self) -> u64 {
+        self.rolls().iter().map(|roll| roll.changes()).sum()
+    }
+}
+
+impl Held {
+    fn new(dispute: Dispute, saved_in: Option<Table>) -> Self {
+        Self { dispute, is_unsaved: false, saved_in, counted: Cell::default() }
+    }
+
+    /// Brings its part of `total` up to date.
+    fn weigh(&self, total: &Cell<Weight>) {
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.boxed_bytes();
+        let own =
+            Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
+        let own = own + self.dispute.dissections.weight();
+        let weight = self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight());
+        total.set(total.get() + weight - self.counted.replace(weight));
+    }
+}
+
+impl DisputeCache {
+    pub(super) fn open(store: &impl Store, state: &mut State) -> Self {
+        let mut live = BTreeSet::new();
+        store.each(Table::Disputes, |dispute: Dispute| {
+            // The state may then lack the model or the account that the dispute names.
+            if store.has_failed() {
+                return;
+            }
+            state.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
+            state.unclocked_work.0 += state.unclocked(&dispute).0;
+            state.open_audits.insert(&dispute.answer);
+            live.insert(dispute.answer.no);
+        });
+        Self { live, ..Self::default() }
+    }
+
+    pub(super) fn weight(&self) -> Weight {
+        self.weight.get() + Weight { held_bytes: self.held.bytes(), unsaved_bytes: 0 }
+    }
+
+    pub fn live(&self, range: impl RangeBounds<AnswerNo>) -> impl Iterator<Item = AnswerNo> {
+        self.live.range(range).copied()
+    }
+
+    pub fn is_live(&self, no: AnswerNo) -> bool {
+        self.live.contains(&no)
+    }
+
+    /// The dispute over answer `no` if it is held, having asked the processor for it.
+    pub(super) fn prefetch(&self, no: AnswerNo) -> Option<&Dispute> {
+        let held = self.held.get(no)?;
+        prefetch(std::slice::from_ref(held));
+        Some(&held.dispute)
+    }
+
+    /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.
+    pub fn read<T>(
+        &self,
+        store: &impl Store,
+        no: AnswerNo,
+        read: impl FnOnce(&Dispute) -> T,
+    ) -> Option<T> {
+        charge_cached_row(0);
+        let read = |held: &Held| {
+            charge_cached_row(held.dispute.row_bytes());
+            read(&held.dispute)
+        };
+        let Some(held) = self.held.get(no) else {
+            return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
+        };
+        let found = read(held);
+        held.weigh(&self.weight);
+        Some(found)
+    }
+
+    /// See [`Rules::change`](crate::Rules::change).
+    pub(super) fn change<S: Store, O: Observer, T>(
+        &mut self,
+        pager: &mut Pager<S, O>,
+        state: &mut State,
+        no: AnswerNo,
+        change: impl FnOnce(&mut Pager<S, O>, &mut State, &mut Dispute) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        charge_cached_row(size_of::<Answer>());
+        let held = match self.held.get_mut(no) {
+            Some(held) => held,
+            None => {
+                let held = prepaid(|| take_down(pager.store, state, no, self.live.contains(&no)));
+                pager.observer.loaded();
+                self.held.insert(no, held?)
+            }
+        };
+        let dispute = &mut held.dispute;
+        let was_live = dispute.is_live();
+        if was_live || dispute.answer.settled == Status::Pending {
+            charge_cached_row(dispute.row_bytes());
+        }
+        state.unclocked_work.0 -= state.unclocked(dispute).0;
+        let changed = change(pager, state, dispute);
+        state.unclocked_work.0 += state.unclocked(dispute).0;
+        let is_live = dispute.is_live();
+        if changed.is_ok() && !dispute.is_empty() && !std::mem::replace(&mut held.is_unsaved, true)
+        {
+            self.unsaved.insert(no);
+        }
+        held.weigh(&self.weight);
+        match (was_live, is_live) {
+            (false, true) => _ = self.live.insert(no),
+            (true, false) => {
+                self.live.remove(&no);
+                self.ended.extend(held.is_unsaved.then_some(no));
+            }
+            (false, false) if !held.is_unsaved => self.forget(no),
+            _ => {}
+        }
+        changed
+    }
+
+    /// Saves disputes until no more than `left_bytes` are unsaved.
+    pub(super) fn save(&mut self, store: &mut impl Store, left_bytes: usize) {
+        while let bytes @ 1.. = self.weight().unsaved_bytes.saturating_sub(left_bytes) {
+            let next = self.unsaved.range(self.hand..).chain(&self.unsaved).next();
+            self.hand = *next.expect("only unsaved disputes have unsaved bytes");
+            self.save_one(store, self.hand, bytes);
+        }
+    }
+
+    /// Moves disputes out of memory: those that have ended, and others until no more than `most_bytes`
+    /// are held. It stops early if one has been saved for `portion_bytes` and is still not done.
+    pub(super) fn shed(&mut self, store: &mut impl Store, most_bytes: usize, portion_bytes: usize) {
+        while let Some(&no) = self.ended.first() {
+            self.save_one(store, no, portion_bytes);
+            if self.ended.contains(&no) {
+                return;
+            }
+        }
+        while self.weight().held_bytes > most_bytes {
+            let next =
+                self.held.first_from(self.hand).or_else(|| self.held.first_from(AnswerNo(0)));
+            self.hand = next.expect("only held disputes have held bytes");
+            self.save_one(store, self.hand, portion_bytes);
+            if self.unsaved.contains(&self.hand) {
+                return;
+            }
+            self.forget(self.hand);
+        }
+    }
+
+    /// Writes about `bytes` of its pages, and its own row if that was all.
+    fn save_one(&mut self, store: &mut impl Store, no: AnswerNo, bytes: usize) {
+        let Some(held) = self.held.get_mut(no).filter(|held| held.is_unsaved) else { return };
+        let dispute = &mut held.dispute;
+        if dispute.rolls_mut().into_iter().fold(bytes, |bytes, roll| roll.save(store, bytes)) > 0 {
+            let (table, key) = (table(dispute.is_live()), answer_key(no));
+            if let Some(old) = held.saved_in.replace(table).filter(|&old| old != table) {
+                store.delete(old, &key);
+            }
+            dispute.dissections.save(store, no);
+            store.write(table, &key, dispute);
+            held.is_unsaved = false;
+            self.unsaved.remove(&no);
+            self.ended.remove(&no);
+        }
+        held.weigh(&self.weight);
+        if !held.is_unsaved && !held.dispute.is_live() {
+            self.forget(no);
+        }
+    }
+
+    fn forget(&mut self, no: AnswerNo) {
+        if let Some(held) = self.held.remove(no) {
+            self.weight.update(|weight| weight - held.counted.get());
+        }
+    }
+}
+
+fn table(is_live: bool) -> Table {
+    if is_live { Table::Disputes } else { Table::Stories }
+}
+
+fn load(store: &impl Store, no: AnswerNo, is_live: bool) -> Option<Held> {
+    let (table, key) = (table(is_live), answer_key(no));
+    let dispute = if is_live { store.read_kept(table, &key) } else { store.read(table, &key) }?;
+    Some(Held::new(dispute, Some(table)))
+}
+
+/// One that is over and done with is not read.
+fn take_down(
+    store: &impl Store,
+    state: &State,
+    no: AnswerNo,
+    is_live: bool,
+) -> Result<Held, Refusal> {
+    if is_live {
+        return load(store, no, true).ok_or(MISS);
+    }
+    let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
+    let answer = state.up_to_date(answer);
+    pending(answer.settled)?;
+    match load(store, no, false) {
+        Some(held) => Ok(held),
+        // The row that could not be read may say that the purchase has been bought already.
+        None if store.has_failed() => Err(MISS),
+        None => Ok(Held::new(Dispute::new(answer), None)),
+    }
+}

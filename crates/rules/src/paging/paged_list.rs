@@ -1,0 +1,634 @@
+//! A dispute's games, or its subgames: a sorted list whose pages are rows.
+//!
+//! Anyone with a stake can add to a dispute, so it has no largest size. A page has, and is read and
+//! written alone. So a move costs the same few pages whether or not its dispute was in memory.
+//!
+//! The list of pages has no largest size either, so it is cut into chapters, which are rows too. The
+//! dispute's row then lists only the chapters, with a bound on the deadlines in each.
+//!
+//! Nearly every list has only one page. That lies in the dispute's own row, and is never missed. So
+//! does an only chapter.
+
+use std::cell::{Cell, OnceCell};
+use std::io;
+use std::ops::{Add, Index, IndexMut, Sub};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_meter::{Stamp, Unit, charge, prepaid};
+use tollgate_protocol::{AnswerNo, LogTime, Refusal};
+
+use super::MISS;
+use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
+use crate::inline_vec::InlineVec;
+
+/// The deadline of whatever has none.
+const NEVER: LogTime = LogTime(u64::MAX);
+
+/// What a list says of one page or chapter: its first key, and a bound on its deadlines.
+const LISTED_BYTES: usize = size_of::<u32>() + size_of::<LogTime>();
+
+pub(crate) trait Item: BorshSerialize + BorshDeserialize {
+    /// Tells its pages' rows from those of the dispute's other roll. Its capital marks the chapters'.
+    const TAG: u8;
+    /// A few kilobytes' worth.
+    const PER_PAGE: usize;
+    /// Their list takes a few kilobytes too.
+    const PAGES_PER_CHAPTER: usize = 256;
+
+    fn key(&self) -> u32;
+
+    /// Of the move that it stands for, if one is owed.
+    fn deadline(&self) -> Option<LogTime>;
+}
+
+/// Whatever returns a `Result` may miss a page. Only an item that has been [fetched](Self::fetch) can
+/// be indexed.
+pub(crate) struct PagedList<T> {
+    answer: AnswerNo,
+    /// There is always one, and the first starts at 0.
+    chapters: InlineVec<Chapter<T>>,
+    pages: u32,
+    len: u32,
+    /// The least of its chapters'.
+    earliest: LogTime,
+    held_bytes: Cell<usize>,
+    unsaved_bytes: usize,
+    changes: u64,
+    /// A key of the page that a rule has asked for in vain.
+    missed: Cell<Option<u32>>,
+}
+
+/// What the dispute cache and the pager need of a roll, whatever its items.
+pub(super) trait Pages {
+    fn pages(&self) -> usize;
+
+    /// About what it takes in the dispute's row.
+    fn row_bytes(&self) -> usize;
+
+    fn weight(&self) -> Weight;
+
+    /// Grows with every change to an item.
+    fn changes(&self) -> u64;
+
+    /// Loads the page that was last missed, if one was. Says whether the disk gave it.
+    fn load_missed(&self, store: &dyn Store) -> Option<bool>;
+
+    /// Writes pages that have changed, until `bytes` have been written. Gives what is left of that.
+    fn save(&mut self, store: &mut dyn Store, bytes: usize) -> usize;
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Chapter<T> {
+    /// Where its first page starts.
+    from: u32,
+    /// The least of its pages'.
+    earliest: LogTime,
+    #[borsh(skip, bound(serialize = "", deserialize = ""))]
+    pages: OnceCell<InlineVec<Page<T>>>,
+    /// An only chapter has no row, and so never is.
+    #[borsh(skip)]
+    is_unsaved: bool,
+    #[borsh(skip)]
+    charged: Stamp,
+}
+
+/// A chapter, and a page within it.
+#[derive(Clone, Copy)]
+struct Place {
+    chapter: usize,
+    page: usize,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page<T> {
+    /// It has the keys from this one up to the next page's.
+    from: u32,
+    /// No later than any deadline on it. To keep it exact would cost every move a search.
+    earliest: LogTime,
+    #[borsh(skip, bound(serialize = "", deserialize = ""))]
+    items: OnceCell<Vec<T>>,
+    /// What it counts for in the roll's figure. Zero if its row is up to date.
+    #[borsh(skip)]
+    unsaved_bytes: usize,
+    /// Where the last search ended.
+    #[borsh(skip)]
+    searched: Cell<u32>,
+    #[borsh(skip)]
+    charged: Stamp,
+}
+
+/// Roughly what something takes in memory, and what a save would add to the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Weight {
+    pub held_bytes: usize,
+    pub unsaved_bytes: usize,
+}
+
+impl<T: Item> PagedList<T> {
+    pub fn new(answer: AnswerNo) -> Self {
+        Self {
+            answer,
+            chapters: Chapter::new(Page::new(0, Vec::new()).into()).into(),
+            pages: 1,
+            len: 0,
+            earliest: NEVER,
+            held_bytes: Cell::new(0),
+            unsaved_bytes: 0,
+            changes: 0,
+            missed: Cell::new(None),
+        }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// No later than any of its deadlines.
+    pub fn earliest(&self) -> LogTime {
+        self.earliest
+    }
+
+    pub fn find(&self, key: u32) -> Result<Option<&T>, Refusal> {
+        let page = self.resident(key)?;
+        Ok(page.search(key).ok().map(|index| &page.items()[index]))
+    }
+
+    pub fn fetch(&self, key: u32) -> Result<&T, Refusal> {
+        self.find(key)?.ok_or(Refusal::OutOfTurn)
+    }
+
+    /// The page that has `key`, or would have. A transaction fetches all its pages before it
+    /// changes any.
+    pub fn page_with(&self, key: u32) -> Result<&[T], Refusal> {
+        self.resident(key).map(Page::items)
+    }
+
+    /// The first item whose key is at least `key`.
+    pub fn first_from(&self, key: u32) -> Result<Option<&T>, Refusal> {
+        let mut next = Some(key);
+        while let Some(key) = next {
+            if let Some(item) = from(self.page_with(key)?, key).first() {
+                return Ok(Some(item));
+            }
+            next = self.next_page(key);
+        }
+        Ok(None)
+    }
+
+    /// The items from `key` on, in order. It is for queries, which may wait for the store.
+    pub fn iter_from(&self, store: &impl Store, key: u32) -> impl Iterator<Item = &T> {
+        let mut next = Some(key);
+        let pages = std::iter::from_fn(move || {
+            let key = next.take()?;
+            let items = self.load(store, key)?;
+            next = self.next_page(key);
+            Some(from(items, key))
+        });
+        pages.flatten()
+    }
+
+    /// The items of every page on which a move may be owed. It is for queries too.
+    pub fn iter_owing(&self, store: &impl Store) -> impl Iterator<Item = &T> {
+        let chapters = self.chapters.iter().filter(|chapter| chapter.earliest < NEVER);
+        let pages = chapters.map_while(|chapter| self.load_chapter(store, chapter)).flatten();
+        let pages = pages.filter(|page| page.earliest < NEVER);
+        pages.map_while(|page| self.load(store, page.from)).flatten()
+    }
+
+    /// The items of its last page, or none if that is not in memory.
+    pub(super) fn last_resident(&self) -> &[T] {
+        let pages = self.chapters.last().and_then(|chapter| chapter.pages.get());
+        pages.and_then(|pages| pages.last()?.items.get()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
+    pub fn put(&mut self, item: T) {
+        let (mut at, key) = (self.place(item.key()), item.key());
+        let mut found = self.page(at).search(key);
+        if let Err(index) = found
+            && self.page(at).items().len() == T::PER_PAGE
+        {
+            self.split(at, index, key);
+            at = self.place(key);
+            found = self.page(at).search(key);
+        }
+        let deadline = item.deadline().unwrap_or(NEVER);
+        self.earliest = self.earliest.min(deadline);
+        if deadline < self.page(at).earliest {
+            self.touch_chapter(at.chapter);
+        }
+        let chapter = &mut self.chapters[at.chapter];
+        chapter.earliest = chapter.earliest.min(deadline);
+        let page = &mut chapter.pages_mut()[at.page];
+        page.earliest = page.earliest.min(deadline);
+        let items = page.items_mut();
+        match found {
+            Ok(place) => items[place] = item,
+            Err(place) => {
+                // To double would leave a third of a storm's memory empty.
+                if items.len() == items.capacity() {
+                    let before = items.capacity();
+                    items.reserve_exact(if before == 0 { 1 } else { before / 2 + 4 });
+                    *self.held_bytes.get_mut() += (items.capacity() - before) * size_of::<T>();
+                }
+                items.insert(place, item);
+                self.len += 1;
+            }
+        }
+        self.touch(at);
+    }
+
+    /// The item that is due at [`earliest`](Self::earliest), if that bound is exact.
+    pub fn first_due(&self) -> Result<Option<&T>, Refusal> {
+        let items = self.page_with(self.earliest_page()?)?;
+        Ok(items.iter().find(|item| item.deadline() == Some(self.earliest)))
+    }
+
+    /// Moves [`earliest`](Self::earliest) on, after no item was found to be due then.
+    pub fn tighten_earliest(&mut self) {
+        self.tighten(self.earliest_page().expect("the page has been fetched"));
+    }
+
+    /// Makes the bound on deadlines exact for the page that has `key`.
+    pub fn tighten(&mut self, key: u32) {
+        let at = self.place(key);
+        self.charge_search(&self.chapters[at.chapter]);
+        let exact = earliest(self.page(at).items());
+        let chapter = &mut self.chapters[at.chapter];
+        let bound = std::mem::replace(&mut chapter.pages_mut()[at.page].earliest, exact);
+        if bound == chapter.earliest {
+            chapter.tighten();
+        }
+        if bound == self.earliest {
+            self.earliest = self.chapters.iter().map(|it| it.earliest).min().unwrap_or(NEVER);
+        }
+        if bound != exact {
+            self.touch_chapter(at.chapter);
+        }
+    }
+
+    /// Whether its chapters have rows of their own. The first is split as soon as it is too long.
+    fn has_chapters(&self) -> bool {
+        self.pages() > T::PAGES_PER_CHAPTER
+    }
+
+    /// What the list of its chapters, or else of its pages, takes in the dispute's row.
+    fn listed_bytes(&self) -> usize {
+        LISTED_BYTES * if self.has_chapters() { self.chapters.len() } else { self.pages() }
+    }
+
+    /// Pays for going through the chapters, and through the pages of one.
+    fn charge_search(&self, chapter: &Chapter<T>) {
+        let apart = if self.has_chapters() { chapter.pages().len() } else { 0 };
+        charge(Unit::CopiedByte, self.listed_bytes() + apart * LISTED_BYTES);
+    }
+
+    /// Its only page, if it has no other.
+    fn inline(&self) -> Option<&Page<T>> {
+        (self.pages == 1).then(|| &self.chapters[0].pages()[0])
+    }
+
+    /// The first key of the page whose bound is the roll's.
+    fn earliest_page(&self) -> Result<u32, Refusal> {
+        let chapter = self.chapters.iter().find(|chapter| chapter.earliest == self.earliest);
+        let chapter = chapter.expect("the least of the chapters' is one of them");
+        let pages = self.resident_chapter(chapter, chapter.from)?;
+        self.charge_search(chapter);
+        let page = pages.iter().find(|page| page.earliest == self.earliest);
+        Ok(page.expect("the least of the pages' is one of them").from)
+    }
+
+    fn chapter_of(&self, key: u32) -> usize {
+        self.chapters[1..].partition_point(|chapter| chapter.from <= key)
+    }
+
+    /// Where `key` belongs, if its chapter has been fetched.
+    fn place(&self, key: u32) -> Place {
+        let chapter = self.chapter_of(key);
+        Place { chapter, page: page_of(self.chapters[chapter].pages(), key) }
+    }
+
+    fn page(&self, at: Place) -> &Page<T> {
+        &self.chapters[at.chapter].pages()[at.page]
+    }
+
+    fn page_mut(&mut self, at: Place) -> &mut Page<T> {
+        &mut self.chapters[at.chapter].pages_mut()[at.page]
+    }
+
+    /// The first key of the page after the one that has `key`, which has been fetched.
+    fn next_page(&self, key: u32) -> Option<u32> {
+        let at = self.place(key);
+        let page = self.chapters[at.chapter].pages().get(at.page + 1);
+        page.map(|page| page.from).or_else(|| Some(self.chapters.get(at.chapter + 1)?.from))
+    }
+
+    fn miss(&self, key: u32) -> Refusal {
+        self.missed.set(Some(key));
+        MISS
+    }
+
+    fn resident_chapter<'a>(
+        &self,
+        chapter: &'a Chapter<T>,
+        key: u32,
+    ) -> Result<&'a [Page<T>], Refusal> {
+        let pages = chapter.pages.get().ok_or_else(|| self.miss(key))?;
+        if self.has_chapters() && chapter.charged.is_first_use() {
+            charge_cached_row(pages.len() * LISTED_BYTES);
+        }
+        Ok(pages)
+    }
+
+    fn resident(&self, key: u32) -> Result<&Page<T>, Refusal> {
+        let pages = self.resident_chapter(&self.chapters[self.chapter_of(key)], key)?;
+        let page = &pages[page_of(pages, key)];
+        let items = page.items.get().ok_or_else(|| self.miss(key))?;
+        if self.pages > 1 && page.charged.is_first_use() {
+            charge_cached_row(size_of_val(&items[..]));
+        }
+        Ok(page)
+    }
+
+    fn load_chapter<'a>(
+        &self,
+        store: &dyn Store,
+        chapter: &'a Chapter<T>,
+    ) -> Option<&'a [Page<T>]> {
+        if chapter.pages.get().is_none() {
+            let key = chapter.key(self.answer);
+            let pages: InlineVec<Page<T>> = prepaid(|| store.read_kept(Table::Pages, &key))?;
+            self.held_bytes.update(|bytes| bytes + size_of_val(&pages[..]));
+            chapter.pages.get_or_init(|| pages);
+        }
+        self.resident_chapter(chapter, chapter.from).ok()
+    }
+
+    fn load(&self, store: &dyn Store, key: u32) -> Option<&[T]> {
+        let pages = self.load_chapter(store, &self.chapters[self.chapter_of(key)])?;
+        let page = &pages[page_of(pages, key)];
+        if page.items.get().is_none() {
+            let items: Vec<T> = prepaid(|| store.read_kept(Table::Pages, &page.key(self.answer)))?;
+            self.held_bytes.update(|bytes| bytes + items.capacity() * size_of::<T>());
+            page.items.get_or_init(|| items);
+        }
+        self.page_with(key).ok()
+    }
+
+    /// Makes room for `key` at `index` in a full page. Keys that only grow leave full pages behind.
+    fn split(&mut self, at: Place, index: usize, key: u32) {
+        charge(Unit::CopiedByte, size_of_val(self.chapters[at.chapter].pages()));
+        let is_last = self.next_page(key).is_none() && index == T::PER_PAGE;
+        let kept = if is_last { T::PER_PAGE } else { T::PER_PAGE / 2 };
+        let moved = self.page_mut(at).items_mut().split_off(kept);
+        *self.held_bytes.get_mut() += moved.capacity() * size_of::<T>() + size_of::<Page<T>>();
+        let page = Page::new(moved.first().map_or(key, T::key), moved);
+        self.chapters[at.chapter].pages_mut().insert(at.page + 1, page);
+        self.pages += 1;
+        self.touch(at);
+        self.touch(Place { page: at.page + 1, ..at });
+        self.touch_chapter(at.chapter);
+        if self.chapters[at.chapter].pages().len() > T::PAGES_PER_CHAPTER {
+            self.split_chapter(at.chapter, is_last);
+        }
+    }
+
+    fn split_chapter(&mut self, place: usize, is_last: bool) {
+        charge(Unit::CopiedByte, size_of_val(&self.chapters[..]));
+        let chapter = &mut self.chapters[place];
+        charge(Unit::CopiedByte, size_of_val(chapter.pages()));
+        let kept = if is_last { T::PAGES_PER_CHAPTER } else { T::PAGES_PER_CHAPTER / 2 };
+        let mut moved = InlineVec::default();
+        moved.extend(chapter.pages_mut().drain(kept..));
+        chapter.tighten();
+        self.chapters.insert(place + 1, Chapter::new(moved));
+        self.touch_chapter(place + 1);
+    }
+
+    fn touch(&mut self, at: Place) {
+        let page = self.page_mut(at);
+        let bytes = ROW_OVERHEAD_BYTES + size_of_val(page.items());
+        let before = std::mem::replace(&mut page.unsaved_bytes, bytes);
+        self.changes += 1;
+        self.unsaved_bytes = self.unsaved_bytes + bytes - before;
+    }
+
+    fn touch_chapter(&mut self, place: usize) {
+        if self.has_chapters() && !std::mem::replace(&mut self.chapters[place].is_unsaved, true) {
+            self.unsaved_bytes += Chapter::<T>::UNSAVED_BYTES;
+        }
+    }
+}
+
+impl<T: Item> Pages for PagedList<T> {
+    fn pages(&self) -> usize {
+        self.pages as usize
+    }
+
+    fn row_bytes(&self) -> usize {
+        self.listed_bytes() + self.inline().map_or(0, |_| self.len as usize * size_of::<T>())
+    }
+
+    fn weight(&self) -> Weight {
+        let held_bytes = self.held_bytes.get() + size_of_val(&self.chapters[1..]);
+        Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
+    }
+
+    fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    fn load_missed(&self, store: &dyn Store) -> Option<bool> {
+        self.missed.take().map(|key| self.load(store, key).is_some())
+    }
+
+    fn save(&mut self, store: &mut dyn Store, mut bytes: usize) -> usize {
+        let is_inline = self.inline().is_some();
+        for chapter in self.chapters.iter_mut() {
+            let Some(pages) = chapter.pages.get_mut() else { continue };
+            for page in pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
+                if bytes == 0 {
+                    return 0;
+                }
+                if !is_inline {
+                    store.write(Table::Pages, &page.key(self.answer), &page.items());
+                    bytes = bytes.saturating_sub(page.unsaved_bytes);
+                }
+                self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
+            }
+            if bytes > 0 && std::mem::take(&mut chapter.is_unsaved) {
+                store.write(Table::Pages, &chapter.key(self.answer), &chapter.pages());
+                bytes = bytes.saturating_sub(Chapter::<T>::UNSAVED_BYTES);
+                self.unsaved_bytes -= Chapter::<T>::UNSAVED_BYTES;
+            }
+        }
+        bytes
+    }
+}
+
+impl<T: Item> BorshSerialize for PagedList<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.answer, self.pages).serialize(writer)?;
+        if self.has_chapters() {
+            self.chapters.serialize(writer)?;
+        } else {
+            self.chapters[0].pages().iter().try_for_each(|page| page.serialize(writer))?;
+        }
+        (self.len, self.earliest).serialize(writer)?;
+        self.inline().map_or(Ok(()), |page| page.items().serialize(writer))
+    }
+}
+
+impl<T: Item> BorshDeserialize for PagedList<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (answer, pages) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut roll = Self { pages, ..Self::new(answer) };
+        if roll.has_chapters() {
+            roll.chapters = InlineVec::deserialize_reader(reader)?;
+        } else {
+            let mut listed = InlineVec::default();
+            listed.reserve_exact(roll.pages());
+            for _ in 0..pages {
+                listed.push(Page::deserialize_reader(reader)?);
+            }
+            roll.held_bytes.set(size_of_val(&listed[1..]));
+            roll.chapters = Chapter::new(listed).into();
+        }
+        (roll.len, roll.earliest) = BorshDeserialize::deserialize_reader(reader)?;
+        if let Some(page) = roll.inline() {
+            let items = Vec::<T>::deserialize_reader(reader)?;
+            roll.held_bytes.set(items.capacity() * size_of::<T>());
+            page.items.get_or_init(|| items);
+        }
+        Ok(roll)
+    }
+}
+
+impl<T: Item> Chapter<T> {
+    /// What one that has changed counts for in the roll's figure.
+    const UNSAVED_BYTES: usize = ROW_OVERHEAD_BYTES + T::PAGES_PER_CHAPTER * LISTED_BYTES;
+
+    fn new(pages: InlineVec<Page<T>>) -> Self {
+        let mut chapter = Self {
+            from: pages[0].from,
+            earliest: NEVER,
+            pages: pages.into(),
+            is_unsaved: false,
+            charged: Stamp::default(),
+        };
+        chapter.tighten();
+        chapter
+    }
+
+    fn key(&self, answer: AnswerNo) -> [u8; 13] {
+        row_key(answer, T::TAG.to_ascii_uppercase(), self.from)
+    }
+
+    fn pages(&self) -> &[Page<T>] {
+        self.pages.get().expect("the chapter has been fetched")
+    }
+
+    fn pages_mut(&mut self) -> &mut InlineVec<Page<T>> {
+        self.pages.get_mut().expect("the chapter has been fetched")
+    }
+
+    fn tighten(&mut self) {
+        self.earliest = self.pages().iter().map(|page| page.earliest).min().unwrap_or(NEVER);
+    }
+}
+
+impl<T: Item> Page<T> {
+    fn new(from: u32, items: Vec<T>) -> Self {
+        Self {
+            from,
+            earliest: earliest(&items),
+            items: items.into(),
+            unsaved_bytes: 0,
+            searched: Cell::new(0),
+            charged: Stamp::default(),
+        }
+    }
+
+    fn key(&self, answer: AnswerNo) -> [u8; 13] {
+        row_key(answer, T::TAG, self.from)
+    }
+
+    fn items(&self) -> &[T] {
+        self.items.get().expect("the page has been fetched")
+    }
+
+    fn items_mut(&mut self) -> &mut Vec<T> {
+        self.items.get_mut().expect("the page has been fetched")
+    }
+
+    fn search(&self, key: u32) -> Result<usize, usize> {
+        let items = self.items();
+        // Subgames are numbered without holes, and a move asks for the same game several times.
+        let guesses = [(key - self.from) as usize, self.searched.get() as usize];
+        let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
+        // Halving would wait for memory at each step. Counting asks for all of it at once.
+        let count = || items.iter().filter(|item| item.key() < key).count();
+        let place = guesses.into_iter().find(has_key).unwrap_or_else(count);
+        self.searched.set(place as u32);
+        if has_key(&place) { Ok(place) } else { Err(place) }
+    }
+}
+
+fn row_key(answer: AnswerNo, tag: u8, from: u32) -> [u8; 13] {
+    let mut key = [tag; 13];
+    key[..8].copy_from_slice(&answer.0.to_be_bytes());
+    key[9..].copy_from_slice(&from.to_be_bytes());
+    key
+}
+
+fn page_of<T>(pages: &[Page<T>], key: u32) -> usize {
+    pages[1..].partition_point(|page| page.from <= key)
+}
+
+fn from<T: Item>(items: &[T], key: u32) -> &[T] {
+    &items[items.partition_point(|item| item.key() < key)..]
+}
+
+fn earliest(items: &[impl Item]) -> LogTime {
+    items.iter().filter_map(Item::deadline).min().unwrap_or(NEVER)
+}
+
+impl<T: Item> Index<u32> for PagedList<T> {
+    type Output = T;
+
+    fn index(&self, key: u32) -> &T {
+        let page = self.page(self.place(key));
+        &page.items()[page.search(key).expect("the item has been fetched")]
+    }
+}
+
+impl<T: Item> IndexMut<u32> for PagedList<T> {
+    fn index_mut(&mut self, key: u32) -> &mut T {
+        let at = self.place(key);
+        self.touch(at);
+        let page = self.page_mut(at);
+        let place = page.search(key).expect("the item has been fetched");
+        &mut page.items_mut()[place]
+    }
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let held_bytes = self.held_bytes + other.held_bytes;
+        Self { held_bytes, unsaved_bytes: self.unsaved_bytes + other.unsaved_bytes }
+    }
+}
+
+impl Sub for Weight {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let held_bytes = self.held_bytes - other.held_bytes;
+        Self { held_bytes, unsaved_bytes: self.unsaved_bytes - other.unsaved_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,233 @@
+use std::collections::BTreeMap;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tollgate_meter::{INSTRUCTIONS_PER_NS, Meter};
+use tollgate_protocol::encode;
+
+use super::*;
+use crate::MemoryStore;
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Entry {
+    key: u32,
+    deadline: Option<u64>,
+}
+
+impl Item for Entry {
+    const TAG: u8 = b'e';
+    const PER_PAGE: usize = 6;
+
+    fn key(&self) -> u32 {
+        self.key
+    }
+
+    fn deadline(&self) -> Option<LogTime> {
+        self.deadline.map(LogTime)
+    }
+}
+
+/// An entry of which a few fill several chapters.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Large(Entry);
+
+impl Item for Large {
+    const TAG: u8 = b'l';
+    const PER_PAGE: usize = 2;
+    const PAGES_PER_CHAPTER: usize = 3;
+
+    fn key(&self) -> u32 {
+        self.0.key()
+    }
+
+    fn deadline(&self) -> Option<LogTime> {
+        self.0.deadline()
+    }
+}
+
+/// Loads pages until `read` misses none.
+fn paged<T>(
+    roll: &PagedList<impl Item>,
+    store: &MemoryStore,
+    read: impl Fn() -> Result<T, Refusal>,
+) -> T {
+    loop {
+        match read() {
+            Ok(found) => return found,
+            Err(_) => assert_eq!(roll.load_missed(store), Some(true)),
+        }
+    }
+}
+
+fn filled(keys: impl IntoIterator<Item = u32>) -> PagedList<Entry> {
+    let mut roll = PagedList::new(AnswerNo(0));
+    keys.into_iter().for_each(|key| roll.put(Entry { key, deadline: None }));
+    roll
+}
+
+fn page_lens(roll: &PagedList<Entry>) -> Vec<usize> {
+    roll.chapters[0].pages().iter().map(|page| page.items().len()).collect()
+}
+
+proptest! {
+    #[test]
+    fn it_behaves_as_a_tree_and_knows_its_weight_whenever_it_is_saved_and_read_again(
+        steps in vec((0..40_u32, any::<Option<u8>>(), prop::bool::weighted(0.2)), 0..80),
+    ) {
+        let (mut roll, mut store) = (filled([]), MemoryStore::default());
+        let mut tree = BTreeMap::new();
+        for (key, deadline, restarts) in steps {
+            let entry = Entry { key, deadline: deadline.map(u64::from) };
+            let next = paged(&roll, &store, || roll.first_from(key)).copied();
+            prop_assert_eq!(next, tree.range(key..).next().map(|(_, &entry)| entry));
+            prop_assert_eq!(paged(&roll, &store, || roll.find(key)), tree.get(&key));
+            let changes = roll.changes();
+            roll.put(entry);
+            tree.insert(key, entry);
+            prop_assert!(roll.changes() > changes && roll.len() as usize == tree.len());
+
+            let held = roll.chapters[0].pages().iter().filter_map(|page| page.items.get()).map(Vec::capacity);
+            let list_bytes = (roll.pages() - 1) * size_of::<Page<Entry>>();
+            let held_bytes = held.sum::<usize>() * size_of::<Entry>() + list_bytes;
+            prop_assert_eq!(roll.weight().held_bytes, held_bytes);
+            if restarts {
+                roll.save(&mut store, usize::MAX);
+                prop_assert_eq!(roll.weight().unsaved_bytes, 0);
+                roll = borsh::from_slice(&encode(&roll)).unwrap();
+            }
+        }
+        let earliest = tree.values().filter_map(Item::deadline).min().unwrap_or(NEVER);
+        while roll.earliest() < earliest {
+            let bound = roll.earliest();
+            for _ in 0..roll.pages() {
+                if roll.earliest() == bound {
+                    prop_assert_eq!(paged(&roll, &store, || roll.first_due()), None);
+                    roll.tighten_earliest();
+                }
+            }
+            prop_assert!(roll.earliest() > bound);
+        }
+        prop_assert_eq!(roll.earliest(), earliest);
+        let is_owed = |entry: &&Entry| entry.deadline.is_some();
+        prop_assert!(roll.iter_owing(&store).filter(is_owed).eq(tree.values().filter(is_owed)));
+        prop_assert!(roll.iter_from(&store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
+    }
+}
+
+proptest! {
+    /// One copy stays in memory. The other is saved in small portions, and forgotten, at any time.
+    #[test]
+    fn chapters_behave_as_a_tree_and_cost_the_same_whatever_is_in_memory(
+        steps in vec((0..90_u32, any::<Option<u8>>(), 0..4_u8, prop::bool::weighted(0.3)), 0..150),
+    ) {
+        let mut copies = [(); 2].map(|()| (PagedList::new(AnswerNo(0)), MemoryStore::default()));
+        let mut tree = BTreeMap::new();
+        for (key, deadline, then, restarts) in steps {
+            let entry = Large(Entry { key, deadline: deadline.map(u64::from) });
+            let next = tree.range(key..).next().map(|(_, &entry)| entry);
+            tree.insert(key, entry);
+            let mut seen = Vec::new();
+            for (roll, store) in &mut copies {
+                prop_assert_eq!(paged(roll, store, || roll.first_from(key)).copied(), next);
+                paged(roll, store, || roll.first_due());
+                let mut meter = Meter::start();
+                roll.find(key).unwrap();
+                roll.put(entry);
+                if then == 0 {
+                    roll.tighten(key);
+                }
+                let cost_ns = meter.lap();
+                let due = paged(roll, store, || roll.first_due()).copied();
+                if then == 1 && due.is_none() {
+                    roll.tighten_earliest();
+                }
+                let least = tree.values().filter_map(Item::deadline).min().unwrap_or(NEVER);
+                prop_assert!(roll.earliest() <= least && roll.len() as usize == tree.len());
+                prop_assert!(due.is_none_or(|due| due.deadline() == Some(least)));
+                seen.push((cost_ns, due, roll.earliest(), roll.pages(), roll.row_bytes()));
+            }
+            prop_assert_eq!(seen[0], seen[1]);
+            if restarts {
+                let (roll, store) = &mut copies[1];
+                while roll.save(store, 1) == 0 {}
+                prop_assert_eq!(roll.weight().unsaved_bytes, 0);
+                *roll = borsh::from_slice(&encode(roll)).unwrap();
+            }
+        }
+        for (roll, store) in &mut copies {
+            let is_owed = |entry: &&Large| entry.deadline().is_some();
+            prop_assert!(roll.iter_owing(store).filter(is_owed).eq(tree.values().filter(is_owed)));
+            prop_assert!(roll.iter_from(store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
+            roll.save(store, usize::MAX);
+        }
+        let [(kept, kept_rows), (forgotten, rows)] = &copies;
+        prop_assert_eq!((encode(kept), kept_rows), (encode(forgotten), rows));
+    }
+}
+
+#[test]
+fn a_disputes_row_lists_only_the_chapters_once_there_are_several() {
+    let full = (Entry::PER_PAGE * Entry::PAGES_PER_CHAPTER) as u32;
+    assert_eq!(filled(0..full).row_bytes(), Entry::PAGES_PER_CHAPTER * LISTED_BYTES);
+    assert_eq!(filled(0..=2 * full).row_bytes(), 3 * LISTED_BYTES);
+}
+
+#[test]
+fn keys_that_only_grow_leave_full_pages_and_any_other_key_halves_a_full_page() {
+    assert_eq!(page_lens(&filled(0..14)), [6, 6, 2]);
+    assert_eq!(page_lens(&filled([1, 2, 3, 4, 5, 6, 0])), [4, 3]);
+    assert_eq!(page_lens(&filled([0, 1, 2, 3, 4, 5, 9, 6])), [3, 4, 1]);
+}
+
+#[test]
+fn a_save_stops_after_the_page_that_uses_up_its_bytes() {
+    let page_bytes = ROW_OVERHEAD_BYTES + 6 * size_of::<Entry>();
+    let (mut roll, mut store) = (filled(0..18), MemoryStore::default());
+    assert_eq!(roll.weight().unsaved_bytes, 3 * page_bytes);
+    assert_eq!(roll.save(&mut store, page_bytes + 1), 0);
+    assert_eq!(roll.weight().unsaved_bytes, page_bytes);
+    assert_eq!(roll.save(&mut store, page_bytes + 7), 7);
+}
+
+#[test]
+fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
+    let mut roll = filled(0..18);
+    roll.put(Entry { key: 7, deadline: Some(1) });
+    assert!(roll.iter_owing(&MemoryStore::default()).map(Item::key).eq(6..12));
+}
+
+#[test]
+fn a_page_grows_by_about_half_so_little_of_it_is_empty() {
+    let capacity = |len| filled(0..len).chapters[0].pages()[0].items.get().unwrap().capacity();
+    assert_eq!([1, 2, 5, 6].map(capacity), [1, 5, 5, 11]);
+}
+
+#[test]
+fn a_lone_page_counts_toward_its_disputes_row_and_of_several_only_the_list_does() {
+    const LISTED_BYTES: usize = 12;
+    assert_eq!(filled(0..5).row_bytes(), LISTED_BYTES + 5 * size_of::<Entry>());
+    assert_eq!(filled(0..14).row_bytes(), 3 * LISTED_BYTES);
+}
+
+#[test]
+fn a_check_pays_once_for_each_page_that_it_uses_unless_that_is_in_its_disputes_row() {
+    let cost_ns = |roll: &PagedList<Entry>, keys: &[u32]| {
+        let mut meter = Meter::start();
+        keys.iter().for_each(|&key| assert!(roll.page_with(key).unwrap().len() == 6));
+        meter.lap() - Meter::start().lap()
+    };
+    let roll = filled(0..12);
+    let one = cost_ns(&roll, &[0]);
+    assert!(one > 0);
+    assert_eq!([cost_ns(&roll, &[0, 1]), cost_ns(&roll, &[0, 6])], [one, 2 * one]);
+    assert_eq!(cost_ns(&filled(0..6), &[0]), 0);
+}
+
+#[test]
+fn a_split_pays_for_moving_the_whole_list_of_pages() {
+    let mut roll = filled(0..60);
+    let mut meter = Meter::start();
+    roll.put(Entry { key: 60, deadline: None });
+    let instructions = (meter.lap() - Meter::start().lap()) * INSTRUCTIONS_PER_NS;
+    assert_eq!(instructions as usize, 10 * size_of::<Page<Entry>>());
+}

@@ -1,0 +1,122 @@
+//! All of the state but the disputes, so that a move can change one dispute and this at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    AnswerNo, Bisection, Counts, Economics, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo,
+    Side, Work,
+};
+
+use crate::audit::{OpenAudits, Rosters, TenureNo, Undrawn};
+use crate::dispute::Dispute;
+use crate::drafts::Drafts;
+use crate::effort::Effort;
+use crate::event_buffer::EventBuffer;
+use crate::ledger::{AccountNo, Ledger};
+use crate::paging::Resident;
+use crate::retention::Expiries;
+
+pub(crate) struct State {
+    pub rows: Resident,
+    pub genesis: Genesis,
+    pub head: Head,
+    pub ledger: Ledger,
+    pub drafts: Drafts,
+    /// When each dispute next needs attention. It mirrors their alarms.
+    pub agenda: BTreeSet<(LogTime, AnswerNo)>,
+    /// The sum of [`unclocked`](Self::unclocked) over the disputes, but for one that is being changed.
+    pub unclocked_work: Work,
+    pub rosters: Rosters,
+    pub open_audits: OpenAudits,
+    pub events: EventBuffer,
+}
+
+/// The small part of the state that is saved whole.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    pub now: LogTime,
+    pub terms: Economics,
+    pub terms_version: u64,
+    pub models: Vec<Manifest>,
+    /// The [longest stretch](Manifest::longest_stretch) of each, which every deadline needs.
+    pub stretches: Vec<Work>,
+    pub counts: Counts,
+    /// See [`Overview::claims_hash`](tollgate_protocol::Overview::claims_hash).
+    pub claims_hash: Root,
+    /// That of the latest move to be counted.
+    pub sequence: SequenceNo,
+    /// The first answer that has not been looked at since its window closed.
+    pub payment_cursor: AnswerNo,
+    /// The first answer that has not been looked at since its tokens' retention ran out.
+    pub pruning_cursor: AnswerNo,
+    /// The settled answers whose tokens that cursor spares.
+    pub expiries: Expiries,
+    /// The first answer whose games the operator has not had [pruned](crate::pruning).
+    pub pruned_before: AnswerNo,
+    /// The claims that wait for their draw. The leader makes it within a tick or so.
+    pub undrawn: BTreeMap<AnswerNo, Undrawn>,
+    /// That of the latest seat to be taken.
+    pub last_tenure: TenureNo,
+    /// Seats that are gone, and whose audits may still have to be drawn again.
+    pub ended_tenures: BTreeSet<TenureNo>,
+    /// Whether the last tick left work undone.
+    pub is_behind: bool,
+}
+
+/// A model's place among those registered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ModelNo(u32);
+
+impl State {
+    /// Grows with nearly every change, so that the pager can see that a miss has made none.
+    pub fn changes(&self) -> u64 {
+        self.ledger.changes() + self.rows.changes() + self.events.len() + self.head.sequence.0
+    }
+
+    pub fn find_model(&self, root: Root) -> Result<ModelNo, Refusal> {
+        let place = self.head.models.iter().position(|manifest| manifest.root() == root);
+        place.map(|place| ModelNo(place as u32)).ok_or(Refusal::UnknownModel)
+    }
+
+    pub fn models(&self) -> impl Iterator<Item = ModelNo> {
+        (0..self.head.models.len() as u32).map(ModelNo)
+    }
+
+    pub fn manifest(&self, model: ModelNo) -> &Manifest {
+        &self.head.models[model.0 as usize]
+    }
+
+    pub fn stretch(&self, model: ModelNo) -> Work {
+        self.head.stretches[model.0 as usize]
+    }
+
+    pub fn bisection(&self, model: ModelNo) -> Bisection<'_> {
+        Bisection::new(&self.manifest(model).graph, self.genesis.settings.arity)
+    }
+
+    /// The number for a move that has just come to be owed.
+    pub fn next_sequence(&mut self) -> SequenceNo {
+        self.head.sequence.0 += 1;
+        self.head.sequence
+    }
+
+    /// The most work that a challenger can have in `dispute` before a deferred step starts its
+    /// clock. The feed tells it at once, so that work may come before moves whose deadlines are set
+    /// meanwhile.
+    pub fn unclocked(&self, dispute: &Dispute) -> Work {
+        if !dispute.is_stirred() {
+            return Work(0);
+        }
+        let manifest = self.manifest(dispute.answer.model);
+        Effort::worst(&self.genesis.settings, manifest, dispute.answer.lengths, Side::Challenger)
+            .total()
+    }
+
+    /// The signer's account, if it has the stake to take on new risks.
+    pub fn bonded(&self, party: Option<AccountNo>) -> Result<AccountNo, Refusal> {
+        let min_stake = self.head.terms.min_stake;
+        let is_bonded = |&party: &AccountNo| self.ledger[party].committed() >= min_stake;
+        party.filter(is_bonded).ok_or(Refusal::NotBonded { min_stake })
+    }
+}

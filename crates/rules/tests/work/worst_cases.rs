@@ -1,0 +1,336 @@
+//! Every kind of check, with the largest inputs, in a state that is as crowded as can be.
+
+use std::ops::Range;
+
+use tollgate_protocol::{
+    AnswerNo, Batch, Bisection, Claim, Credits, Economics, Entropy, Equivocation, GameParams,
+    MOST_SEATS, Manifest, Offer, Order, Permit, Root, SignedTokens, Status, Task, Transaction,
+    encoded_len,
+};
+use tollgate_rules::{Observer, Rules};
+use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
+
+use crate::counting::{Counting, Inspector};
+use crate::harness::{CLUSTER, Harness, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER};
+use crate::toy::{OUTPUT, Run, TOY, task};
+
+/// Makes a transaction or a tick of the named kind, once, and measures its checks.
+pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut(&mut Inspector));
+
+/// The most that a replica puts in one entry, and so does before it takes the events.
+const ENTRY_BYTES: usize = 384 << 10;
+const DRAFT_LIFE_MS: u64 = 60_000;
+const WATCHERS: Range<u32> = 3..53;
+
+struct WorstCases<'a> {
+    room: Harness<Counting>,
+    meter: Meter<'a>,
+    entry_bytes: usize,
+    /// Those who all challenge one answer.
+    mob: Range<u32>,
+}
+
+/// Opens `games` games in a storm, and among them a tenth as many on each of four single answers.
+pub fn run(games: u32, meter: Meter) {
+    let settings = GameParams { arity: GameParams::MAX_ARITY, ..SETTINGS };
+    let room = Harness::over(Counting::default(), settings, WATCHERS.end);
+    let mob = WATCHERS.end..WATCHERS.end + games / 10;
+    let mut worst_cases = WorstCases { room, meter, entry_bytes: 0, mob };
+    worst_cases.accounts();
+    worst_cases.storm(games / WATCHERS.len() as u32);
+    worst_cases.siege("proof that overturns a crowd", &Run::lying(9, 20), &Run::honest());
+    worst_cases.siege("proof that dismisses a crowd", &Run::honest(), &Run::lying(9, 20));
+    worst_cases.contradiction();
+    let longest = worst_cases.longest_claim();
+    worst_cases.scatter(longest);
+    worst_cases.audits(games / 50);
+    worst_cases.batches();
+    worst_cases.time_passes();
+}
+
+impl WorstCases<'_> {
+    fn transact(&mut self, kind: &'static str, party: Party, transaction: Transaction) {
+        let (key, rules) = (party.key(), &mut self.room.rules);
+        (self.meter)(kind, &mut |inspector| {
+            assert_eq!(rules.transact_observed(key, &transaction, inspector).err(), None, "{kind}");
+        });
+        self.entry_bytes += encoded_len(&transaction);
+        if self.entry_bytes >= ENTRY_BYTES {
+            self.entry_bytes = 0;
+            rules.events();
+        }
+    }
+
+    /// The stateless checks too, which another thread makes before the log.
+    fn precheck_and_transact(
+        &mut self,
+        kind: &'static str,
+        party: Party,
+        transaction: Transaction,
+    ) {
+        let key = party.key();
+        (self.meter)("before the log", &mut |inspector| {
+            transaction.check(CLUSTER, key).unwrap();
+            inspector.checked();
+        });
+        self.transact(kind, party, transaction);
+    }
+
+    /// The signature of a full batch, of the transactions that are quickest and slowest to encode.
+    fn batches(&mut self) {
+        let answer = AnswerNo(0);
+        for transaction in
+            [Transaction::challenge(answer), Transaction::Pick { answer, round: 0, segment: 0 }]
+        {
+            let transactions = vec![transaction.clone(); Batch::ROOM / encoded_len(&transaction)];
+            let batch = WATCHER.identity().sign_batch(CLUSTER, Batch { transactions });
+            (self.meter)("signature of a batch", &mut |inspector| {
+                batch.verify(CLUSTER).unwrap();
+                inspector.checked();
+            });
+        }
+    }
+
+    /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,
+    /// answers are paid for and pruned, and the draft of a long claim lapses.
+    fn time_passes(&mut self) {
+        self.sell(100, &Run::honest());
+        self.restart();
+        let GameParams { challenge_window_ms, retention_ms, .. } = self.room.genesis.settings;
+        let rules = &mut self.room.rules;
+        let end = rules.now().after(challenge_window_ms + retention_ms + DRAFT_LIFE_MS);
+        while rules.now() < end || rules.has_deferred() {
+            let step_ms = if rules.has_deferred() { 0 } else { u64::MAX };
+            (self.meter)("tick", &mut |inspector| rules.tick_observed(step_ms, inspector));
+            rules.events();
+        }
+    }
+
+    /// Whatever the rules keep in memory is gone, and may have to be loaded for a check.
+    fn restart(&mut self) {
+        self.room.rules.save();
+        let store = std::mem::take(self.room.rules.store_mut());
+        let restarted = Rules::open(store, &self.room.genesis).unwrap();
+        // A process that ends frees nothing. The next check would pay for the allocator to sort it all.
+        std::mem::forget(std::mem::replace(&mut self.room.rules, restarted));
+    }
+
+    fn accounts(&mut self) {
+        for party in self.mob.clone().map(Party) {
+            self.transact("issue", OPERATOR, Transaction::Issue { to: party.key(), total: STAKE });
+            self.transact("stake", party, Transaction::Stake { total: STAKE });
+        }
+        for party in [USER, SERVER].into_iter().chain(WATCHERS.map(Party)) {
+            let total = STAKE.times(1000);
+            self.transact("issue", OPERATOR, Transaction::Issue { to: party.key(), total });
+            self.transact("stake", party, Transaction::Stake { total: STAKE.times(500) });
+        }
+        let (model, tariff) = (TOY.manifest.root(), self.room.order(task()).tariff);
+        let offer = Offer { name: "n".repeat(64), endpoint: "e".repeat(256), model, tariff };
+        self.precheck_and_transact(
+            "offer",
+            SERVER,
+            Transaction::Offer { version: 1, offer: Some(offer.into()) },
+        );
+        self.transact("unstake", SERVER, Transaction::Unstake { total: Credits(1) });
+        let terms = Economics { seat_ration: 64, ..Economics::default() }.into();
+        self.precheck_and_transact("amend", OPERATOR, Transaction::Amend { version: 1, terms });
+    }
+
+    /// The rules never look at the order's signature, so one serves for all.
+    fn sell(&mut self, answers: u32, run: &Run) -> Range<u64> {
+        let first = self.room.overview().counts.claimed;
+        let mut claim = crate::harness::claim(self.room.order(task()), &OUTPUT, run);
+        for _ in 0..answers {
+            claim.order.body = self.room.order(task());
+            self.transact("claim", SERVER, claim.pieces(&crate::toy::PROMPT, &OUTPUT).remove(0));
+        }
+        first..first + u64::from(answers)
+    }
+
+    fn storm(&mut self, answers: u32) {
+        let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+        let answers = self.sell(answers, &lie).map(AnswerNo);
+        for party in WATCHERS.map(Party) {
+            answers.clone().for_each(|answer| {
+                self.transact("challenge", party, Transaction::challenge(answer))
+            });
+        }
+        self.restart();
+        for answer in answers.step_by(1000) {
+            self.play_out("proof", answer, (&lie, &honest), WATCHERS);
+        }
+    }
+
+    /// The `challengers` go in step, to the end of their games.
+    fn play_out(
+        &mut self,
+        proof: &'static str,
+        answer: AnswerNo,
+        runs: (&Run, &Run),
+        challengers: Range<u32>,
+    ) {
+        let first = Party(challengers.start);
+        while let Some(dissection) = self.room.next_move(SERVER, answer, runs.0) {
+            self.transact("dissection", SERVER, dissection);
+            let pick = self.room.next_move(first, answer, runs.1).unwrap();
+            challengers.clone().for_each(|party| self.transact("pick", Party(party), pick.clone()));
+        }
+        self.transact(proof, WATCHER, self.room.next_move(first, answer, runs.1).unwrap());
+    }
+
+    fn besiege(&mut self, answer: AnswerNo) {
+        for party in self.mob.clone().map(Party) {
+            self.transact("challenge in a crowd", party, Transaction::challenge(answer));
+        }
+    }
+
+    fn siege(&mut self, proof: &'static str, server: &Run, mob: &Run) {
+        let answer = AnswerNo(self.sell(1, server).start);
+        self.besiege(answer);
+        self.play_out(proof, answer, (server, mob), self.mob.clone());
+    }
+
+    /// Every seat is taken, and one of them is lost with a great many audits in hand.
+    fn audits(&mut self, count: u32) {
+        // glibc sorts all that was freed at the next large allocation. The replicas' jemalloc does not.
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(16 << 10)));
+        self.transact("seat", WATCHER, seat(1, true));
+        let terms =
+            Economics { audit_share_ppm: 900_000, seat_ration: MOST_SEATS, ..Economics::default() };
+        self.transact("amend", OPERATOR, Transaction::Amend { version: 2, terms: terms.into() });
+        let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+        let answers = self.sell(count, &honest).map(AnswerNo);
+        self.restart();
+        self.draw();
+        let is_drawn = |&answer: &AnswerNo| self.room.answer(answer).audit.is_some();
+        let drawn = Vec::from_iter(answers.filter(is_drawn).take(20));
+        self.restart();
+        for &answer in &drawn[1..] {
+            self.transact(
+                "pass",
+                WATCHER,
+                Transaction::Pass { answer, children: honest.cache_children() },
+            );
+        }
+        self.transact("auditor's challenge", WATCHER, Transaction::challenge(drawn[0]));
+        let seated = Vec::from_iter(self.mob.clone().take(MOST_SEATS as usize - 1).map(Party));
+        seated.iter().rev().for_each(|&party| self.transact("seat", party, seat(1, true)));
+        self.play_out(
+            "proof that takes a seat",
+            drawn[0],
+            (&honest, &lie),
+            WATCHER.0..WATCHER.0 + 1,
+        );
+        self.restart();
+        while self.room.rules.has_deferred() {
+            let rules = &mut self.room.rules;
+            (self.meter)("tick", &mut |inspector| rules.tick_observed(0, inspector));
+            rules.events();
+        }
+        self.draw();
+        self.transact("seat", seated[0], seat(2, false));
+        let permit = Permit { version: 1, is_granted: false };
+        self.transact("permit", OPERATOR, Transaction::Permit { to: seated[1].key(), permit });
+        self.transact(
+            "amend",
+            OPERATOR,
+            Transaction::Amend { version: 3, terms: Economics::default().into() },
+        );
+    }
+
+    fn draw(&mut self) {
+        let rules = &mut self.room.rules;
+        while let Some(before) = rules.awaits_draw() {
+            let entropy = Entropy([7; 32]);
+            (self.meter)("draw beside a tick", &mut |it| rules.draw_observed(before, entropy, it));
+            rules.events();
+        }
+    }
+
+    fn contradiction(&mut self) {
+        let answer = AnswerNo(self.sell(1, &Run::honest()).start);
+        self.besiege(answer);
+        let id = self.room.answer(answer).receipt.id;
+        let excerpt =
+            SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1; 256] });
+        let evidence = Equivocation::find(answer, &excerpt, &OUTPUT).unwrap();
+        self.restart();
+        self.precheck_and_transact("contradiction", USER, Transaction::Contradict(evidence.into()));
+        assert_ne!(self.room.status(answer), Status::Pending);
+    }
+
+    /// As many tokens as any model may have, in the worst order, on the largest graph.
+    fn longest_claim(&mut self) -> (AnswerNo, Manifest) {
+        let mut manifest = TOY.manifest.clone();
+        manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
+        manifest.name = "big".into();
+        manifest.graph.stages =
+            vec![Stage { repeat: 1, nodes: vec![StepBound { base: 1000, per_position: 1 }] }; 240];
+        (manifest.context, manifest.vocabulary) = (MAX_TOKENS as u32, 1 << 24);
+        self.precheck_and_transact(
+            "register",
+            OPERATOR,
+            Transaction::Register(manifest.clone().into()),
+        );
+
+        let tokens = vec![manifest.vocabulary - 1; MAX_TOKENS / 2];
+        let (len, tokens_root, stop) =
+            (tokens.len() as u32, tokens_root(&tokens), vec![9; MAX_STOP_TOKENS]);
+        let task =
+            Task { prompt_len: len, prompt_root: tokens_root, stop, max_tokens: len, ..task() };
+        let root = manifest.image.final_root(&task, len, tokens_root, made_up());
+        let order = USER
+            .identity()
+            .sign(CLUSTER, Order { model: manifest.root(), ..self.room.order(task) });
+        let claim =
+            Claim { order, output_len: len, output_root: tokens_root, cache_root: made_up(), root };
+        let mut pieces = claim.pieces(&tokens, &tokens);
+        let (last, answer) = (pieces.remove(0), AnswerNo(self.room.overview().counts.claimed));
+        pieces
+            .into_iter()
+            .rev()
+            .for_each(|piece| self.precheck_and_transact("piece", SERVER, piece));
+        self.precheck_and_transact("last piece", SERVER, last);
+
+        let task = claim.order.body.task.clone();
+        let order = Order { model: manifest.root(), ..self.room.order(task) };
+        let unfinished = Claim { order: USER.identity().sign(CLUSTER, order), ..claim };
+        for piece in unfinished.pieces(&tokens, &tokens).into_iter().skip(1) {
+            self.transact("piece", SERVER, piece);
+        }
+        (answer, manifest)
+    }
+
+    /// Every challenger heads for a place of its own, and the server makes up its roots.
+    fn scatter(&mut self, (answer, manifest): (AnswerNo, Manifest)) {
+        self.besiege(answer);
+        let bisection = Bisection::new(&manifest.graph, GameParams::MAX_ARITY);
+        let top = self.room.pending_moves(SERVER, answer)[0].interval;
+        let mut crowds = vec![(top, Vec::from_iter(self.mob.clone()))];
+        for round in 0..3 {
+            for (interval, crowd) in std::mem::take(&mut crowds) {
+                let roots = bisection.cuts(interval).map(|_| made_up()).collect();
+                self.transact(
+                    "widest dissection",
+                    SERVER,
+                    Transaction::Dissect { answer, interval, roots },
+                );
+                let parts = crowd.chunks(crowd.len().div_ceil(bisection.segments(interval).into()));
+                for (segment, part) in (0..).zip(parts) {
+                    let pick = Transaction::Pick { answer, round, segment };
+                    part.iter().for_each(|&no| self.transact("lone pick", Party(no), pick.clone()));
+                    crowds.push((bisection.segment(interval, segment).unwrap(), part.to_vec()));
+                }
+            }
+        }
+    }
+}
+
+fn seat(version: u64, is_taken: bool) -> Transaction {
+    Transaction::Seat { version, model: TOY.manifest.root(), is_taken }
+}
+
+fn made_up() -> Root {
+    Root::from([1; 32])
+}

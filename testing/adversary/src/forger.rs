@@ -1,0 +1,64 @@
+//! Plugs a cheat's lies into a server.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use tollgate_player_runtime::Workers;
+use tollgate_server::{Finished, Job, Progress, Runner};
+
+use crate::cheat::lock;
+use crate::{Cheat, Forgery};
+
+/// A [`Runner`] that forges the answers that its cheat has a plot for, and passes on the rest.
+pub struct Forger {
+    cheat: Arc<Cheat>,
+    honest: Arc<dyn Runner>,
+    workers: Arc<dyn Workers>,
+    queue: Arc<Mutex<Queue>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    busy_workers: usize,
+}
+
+impl Forger {
+    /// Forges on `workers`, in the order of arrival.
+    pub fn new(cheat: Arc<Cheat>, honest: Arc<dyn Runner>, workers: Arc<dyn Workers>) -> Self {
+        Self { cheat, honest, workers, queue: Arc::default() }
+    }
+}
+
+impl Runner for Forger {
+    fn start(&self, job: Job) -> bool {
+        if self.cheat.plot(job.id, &job.order.task).is_none() {
+            return self.honest.start(job);
+        }
+        let mut queue = lock(&self.queue);
+        queue.jobs.push_back(job);
+        if queue.busy_workers < self.workers.count().get() {
+            queue.busy_workers += 1;
+            drop(queue);
+            let (cheat, queue) = (self.cheat.clone(), self.queue.clone());
+            let work =
+                move || std::iter::from_fn(|| next(&queue)).for_each(|job| forge(&cheat, job));
+            self.workers.spawn(Box::new(work));
+        }
+        true
+    }
+}
+
+fn next(queue: &Mutex<Queue>) -> Option<Job> {
+    let mut queue = lock(queue);
+    queue.busy_workers -= usize::from(queue.jobs.is_empty());
+    queue.jobs.pop_front()
+}
+
+fn forge(cheat: &Cheat, Job { id, order, prompt, progress, .. }: Job) {
+    let Forgery { streamed, output, cache_root, trace, .. } =
+        cheat.forge(id, &order.task, &prompt).expect("a plan does not change its mind");
+    let _ = progress.send(Progress::Tokens(streamed));
+    let _ =
+        progress.send(Progress::Finished(Finished { output, cache_root, trace: Box::new(trace) }));
+}

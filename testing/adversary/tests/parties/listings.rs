@@ -1,0 +1,147 @@
+//! X16. A server wakes, and finds what another process with its key has done meanwhile.
+
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+use tollgate_player::manifest;
+use tollgate_protocol::{
+    AccountView, Economics, GameParams, Offer, PartyKey, Refusal, Root, Speed, Transaction,
+};
+use tollgate_server::{Confinement, Server};
+use tollgate_vm::tokens_root;
+
+use crate::hardships::server_parts;
+use crate::test_market::{TINY, TestMarket, setup};
+
+/// A test market whose offers are soon renewed, and the root of its second model.
+async fn test_market() -> (TestMarket, Root) {
+    let test_market = TestMarket::new(GameParams::default(), vec![]).await;
+    let terms = Box::new(Economics {
+        offer_lifetime_ms: 1000,
+        ..test_market.client.overview().await.terms
+    });
+    let outcome = test_market.operator.transact(Transaction::Amend { version: 1, terms }).await;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
+    assert_eq!(test_market.client.overview().await.terms.offer_lifetime_ms, 1000);
+    let mut other = manifest(&TINY, "other");
+    other.image.root = tokens_root(&[1]);
+    test_market.operator.register(other.clone()).await.unwrap();
+    (test_market, other.root())
+}
+
+async fn open(test_market: &TestMarket, confinement: Confinement) -> (Server, TempDir) {
+    let (outbox, jobs) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel().0);
+    let (config, provider) =
+        server_parts(test_market, test_market.defend(setup()), jobs, outbox.path());
+    (Server::open_confined(config, provider, confinement).await.unwrap(), outbox)
+}
+
+/// What a process does as it starts.
+async fn confine(test_market: &TestMarket, standby: Option<PartyKey>) -> Confinement {
+    let version = test_market.server.confine(Some(TINY.root())).await.unwrap();
+    test_market.server.name_standby(standby).await.unwrap();
+    Confinement { version, standby }
+}
+
+async fn account(test_market: &TestMarket) -> AccountView {
+    test_market.client.account(test_market.server.key()).await.unwrap()
+}
+
+async fn assert_posts_nothing(test_market: &TestMarket, server: &Server) {
+    let has_looked = async || server.is_withdrawn() || account(test_market).await.offer.is_some();
+    test_market.until("it had looked at its listing", has_looked).await;
+    assert_eq!(account(test_market).await.offer, None, "it has undone the other's confinement");
+}
+
+/// The other process is to sell another model and has yet to make its offer, or is to retire.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_does_not_undo_a_confinement() {
+    for retires in [false, true] {
+        let (test_market, other) = test_market().await;
+        let (server, _outbox) = open(&test_market, confine(&test_market, None).await).await;
+        test_market.server.confine((!retires).then_some(other)).await.unwrap();
+        assert_posts_nothing(&test_market, &server).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_the_first_offer_of_a_server_that_stalled_as_it_started() {
+    let (test_market, other) = test_market().await;
+    let confinement = confine(&test_market, None).await;
+    test_market.server.confine(Some(other)).await.unwrap();
+    let (server, _outbox) = open(&test_market, confinement).await;
+    assert_posts_nothing(&test_market, &server).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_takes_back_its_standby_and_its_speed_with_its_listing() {
+    let ((test_market, _), standby) = (test_market().await, Some(PartyKey([7; 32])));
+    let _server = open(&test_market, confine(&test_market, standby).await).await;
+    let before = account(&test_market).await;
+
+    test_market.server.name_standby(None).await.unwrap();
+    test_market.server.declare(Speed::new(4)).await.unwrap();
+    let stand_in = Offer { name: "stand-in".to_owned(), ..before.offer.clone().unwrap() };
+    test_market.server.offer(Some(stand_in)).await.unwrap();
+    test_market
+        .until("it was listed again", async || account(&test_market).await.offer == before.offer)
+        .await;
+    let is_back = async || {
+        let after = account(&test_market).await;
+        (after.standby, after.speed) == (standby, before.speed)
+    };
+    test_market.until("it had its standby and its speed", is_back).await;
+}
+
+const NEW: Option<PartyKey> = Some(PartyKey([7; 32]));
+const OLD: Option<PartyKey> = Some(PartyKey([8; 32]));
+
+/// The seller starts the next process before it stops the last, which takes its listing back meanwhile.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_opens_with_the_standby_that_it_was_started_with() {
+    for standby in [NEW, None] {
+        let (test_market, _) = test_market().await;
+        let confinement = confine(&test_market, standby).await;
+        test_market.server.name_standby(OLD).await.unwrap();
+        let _server = open(&test_market, confinement).await;
+        assert_eq!(account(&test_market).await.standby, standby);
+    }
+}
+
+/// Waits until the offer has been posted three times more. One of those began and ended in that time.
+async fn wait_for_renewals(test_market: &TestMarket) {
+    let version = account(test_market).await.offer_version;
+    test_market
+        .until("it had renewed", async || account(test_market).await.offer_version > version + 2)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_with_no_standby_takes_its_listing_back_and_leaves_anothers_named() {
+    let (test_market, _) = test_market().await;
+    let _old = open(&test_market, confine(&test_market, None).await).await;
+    test_market.server.name_standby(NEW).await.unwrap();
+    confine(&test_market, NEW).await;
+    wait_for_renewals(&test_market).await;
+    assert_eq!(account(&test_market).await.standby, NEW);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_names_its_standby_again_though_its_offer_is_untouched() {
+    let (test_market, _) = test_market().await;
+    let _server = open(&test_market, confine(&test_market, NEW).await).await;
+    test_market.server.name_standby(OLD).await.unwrap();
+    wait_for_renewals(&test_market).await;
+    assert_eq!(account(&test_market).await.standby, NEW);
+}
+
+/// W53. The older process has named its standby again, and has then been stopped.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the standby that it dropped is named")]
+async fn a_standby_that_a_server_has_dropped_stays_dropped() {
+    let (test_market, _) = test_market().await;
+    test_market.server.name_standby(OLD).await.unwrap();
+    let _server = open(&test_market, confine(&test_market, None).await).await;
+    confine(&test_market, OLD).await;
+    wait_for_renewals(&test_market).await;
+    assert!(account(&test_market).await.standby.is_none(), "the standby that it dropped is named");
+}

@@ -1,0 +1,108 @@
+//! A watcher is away for so long that it times out, and is back while the window is open.
+
+use tollgate_player::GameTracker;
+use tollgate_protocol::{By, Event, Status, Transaction};
+
+use crate::world::{Side, WINDOW_MS, Weather, World};
+use crate::{Challenger, FOUL, step, watchers};
+
+#[derive(Clone, Copy, Debug)]
+enum Return {
+    /// It hears all that it has missed.
+    Wakes,
+    /// Its feed has skipped that.
+    WakesToAGap,
+    /// It has forgotten everything, and finds the lie again.
+    Restarts,
+}
+
+fn is_lost(world: &World) -> bool {
+    world.view(0).games.items[0].verdict.is_some_and(|verdict| verdict.by == By::Timeout)
+}
+
+/// Gives the watcher once the lie has fallen. It goes away when its game has had so many `rounds`.
+fn come_back(seed: u64, rounds: u8, how: Return, weather: Weather) -> Side<Challenger> {
+    let mut world = World::new(seed, 1, 0);
+    let (mut server, mut watcher) = (world.defence(), watchers(&mut world, 1));
+    (server.weather.delay_ms, watcher.weather) = (300, weather);
+    watcher.challenge(&world.transcripts);
+    while world.view(0).games.items.first().is_none_or(|game| game.rounds < rounds) {
+        step(&mut world, &mut server, &mut [&mut watcher]);
+    }
+    let mut missed = Vec::new();
+    while !is_lost(&world) {
+        let events = world.tick();
+        server.step(&mut world, &events);
+        missed.extend(events);
+    }
+    match how {
+        Return::Wakes => watcher.step(&mut world, &missed),
+        Return::WakesToAGap => watcher.tracker.handle_gap(world.now()),
+        Return::Restarts => {
+            watcher = watchers(&mut world, 1);
+            watcher.weather = weather;
+            watcher.challenge(&world.transcripts);
+        }
+    }
+    while world.view(0).status == Status::Pending {
+        step(&mut world, &mut server, &mut [&mut watcher]);
+    }
+    assert_eq!(world.view(0).status, Status::Overturned(By::Step), "{seed}, {rounds}, {how:?}");
+    watcher
+}
+
+#[test]
+fn a_watcher_that_has_timed_out_plays_on_however_it_comes_back() {
+    for how in [Return::Wakes, Return::WakesToAGap, Return::Restarts] {
+        for (seed, weather) in (0..12).zip([Weather::default(), FOUL].into_iter().cycle()) {
+            let watcher = come_back(seed, (seed % 3) as u8, how, weather);
+            assert!(
+                watcher
+                    .sent
+                    .iter()
+                    .any(|transaction| matches!(transaction, Transaction::Resume { .. }))
+            );
+        }
+    }
+}
+
+/// The judge has told the game tracker of both losses, and it has resumed, before its feed tells of
+/// the first.
+#[test]
+fn late_news_of_a_timeout_does_not_end_a_game_that_has_been_resumed() {
+    let mut world = World::new(0, 1, 0);
+    let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 2));
+    let count = |world: &World, is_open| {
+        world.view(0).games.items.iter().filter(|it| it.verdict.is_none() == is_open).count()
+    };
+    watchers.challenge(&world.transcripts);
+    watchers.step(&mut world, &[]);
+    let mut missed = Vec::new();
+    while count(&world, false) < 2 {
+        let events = world.tick();
+        server.step(&mut world, &events);
+        missed.extend(events);
+    }
+    watchers.tracker.handle_gap(world.now());
+    // By then it has had its second look at all its games.
+    let looked_at = world.now().after(WINDOW_MS / 3);
+    while count(&world, true) < 2 || world.now() < looked_at {
+        missed.extend(world.tick());
+        watchers.step(&mut world, &[]);
+    }
+    let first = missed.iter().position(|it| matches!(it.event, Event::Dismissed { .. })).unwrap();
+    watchers.step(&mut world, &missed[first..=first]);
+    server.step(&mut world, &missed);
+    // Each dissection takes half a window, so a game that nobody plays times out.
+    while world.view(0).status == Status::Pending {
+        step(&mut world, &mut server, &mut [&mut watchers]);
+        while !world.now().0.is_multiple_of(WINDOW_MS / 2) {
+            let events = world.tick();
+            watchers.step(&mut world, &events);
+            server.hear(&events);
+        }
+    }
+    let games = world.view(0).games.items;
+    let ends = games.iter().map(|game| (game.verdict.unwrap().by, game.resumptions));
+    assert_eq!(Vec::from_iter(ends), [(By::Step, 1); 2]);
+}

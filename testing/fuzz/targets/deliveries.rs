@@ -1,0 +1,73 @@
+//! What a server sends a buyer. The server signs whatever the fuzzer makes it say.
+
+#![no_main]
+
+#[path = "../../../crates/gateway/src/buyer/received.rs"]
+mod received;
+
+use std::sync::LazyLock;
+
+use borsh::BorshDeserialize;
+use libfuzzer_sys::fuzz_target;
+use tollgate_fuzz::harness::*;
+use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
+use tollgate_protocol::{
+    Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens,
+    WantedLogprobs, encode,
+};
+use tollgate_wire::fuzzing::Message;
+
+static SALE: LazyLock<(Genesis, Order, Receipt)> = LazyLock::new(|| {
+    let mut room = Harness::new();
+    let answer = room.sell(&Run::honest());
+    (room.genesis.clone(), Harness::new().order(task()), room.answer(answer).receipt)
+});
+
+fuzz_target!(init: tollgate_fuzz::sow("deliveries", [seed()]), |stream: &[u8]| hear(stream));
+
+fn hear(mut stream: &[u8]) {
+    let (genesis, order, receipt) = &*SALE;
+    let mut received = received::Received::new(genesis, &TOY.manifest, order, receipt.id);
+    while let Ok(bytes) = Vec::<u8>::deserialize(&mut stream) {
+        match Message::decode(&bytes) {
+            Some(Message::Delivery(Delivery::Excerpt(excerpt))) => {
+                let excerpt = SERVER.identity().sign(CLUSTER, excerpt.body);
+                let evidence = Equivocation::find(receipt.answer, &excerpt, &OUTPUT);
+                let is_evidence = evidence.is_some_and(|it| it.holds(receipt.output_root, 3));
+                let was_true = OUTPUT.starts_with(&received.output);
+                if received.accept(&excerpt) && was_true {
+                    assert_eq!(is_evidence, !OUTPUT.starts_with(&received.output));
+                }
+            }
+            Some(Message::Delivery(Delivery::Receipt(signed))) => {
+                assert!(!received.is_confirmed_by(&signed) || received.output == OUTPUT);
+                let wanted = WantedLogprobs { rivals: 1, with_prompt: false };
+                let lists = received.take_logprobs(Some(wanted), &[0]);
+                assert!(lists.is_empty() || lists.len() == received.output.len());
+            }
+            Some(Message::Delivery(Delivery::Logprobs(lists))) => {
+                _ = received.accept_logprobs(&lists);
+            }
+            Some(Message::Delivery(Delivery::Declined(decline))) => {
+                _ = (decline.to_string(), decline.retry_after());
+            }
+            _ => {}
+        }
+    }
+}
+
+fn seed() -> Vec<u8> {
+    let receipt = &SALE.2;
+    let excerpt = |start, tokens: &[_]| {
+        let excerpt = SignedTokens { id: receipt.id, start, tokens: tokens.to_vec() };
+        Delivery::Excerpt(SERVER.identity().sign(CLUSTER, excerpt))
+    };
+    let deliveries = [
+        excerpt(0, &OUTPUT[..1]),
+        excerpt(1, &OUTPUT[1..]),
+        Delivery::Logprobs(OUTPUT.map(|token| vec![Logprob { token, surprise_q16: 1 }]).to_vec()),
+        Delivery::Receipt(OPERATOR.identity().sign(CLUSTER, receipt.clone())),
+        Delivery::Declined(Decline::Refused(Refusal::malformed("no"))),
+    ];
+    deliveries.into_iter().flat_map(|it| encode(&Message::Delivery(it).encode())).collect()
+}

@@ -1,0 +1,46 @@
+//! The body of a request to either endpoint, on through the tokenizer and the stop strings.
+
+#![no_main]
+#![expect(dead_code, reason = "only the reading half of these modules is used")]
+
+#[path = "../../../crates/gateway/src/openai"]
+mod openai {
+    pub mod error;
+    pub mod request;
+    pub mod stop;
+}
+
+use std::sync::LazyLock;
+
+use libfuzzer_sys::fuzz_target;
+use openai::request::{Endpoint, Prompt, Request};
+use openai::stop::Stops;
+use tollgate_gateway::{buyer, directory};
+use tollgate_model_import::{Catalog, ModelName, Tokenizer};
+
+const SEEDS: [&str; 3] = [
+    r#"{"model":"m","messages":[{"role":"system","content":"aé"},{"role":"user","content":
+        [{"type":"text","text":"hi"}]}],"max_completion_tokens":4,"temperature":0.5,"top_p":1,
+        "seed":-1,"stream":true,"stream_options":{"include_usage":true},"provider":{"only":["a"]}}"#,
+    r#"{"model":"m","prompt":"aé€aé€b","stop":["é€b","€€"],"max_tokens":4,"n":1,"tools":[]}"#,
+    r#"{"model":"m","prompt":[[1,200,3]],"stop":"a","response_format":{"type":"text"}}"#,
+];
+
+static TOKENIZER: LazyLock<Tokenizer> =
+    LazyLock::new(|| Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap());
+
+fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
+    for request in [Endpoint::Chat, Endpoint::Text].into_iter().flat_map(|at| Request::parse(at, body)) {
+        let tokens = match request.prompt {
+            Prompt::Messages(chat) => TOKENIZER.encode_conversation(&chat),
+            Prompt::Text(text) => TOKENIZER.encode(&text),
+            Prompt::Tokens(tokens) => Ok(tokens),
+        };
+        // The prompt stands in for an output.
+        let text = tokens.and_then(|tokens| TOKENIZER.decode(&tokens)).unwrap_or_default();
+        let mut stopper = Stops::new(request.stop.clone(), |_| false);
+        let shown: String = text.chars().map(|letter| stopper.push(&letter.to_string(), true)).collect();
+        let shown = shown + &stopper.flush();
+        assert!(text.starts_with(&shown) && request.stop.iter().all(|stop| !shown.contains(stop)));
+    }
+});

@@ -1,0 +1,187 @@
+//! A user gets what it pays for, and pays for nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::dossier::Dossier;
+use crate::evidence::Evidence;
+use crate::line::{Account, AuditStatus, By, Deed, Overview, Role, Sale, Side, Status, View};
+use crate::report::{Finding, require};
+
+/// The tokens that were delivered are the ones that can be challenged.
+pub fn delivery(evidence: &Evidence, finding: &mut Finding) {
+    for purchase in &evidence.log.purchases {
+        if let Sale::Bought { receipt, delivered_len, delivered_root } = &purchase.result {
+            let holds = (receipt.id, receipt.output_len, receipt.output_root)
+                == (purchase.id, *delivered_len, *delivered_root)
+                && *delivered_len <= purchase.max_tokens;
+            require!(finding, holds, "{} was delivered otherwise than claimed", purchase.id);
+        }
+    }
+}
+
+/// The totals, if nothing moved while the accounts were read.
+fn still_totals<'h>(evidence: &Evidence<'h>) -> Option<&'h Overview> {
+    let [before, after] = &evidence.log.overviews[..] else { return None };
+    let motion = |it: &Overview| (it.claimed, it.paid, it.overturned, it.burned);
+    (motion(before) == motion(after)).then_some(after)
+}
+
+/// Every credit that was issued is held or burned, and none stays tied up in what is settled.
+pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
+    let Some(totals) = still_totals(evidence) else { return };
+    let sum = |part: fn(&Account) -> u64| -> u128 {
+        evidence.log.accounts.iter().map(|account| u128::from(part(account))).sum()
+    };
+    let (issued, burned) = (u128::from(totals.issued), u128::from(totals.burned));
+    let tied = sum(|it| it.escrowed) + sum(|it| it.locked);
+    let held = sum(|it| it.balance) + sum(|it| it.stake) + tied;
+    if sum(|it| it.total_issued) == issued {
+        let holds = held + burned == issued;
+        require!(finding, holds, "{issued} credits were issued, {held} held and {burned} burned");
+    }
+    if totals.paid.checked_add(totals.overturned) == Some(totals.claimed) && totals.open_games == 0
+    {
+        let tied = tied.abs_diff(sum(|it| it.seat_bonds));
+        require!(finding, tied == 0, "all is settled, and {tied} credits are still tied up");
+    }
+}
+
+/// What the judge shows as an answer's collateral is at least the terms' multiple of its price. It is
+/// what the server has locked while the answer is pending, and what it has lost if the answer fell. Only a
+/// pass takes anything out of it: a drawn audit's at once, and an ordered one's if the answer falls.
+pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
+    let (multiple, end_us) =
+        (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
+    let mut sales = BTreeMap::<_, Vec<_>>::new();
+    for (answer, dossier) in &evidence.answers {
+        let Some(view) = dossier.last_views(end_us).last() else { continue };
+        let Some(collateral) = view.collateral else { return };
+        let least = u128::from(view.receipt.price) * u128::from(multiple);
+        let whole = |it: &View| it.collateral.map(|left| left.saturating_add(it.paid_for_audit()));
+        let is_steady = dossier.views.iter().all(|(_, it)| whole(it) == whole(view));
+        let holds = is_steady && u128::from(collateral) >= least;
+        require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
+        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server))
+            || dossier.resumptions().next().is_some();
+        sales.entry(view.server).or_default().push((view, has_won));
+    }
+    // Accounts can be held only against all their answers, with no window closing meanwhile.
+    let count =
+        |status| sales.values().flatten().filter(|(it, _)| it.status == status).count() as u64;
+    let read = [Status::Pending, Status::Final, Status::Overturned].map(count);
+    let is_all = |it: &&Overview| {
+        (it.claimed, it.paid, it.overturned) == (read.iter().sum(), read[1], read[2])
+    };
+    if still_totals(evidence).filter(is_all).is_none() {
+        return;
+    }
+    for account @ Account { key, locked, .. } in &evidence.log.accounts {
+        let Some(sales) = sales.get(key) else { continue };
+        let sum = |status, part: fn(&View) -> u64| -> i128 {
+            sales
+                .iter()
+                .filter(|(it, _)| it.status == status)
+                .map(|(it, _)| i128::from(part(it)))
+                .sum()
+        };
+        let at_risk = sum(Status::Pending, |it| it.collateral.unwrap_or(0));
+        require!(
+            finding,
+            i128::from(*locked) == at_risk,
+            "{key} has {locked} locked, and not {at_risk}"
+        );
+        let earned = sum(Status::Final, |it| it.receipt.price)
+            - sum(Status::Overturned, |it| it.collateral.unwrap_or(0))
+            - sales.iter().map(|(it, _)| i128::from(it.paid_for_audit())).sum::<i128>();
+        let gained = account.gain();
+        // A challenger that loses pays the server too.
+        let holds =
+            gained == earned || (gained > earned && sales.iter().any(|(_, has_won)| *has_won));
+        require!(finding, holds, "{key} gained {gained}, and its answers come to {earned}");
+    }
+}
+
+/// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
+/// other. One who contradicts an answer with no game or audit in play gets what is not burned of its collateral.
+pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
+    let (run, log) = (&evidence.history.run, &evidence.log);
+    let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
+    for dossier in evidence.answers.values() {
+        let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
+        let collateral = i128::from(view.collateral.unwrap_or(0));
+        let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
+        let games =
+            || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();
+        let had_auditor =
+            view.audit.is_some_and(|it| it.status == AuditStatus::Failed && it.auditor.is_some());
+        let has_finder = || had_auditor || games().any(|game| game.by == Some(By::Contradiction));
+        early_refund(evidence, dossier, view, finding);
+        read.insert(view.receipt.id);
+        *owed.entry(view.user).or_default() += match (view.status, view.by) {
+            (Status::Overturned, Some(By::Contradiction)) if !has_finder() => burned - collateral,
+            (Status::Overturned, _) => 0,
+            _ if view.refunded_by.is_some() => 0,
+            _ => view.receipt.price.into(),
+        };
+    }
+    // A purchase that failed may have been claimed all the same, if the judge has claims to spare.
+    let is_all = evidence.has_read_every_answer();
+    let unread = log.purchases.iter().filter(|it| !is_all && !read.contains(&it.id));
+    let in_doubt: BTreeSet<_> = unread.map(|purchase| purchase.user).collect();
+    let users = log.accounts.iter().filter(|account| !log.parties.contains_key(&account.key));
+    for Account { key, balance, total_issued, unread_price, .. } in users {
+        let owed = owed.get(key).copied().unwrap_or(0) + i128::from(*unread_price);
+        let charged = i128::from(*total_issued) - i128::from(*balance);
+        let holds = charged == owed || (charged > owed && in_doubt.contains(key));
+        require!(finding, holds, "user {key} was charged {charged}, and owed {owed}");
+    }
+}
+
+/// No user has more answers than it began purchases. A gateway that takes a retry for a new purchase
+/// breaks this, and not [`refunds`], since each of the two answers is rightly charged.
+pub fn pays_once(evidence: &Evidence, finding: &mut Finding) {
+    let log = &evidence.log;
+    let surge = evidence.attempts().filter(|it| it.batch.client.starts_with("surge-"));
+    let surged = BTreeSet::from_iter(surge.filter_map(|it| match &it.transaction.deed {
+        Deed::Claim { id, .. } => Some(**id),
+        _ => None,
+    }));
+    let (mut answers, mut ended) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    for (_, dossier) in evidence.answers.range(evidence.history.run.workload.backlog..) {
+        if let Some((_, view)) = dossier.views.first()
+            && !surged.contains(&view.receipt.id)
+        {
+            *answers.entry(view.user).or_default() += 1;
+        }
+    }
+    log.purchases.iter().for_each(|purchase| *ended.entry(purchase.user).or_default() += 1);
+    for (user, answers) in answers {
+        let begun = log.wishes.get(&user).max(ended.get(&user)).copied().unwrap_or(0);
+        let holds = answers <= begun;
+        require!(finding, holds, "user {user} has {answers} answers for {begun} purchases");
+    }
+}
+
+/// Only a challenger that offered to refund the user has done so. A watcher always can, so once its
+/// offer is in, somebody has.
+fn early_refund(evidence: &Evidence, dossier: &Dossier, last: &View, finding: &mut Finding) {
+    let id = last.receipt.id;
+    let offers = dossier.attempts.iter();
+    let mut offers =
+        offers.filter(|it| matches!(it.transaction.deed, Deed::Challenge { refunds: true, .. }));
+    if let Some(payer) = last.refunded_by {
+        let games = dossier.last_games(evidence.history.end_us);
+        let has_game = games.is_none_or(|games| games.contains_key(&payer));
+        // A party that was killed may have left no word of its challenge.
+        let withheld = dossier.attempts.iter().any(|it| {
+            it.batch.signer == Some(payer)
+                && it.is_accepted()
+                && matches!(it.transaction.deed, Deed::Challenge { refunds: false, .. })
+        });
+        require!(finding, has_game && !withheld, "{payer} paid for {id}, and did not offer to");
+    } else {
+        let is_watcher = |key| evidence.role(&key) == Some(Role::Watcher);
+        let is_due = offers.any(|it| it.is_accepted() && it.batch.signer.is_some_and(is_watcher));
+        require!(finding, !is_due, "a watcher offered to refund {id}, and nobody has");
+    }
+}

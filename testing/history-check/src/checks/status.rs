@@ -1,0 +1,96 @@
+//! An answer goes from pending to final or overturned, once, and at the right time.
+
+use crate::evidence::Evidence;
+use crate::line::{Deed, News, Refusal, Side, Status};
+use crate::report::{Finding, require};
+
+/// Everyone is told the same settlement, and after it nobody finds the answer pending.
+pub fn forward(evidence: &Evidence, finding: &mut Finding) {
+    for (answer, dossier) in &evidence.answers {
+        let Some(first) = dossier.settlement() else { continue };
+        let (was, told_us) = ((first.status, first.by), first.told_us);
+        for later in dossier.settlements() {
+            let is = (later.status, later.by);
+            require!(finding, is == was, "answer {answer} was {was:?}, and then {is:?}");
+        }
+        for (span, view) in dossier.views.iter().filter(|(span, _)| span.sent_us > told_us) {
+            require!(
+                finding,
+                view.status != Status::Pending,
+                "answer {answer} was {was:?} at {told_us} us, and pending at {} us",
+                span.sent_us
+            );
+        }
+        for attempt in dossier.attempts.iter().filter(|it| it.batch.span.sent_us > told_us) {
+            let deed = &attempt.transaction.deed;
+            require!(finding, !attempt.is_accepted(), "{deed:?} was accepted after it was {was:?}");
+        }
+    }
+}
+
+/// An answer is final when, and only when, its window has closed, every game on it is lost and no
+/// audit of it is open.
+pub fn finality(evidence: &Evidence, finding: &mut Finding) {
+    for (answer, dossier) in &evidence.answers {
+        let Some(closes) = dossier.receipt().map(|it| it.window_closes_at_ms) else { continue };
+        for (_, view) in &dossier.views {
+            let (now, status) = (view.log_time_ms, view.status);
+            let has = |winner| view.games.iter().any(|game| game.winner == winner);
+            let (has_open, has_won) = (has(None), has(Some(Side::Challenger)));
+            let is_consistent = match status {
+                Status::Final => now >= closes && !has_open && !has_won,
+                Status::Overturned => !has_open,
+                Status::Pending => {
+                    let is_in_audit =
+                        view.audit.is_some_and(|it| it.is_drawn() && it.status.is_open());
+                    !has_won
+                        && (now < closes || has_open || is_in_audit || !view.lists_every_game())
+                }
+            };
+            require!(
+                finding,
+                is_consistent,
+                "answer {answer}, whose window closes at {closes} ms, was {status:?} at {now} ms \
+                 (a game open: {has_open}; a game won: {has_won})"
+            );
+        }
+        for (event_batch, news) in &dossier.news {
+            if let News::Settled { status: Status::Final, .. } = news {
+                let now = event_batch.log_time_ms;
+                require!(
+                    finding,
+                    now >= closes,
+                    "answer {answer} was paid at {now} ms, not {closes}"
+                );
+            }
+        }
+    }
+}
+
+/// The window is as long as was set, and a challenge is late when, and only when, it has closed.
+/// Its auditor is not bound by that.
+pub fn challenge_window(evidence: &Evidence, finding: &mut Finding) {
+    for (answer, dossier) in &evidence.answers {
+        let Some(receipt) = dossier.receipt() else { continue };
+        let closes = receipt.window_closes_at_ms;
+        let window = closes.saturating_sub(receipt.claimed_at_ms);
+        let is_whole = window == evidence.settings.challenge_window_ms;
+        require!(finding, is_whole, "answer {answer} has a window of {window} ms");
+        for attempt in dossier.attempts.iter().filter(|it| {
+            matches!(it.transaction.deed, Deed::Challenge { .. } | Deed::Resume { .. })
+        }) {
+            let span = attempt.batch.span;
+            if attempt.is_accepted() {
+                let now = evidence.earliest(span);
+                let is_auditor = dossier.audits().any(|it| it.auditor == attempt.batch.signer);
+                let holds = now < closes || is_auditor;
+                require!(finding, holds, "answer {answer} was challenged after {now} ms");
+            } else if attempt.refusal() == Some(Refusal::Late)
+                || attempt.transaction.status == Some(Status::Final)
+            {
+                let now = evidence.latest(span);
+                require!(finding, now >= closes, "answer {answer}'s window shut by {now} ms");
+            }
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! The protocol's values in the history's words.
+
+use serde_json::{Value, json};
+use tollgate_protocol::{
+    AccountView, AnswerRef, AuditView, Batch, ClusterId, Effect, Event, GameView, Interval,
+    Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, Transaction, encoded_len,
+};
+use tollgate_wire::{Cursor, EventBatch, Response, Unavailable};
+
+use crate::clock::Moment;
+use crate::plan::Share;
+
+/// What became of one attempt to hand in a batch.
+#[derive(Clone)]
+pub enum Fate {
+    Answered(Response),
+    Disconnected,
+    /// The run ended first.
+    Waiting,
+}
+
+/// The fields of two objects together.
+pub fn merge(mut object: Value, more: Value) -> Value {
+    if let (Value::Object(object), Value::Object(more)) = (&mut object, more) {
+        object.extend(more);
+    }
+    object
+}
+
+pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Value {
+    let batch = Batch::decode(bytes).ok();
+    let mut outcomes = match fate {
+        Fate::Answered(Response::Outcomes(outcomes)) => outcomes.iter(),
+        _ => [].iter(),
+    };
+    let mut transactions = Vec::new();
+    for whole in batch.iter().flat_map(|batch| &batch.body.transactions) {
+        let got = outcomes.next();
+        // The history has a challenge of many answers as the single challenges that it stands for.
+        let parts = whole.parts().map_or_else(|| vec![whole.clone()], Vec::from_iter);
+        for (place, part) in parts.iter().enumerate() {
+            let got = if let Some(Ok(Effect::Each(each))) = got { each.get(place) } else { got };
+            transactions.push(merge(transaction(cluster, part), got.map_or(Value::Null, outcome)));
+        }
+    }
+    let response = match fate {
+        Fate::Answered(Response::Outcomes(_)) => json!({ "response": "outcomes" }),
+        Fate::Answered(Response::Refused(why)) => {
+            merge(json!({ "response": "refused" }), refusal(why))
+        }
+        Fate::Answered(Response::Elsewhere { .. }) => json!({ "response": "elsewhere" }),
+        Fate::Disconnected => json!({ "response": "disconnected" }),
+        Fate::Waiting => json!({ "response": "waiting" }),
+    };
+    let signer = batch.map(|batch| batch.signer);
+    let mut line =
+        json!({ "kind": "batch", "sent_us": sent, "bytes": bytes.len(), "signer": signer });
+    line["acts"] = transactions.into();
+    merge(line, response)
+}
+
+fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
+    let fields = match transaction {
+        Transaction::Claim(piece) => json!({
+            "act": "claim",
+            "id": piece.claim.order.id(cluster),
+            "root": piece.claim.root.to_string(),
+        }),
+        Transaction::Challenge { answer, refunds } => {
+            json!({ "act": "challenge", "answer": answer, "refunds": refunds })
+        }
+        Transaction::Resume { answer, at, .. } => {
+            json!({ "act": "resume", "answer": answer, "at_ms": at.0 })
+        }
+        Transaction::Dissect { answer, interval: at, .. } => {
+            json!({ "act": "dissect", "answer": answer, "interval": interval(*at) })
+        }
+        Transaction::Pick { answer, round, segment } => {
+            json!({ "act": "pick", "answer": answer, "round": round, "segment": segment })
+        }
+        Transaction::Prove { answer, node, step, .. } => {
+            json!({ "act": "prove", "answer": answer, "node": node.0, "step": step.0 })
+        }
+        Transaction::Pass { answer, .. } => json!({ "act": "pass", "answer": answer }),
+        Transaction::Contradict(evidence) => {
+            json!({ "act": "contradict", "answer": evidence.answer })
+        }
+        Transaction::ChallengeMany { .. }
+        | Transaction::Stake { .. }
+        | Transaction::Unstake { .. }
+        | Transaction::Raise { .. }
+        | Transaction::Declare { .. }
+        | Transaction::Offer { .. }
+        | Transaction::Confine { .. }
+        | Transaction::NameStandby { .. }
+        | Transaction::Issue { .. }
+        | Transaction::Register(_)
+        | Transaction::Seat { .. }
+        | Transaction::Permit { .. }
+        | Transaction::Prune { .. }
+        | Transaction::Amend { .. } => json!({ "act": "other" }),
+    };
+    merge(fields, json!({ "bytes": encoded_len(transaction) }))
+}
+
+fn outcome(outcome: &Outcome) -> Value {
+    match outcome {
+        Ok(Effect::Accepted | Effect::Each(_)) => json!({ "outcome": "accepted" }),
+        Ok(Effect::Partial) => json!({ "outcome": "partial" }),
+        Ok(Effect::Lodged) => json!({ "outcome": "lodged" }),
+        Ok(Effect::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
+        Ok(Effect::Arrived { ahead, .. } | Effect::Following { ahead }) => {
+            json!({ "outcome": "arrived", "ahead": ahead })
+        }
+        Err(why) => merge(json!({ "outcome": "refused" }), refusal(why)),
+    }
+}
+
+fn refusal(refusal: &Refusal) -> Value {
+    let name = match refusal {
+        Refusal::Busy { retry_after_ms } => {
+            return json!({ "refusal": "busy", "retry_after_ms": retry_after_ms });
+        }
+        Refusal::Settled(it) => return merge(json!({ "refusal": "settled" }), status(*it)),
+        Refusal::Malformed(_) => "malformed",
+        Refusal::Oversized => "oversized",
+        Refusal::BadSignature => "bad_signature",
+        Refusal::Repeated => "repeated",
+        Refusal::NotOperator => "not_operator",
+        Refusal::NotBonded { .. } => "not_bonded",
+        Refusal::Unfunded { .. } => "unfunded",
+        Refusal::UnknownModel => "unknown_model",
+        Refusal::UnknownAnswer => "unknown_answer",
+        Refusal::Expired => "expired",
+        Refusal::Superseded { .. } => "superseded",
+        Refusal::WrongRoot => "wrong_root",
+        Refusal::Late => "late",
+        Refusal::GameOver => "game_over",
+        Refusal::OutOfTurn => "out_of_turn",
+        Refusal::BadProof => "bad_proof",
+        Refusal::BadPass => "bad_pass",
+        Refusal::NoSeat => "no_seat",
+        Refusal::SellerAndAuditor => "seller_and_auditor",
+        Refusal::Overtaken => "overtaken",
+        Refusal::Forgotten => "forgotten",
+        Refusal::NoContradiction => "no_contradiction",
+        Refusal::Underpriced { .. } => "underpriced",
+        Refusal::OverCap { .. } => "over_cap",
+        Refusal::SpeedInUse { .. } => "speed_in_use",
+    };
+    json!({ "refusal": name })
+}
+
+fn status(status: Status) -> Value {
+    match status {
+        Status::Overturned(by) => json!({ "status": status.to_string(), "by": by.to_string() }),
+        Status::Pending | Status::Final => json!({ "status": status.to_string() }),
+    }
+}
+
+fn interval(interval: Interval) -> Value {
+    match interval {
+        Interval::Nodes { start, end } => json!([null, start.0, end.0]),
+        Interval::Steps { node, start, end } => json!([node.0, start.0, end.0]),
+    }
+}
+
+pub fn receipt(receipt: &Receipt) -> Value {
+    json!({
+        "id": receipt.id,
+        "answer": receipt.answer,
+        "root": receipt.root.to_string(),
+        "output_len": receipt.output_len,
+        "output_root": receipt.output_root.to_string(),
+        "price": receipt.price,
+        "claimed_at_ms": receipt.claimed_at,
+        "window_closes_at_ms": receipt.window_closes_at,
+    })
+}
+
+pub fn read(
+    sent: Moment,
+    answer: AnswerRef,
+    games_from: u64,
+    reply: Result<Reply, Unavailable>,
+) -> Value {
+    let asked = match answer {
+        AnswerRef::Id(id) => json!({ "id": id }),
+        AnswerRef::No(answer) => json!({ "answer": answer }),
+    };
+    let got = match reply {
+        Ok(Reply::Answer(Some(view))) => {
+            let mut fields = json!({
+                "result": "found",
+                "receipt": receipt(&view.receipt),
+                "user": view.user,
+                "server": view.server,
+                "collateral": view.collateral,
+                "refunded_by": view.refunded_by,
+                "audit": view.audit.as_ref().map(audit),
+                "log_time_ms": view.now,
+                "games_next": view.games.next,
+            });
+            fields["games"] = view.games.items.iter().map(game).collect();
+            merge(fields, status(view.status))
+        }
+        Ok(_) => json!({ "result": "missing" }),
+        Err(_) => json!({ "result": "unavailable" }),
+    };
+    merge(json!({ "kind": "read", "sent_us": sent, "games_from": games_from }), merge(asked, got))
+}
+
+fn audit(audit: &AuditView) -> Value {
+    json!({
+        "status": audit.status.to_string(),
+        "auditor": audit.auditor,
+        "ordered": audit.is_ordered,
+        "price": audit.price,
+        "deadline_ms": audit.deadline,
+    })
+}
+
+fn game(game: &GameView) -> Value {
+    json!({
+        "challenger": game.challenger,
+        "rounds": game.rounds, "fees": game.fees, "resumptions": game.resumptions,
+        "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
+        "by": game.verdict.map(|verdict| verdict.by.to_string()),
+    })
+}
+
+pub fn topics(topics: &Topics) -> Vec<&'static str> {
+    let Topics { claims, games, settlements, refunds, audits, servers, dissections, .. } = topics;
+    let named = ["claims", "games", "settlements", "refunds", "audits", "servers", "dissections"];
+    let wanted =
+        [*claims, *games, *settlements, *refunds, *audits, !servers.is_empty(), *dissections];
+    named
+        .into_iter()
+        .zip(wanted)
+        .filter_map(|(name, is_wanted)| is_wanted.then_some(name))
+        .collect()
+}
+
+pub fn event_batch(topics: &[&str], after: Option<Cursor>, event_batch: &EventBatch) -> Value {
+    let mut line = json!({
+        "kind": "bulletin",
+        "topics": topics,
+        "after": after.map(|cursor| cursor.index),
+        "cursor": event_batch.cursor.index,
+        "gap": event_batch.gap,
+        "log_time_ms": event_batch.now,
+    });
+    line["events"] = event_batch.events.iter().map(event).collect();
+    line
+}
+
+fn event(event: &Event) -> Value {
+    match event {
+        Event::Claimed(it) => json!({ "event": "claimed", "answer": it.answer, "id": it.id }),
+        Event::Demanded { answer, interval: at, deadline, grace_ms, .. } => json!({
+            "event": "demanded", "answer": answer, "interval": interval(*at), "deadline_ms": deadline,
+            "grace_ms": grace_ms,
+        }),
+        Event::Dissected { answer, interval: at, .. } => {
+            json!({ "event": "dissected", "answer": answer, "interval": interval(*at) })
+        }
+        Event::Dismissed { answer, challenger, by } => json!({
+            "event": "dismissed", "answer": answer, "challenger": challenger, "by": by.to_string(),
+        }),
+        Event::Refunded { answer, challenger, .. } => {
+            json!({ "event": "refunded", "answer": answer, "challenger": challenger })
+        }
+        Event::Audit { answer, audit: it, .. } => {
+            merge(json!({ "event": "audit", "answer": answer }), audit(it))
+        }
+        Event::Called { answer, .. } => json!({ "event": "called", "answer": answer }),
+        Event::Cleared { answer, .. } => json!({ "event": "cleared", "answer": answer }),
+        Event::Settled { answer, status: it, .. } => {
+            merge(json!({ "event": "settled", "answer": answer }), status(*it))
+        }
+    }
+}
+
+pub fn client(share: Share, at: Moment, clock_error_us: u64) -> Value {
+    let client = share.to_string();
+    json!({ "kind": "client", "client": client, "at_us": at, "clock_error_us": clock_error_us })
+}
+
+pub fn overview(at: Moment, overview: &Overview) -> Value {
+    let Overview { now, counts, issued, burned, .. } = overview;
+    json!({
+        "kind": "overview",
+        "at_us": at,
+        "log_time_ms": now,
+        "claimed": counts.claimed,
+        "paid": counts.paid,
+        "overturned": counts.overturned,
+        "games": counts.games,
+        "open_games": counts.open_games,
+        "issued": issued,
+        "burned": burned,
+    })
+}
+
+pub fn account(AccountView { key, funds, allowance_ms, seats, record, .. }: &AccountView) -> Value {
+    json!({
+        "kind": "account",
+        "key": key,
+        "balance": funds.balance,
+        "escrowed": funds.escrowed,
+        "stake": funds.stake,
+        "locked": funds.locked,
+        "total_issued": funds.total_issued,
+        "allowance_ms": allowance_ms,
+        "seat_bonds": seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond.0).sum::<u64>(),
+        "seats_lost": record.seats_lost,
+    })
+}

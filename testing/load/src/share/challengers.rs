@@ -1,0 +1,129 @@
+//! Watchers and false challengers.
+//!
+//! The plan tells a watcher only when to challenge. It checks answers that the feed brings, and
+//! challenges none that it has not found wrong itself. Its audits are not planned at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::task::block_in_place;
+use tollgate_adversary::Mob;
+use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Speeds};
+use tollgate_protocol::{Side, Transcript};
+use tollgate_watcher::{Checked, Config, Watcher, secret_share};
+
+use super::targets::Targets;
+use super::{PartyGroup, Stage};
+use crate::plan::{Contest, Member};
+
+pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
+    let places: BTreeMap<_, _> = stage.members.iter().copied().zip((0..).map(PartyNo)).collect();
+    let targets = honest_targets(stage);
+    let player_runtime = targets.prosecute(stage.honest_setup());
+    if stage.is_capped() {
+        declare_speeds(stage, &player_runtime).await;
+    }
+    let accuse = {
+        let (targets, player_runtime) = (targets.clone(), player_runtime.clone());
+        move |transcript: Arc<Transcript>| {
+            let watchers = targets.contests[&transcript.id].watchers.iter();
+            let own = watchers.filter_map(|it| places.get(&Member::Watcher(*it)).copied());
+            player_runtime.challenge(transcript, own.collect());
+        }
+    };
+    let identity = stage.briefing.cast.identity(stage.members[0]);
+    let is_in_share = secret_share(&identity, stage.briefing.conduct.checked_share);
+    let config = config(stage, move |transcript| is_in_share(transcript.id), accuse);
+    watch(stage, player_runtime, on_schedule(&targets, config)).await
+}
+
+/// The watchers share their replays, so each opens at what `tollgate watcher` would on this machine.
+async fn declare_speeds(stage: &Stage, player_runtime: &PlayerRuntime<Challenger>) {
+    let speeds =
+        block_in_place(|| Speeds::measure(&stage.engine, player_runtime.setup(), Side::Challenger));
+    // After a restart the judge may refuse to lower a speed, and the old one then stands.
+    join_all(stage.parties().iter().map(|party| player_runtime.declare(party, speeds.opening)))
+        .await;
+}
+
+/// The answers that the share's watchers are to challenge.
+pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
+    let own = BTreeSet::from_iter(&stage.members);
+    let is_own = |it: &Contest| it.watchers.iter().any(|it| own.contains(&Member::Watcher(*it)));
+    Targets::new(stage, true, stage.contests(is_own))
+}
+
+/// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
+pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
+    let Config { identity, checked, mirror, select, accuse, .. } = config;
+    let from = targets.stage.briefing.first_answer;
+    let select = {
+        let targets = targets.clone();
+        move |transcript: &Transcript| targets.meet(transcript).is_some() || select(transcript)
+    };
+    let (targets, runtime) = (targets.clone(), tokio::runtime::Handle::current());
+    let accuse = move |transcript: Arc<Transcript>| {
+        let id = transcript.id;
+        if targets.confirm_wrong(id) && targets.contests.contains_key(&id) {
+            let (targets, accuse) = (targets.clone(), accuse.clone());
+            runtime.spawn(async move {
+                targets.until_due(id).await;
+                accuse(transcript);
+            });
+        }
+    };
+    Config { identity, from, checked, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
+}
+
+pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {
+    let (mob, parties) = (Mob::new(stage.cheat(storm)), stage.parties());
+    let targets = Targets::new(stage, false, stage.contests(|contest| contest.storm == storm));
+    let setup = mob.setup(stage.honest_setup());
+    let player_runtime = targets.prosecute(setup.clone());
+    // They follow the claims as a watcher does, but have no need to check any.
+    let select = {
+        let player_runtime = player_runtime.clone();
+        move |transcript: &Transcript| {
+            if let Some(contest) = targets.meet(transcript) {
+                for (party, play) in parties.iter().zip(&contest.false_plays) {
+                    mob.enrol(party.key(), transcript.answer, *play);
+                }
+                let everyone = (0..parties.len() as u32).map(PartyNo).collect();
+                let transcript = Arc::new(transcript.clone());
+                let (targets, player_runtime) = (targets.clone(), player_runtime.clone());
+                tokio::spawn(async move {
+                    targets.until_due(transcript.id).await;
+                    player_runtime.challenge(transcript, everyone);
+                });
+            }
+            false
+        }
+    };
+    watch(stage, player_runtime, config(stage, select, drop)).await
+}
+
+fn config(
+    stage: &Stage,
+    select: impl Fn(&Transcript) -> bool + Send + Sync + 'static,
+    accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
+) -> Config {
+    Config {
+        identity: stage.briefing.cast.identity(stage.members[0]),
+        from: stage.briefing.first_answer,
+        checked: Checked::default(),
+        mirror: None,
+        select: Arc::new(select),
+        accuse: Arc::new(accuse),
+    }
+}
+
+async fn watch(
+    stage: &Stage,
+    player_runtime: PlayerRuntime<Challenger>,
+    config: Config,
+) -> PartyGroup {
+    let watcher = Watcher::start(&stage.client, player_runtime.clone(), config);
+    _ = watcher.progress().wait_for(|progress| progress.is_following).await;
+    Box::new(move || watcher.progress().borrow().checked + player_runtime.stats().replays)
+}

@@ -1,0 +1,156 @@
+//! The operator opens the market, keeps reading from every replica, and at the end goes over the books.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
+use tollgate_client::{Client, Party};
+use tollgate_judge::Peers;
+use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Overview, Query};
+
+use super::{Actor, sleep_ms};
+use crate::checks::{check_books, require};
+use crate::scenario::{Kind, STAKE};
+use crate::world::Node;
+
+const POLL_MS: u64 = 500;
+
+impl Actor {
+    pub(super) async fn audit(self) {
+        let (client, parties) = self.connect();
+        self.open_market(&parties[0]).await;
+        tokio::spawn(self.clone().probe());
+        if self.world.scenario.party_machine.is_some() {
+            tokio::spawn(self.clone().follow_watchers(client.clone()));
+        }
+        if self.world.scenario.kind == Kind::Restores {
+            self.back_up().await;
+        }
+        let errands = self.world.scenario.errands.len();
+        self.wait_for("the faults and the purchases to end", || async {
+            let milestones = self.milestones.lock();
+            let ended = milestones.errands.values().filter(|&&has_ended| has_ended).count();
+            milestones.healed_at_ms.is_some() && ended == errands
+        })
+        .await;
+        self.wait_for("the attack to end", || async {
+            self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
+        })
+        .await;
+        self.wait_for("every answer to settle", || self.close_books(&client)).await;
+        self.wait_for("all five replicas to hash", || self.compare_hashes()).await;
+        self.wait_for("the mirror to verify all of it", || async {
+            let milestones = self.milestones.lock();
+            milestones.mirrored >= milestones.hashed_at
+        })
+        .await;
+        self.milestones.lock().is_audited = true;
+    }
+
+    async fn wait_for<F: Future<Output = bool>>(&self, what: &str, is_so: impl Fn() -> F) {
+        self.milestones.lock().awaited = what.to_owned();
+        while !is_so().await {
+            sleep_ms(POLL_MS).await;
+        }
+    }
+
+    async fn open_market(&self, operator: &Party) {
+        let scenario = &self.world.scenario;
+        self.milestones.lock().awaited = "the market to open".to_owned();
+        let endow = scenario.parties().iter().map(|(node, identity)| async move {
+            let is_watcher = Node::WATCHERS.contains(node);
+            let stake = if is_watcher { scenario.watcher_stake } else { STAKE };
+            operator.issue(identity.key(), stake.times(2)).await?;
+            match is_watcher || [Node::MOB, Node::ATTACKER, Node::STANDBY].contains(node) {
+                true => operator.client().party(identity.clone()).stake(stake).await,
+                false => Ok(()),
+            }
+        });
+        let opened =
+            tokio::try_join!(operator.register(scenario.manifest.clone()), try_join_all(endow));
+        require!(self.world.history.lock().story, Progress, opened.is_ok(), "{opened:?}");
+        self.milestones.lock().opened_at_ms = Some(self.world.now_ms());
+    }
+
+    /// Takes a backup in the midst of trade, and lets the judge get some way beyond it.
+    async fn back_up(&self) {
+        let (world, peers) = (&self.world, Peers::new(Arc::new(self.interface())));
+        sleep_ms(world.rng.within(0..=world.scenario.trouble_ms / 2)).await;
+        let backup = loop {
+            let (known, mut file) = (world.history.lock().knowledge(), vec![]);
+            let replica = world.rng.within(0..=Node::REPLICAS.len() as u64 - 1);
+            let copying = peers.back_up(replica, world.scenario.genesis.cluster, &mut file);
+            if let Ok(Ok(_)) = timeout(Duration::from_secs(5), copying).await {
+                break (file, known);
+            }
+            sleep_ms(POLL_MS).await;
+        };
+        sleep_ms(world.rng.within(0..=4000)).await;
+        self.milestones.lock().backup = Some(backup);
+    }
+
+    /// A client avoids a replica that has fallen behind, and so would seldom catch it at a stale read.
+    async fn probe(self) {
+        let rng = &self.world.rng;
+        loop {
+            let is_calm = self.milestones.lock().healed_at_ms.is_some();
+            sleep_ms(rng.within(1..=if is_calm { 600 } else { 100 })).await;
+            let claimed = self.world.history.lock().claimed();
+            let answer = AnswerRef::No(AnswerNo(rng.within(0..=claimed)));
+            let query = match rng.one_in(3) {
+                true => Query::Overview,
+                false => Query::Answer { answer, games_from: 0 },
+            };
+            let reply = self.interface().judge(rng.choose(&Node::REPLICAS)).query(query);
+            tokio::spawn(timeout(Duration::from_secs(15), reply));
+        }
+    }
+
+    async fn follow_watchers(self, client: Client) {
+        let scenario = &self.world.scenario;
+        loop {
+            sleep_ms(POLL_MS).await;
+            for watcher in scenario.watchers.iter().flat_map(|&node| scenario.identities(node)) {
+                let Some(account) = client.account(watcher.key()).await else { continue };
+                self.world.history.lock().check_watcher(scenario, client.now(), &account);
+            }
+        }
+    }
+
+    /// Does nothing unless every answer is settled, and stays so while the accounts are read.
+    async fn close_books(&self, client: &Client) -> bool {
+        let overview = client.overview().await;
+        let Overview { counts: Counts { claimed, paid, overturned, open_games, .. }, .. } =
+            overview;
+        if paid + overturned < claimed || open_games > 0 {
+            return false;
+        }
+        let answers = (0..claimed).map(|no| client.answer_in_full(AnswerRef::No(AnswerNo(no))));
+        let answers = Vec::from_iter(join_all(answers).await.into_iter().flatten());
+        let parties = self.world.scenario.parties().iter();
+        let accounts = join_all(parties.map(|(_, party)| client.account(party.key()))).await;
+        let accounts = Vec::from_iter(accounts.into_iter().flatten());
+        let is_still = client.overview().await.counts == overview.counts;
+        if is_still {
+            check_books(&self.world, &overview, &answers, &accounts);
+        }
+        is_still
+    }
+
+    /// Does nothing unless all five can hash their state at one entry.
+    async fn compare_hashes(&self) -> bool {
+        let (peers, ids) = (Peers::new(Arc::new(self.interface())), 0..Node::REPLICAS.len() as u64);
+        let hashing = async {
+            let asked = join_all(ids.clone().map(|leader| peers.hash_state(leader))).await;
+            let index = asked.into_iter().flatten().next()?;
+            self.milestones.lock().hashed_at = index;
+            try_join_all(ids.map(|replica| peers.state_hash(replica, index))).await.ok()
+        };
+        let Ok(Some(hashes)) = timeout(Duration::from_secs(5), hashing).await else { return false };
+        let story = &mut self.world.history.lock().story;
+        require!(story, Agreement, hashes.iter().all(|it| *it == hashes[0]), "{hashes:?}");
+        story.tell(format_args!("everything is settled, in the state {}", hashes[0]));
+        true
+    }
+}

@@ -1,0 +1,81 @@
+//! The honest server and the cheater.
+
+use std::sync::Arc;
+
+use tollgate_adversary::{Assignment, Forger, Forgery};
+use tollgate_model::Engine;
+use tollgate_player_runtime::{PlayerRuntime, Speeds, Workers};
+use tollgate_protocol::{Identity, Side};
+use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
+
+use super::{Actor, sleep_ms};
+use crate::checks::Promise;
+use crate::scenario::{MODEL, STAKE};
+use crate::world::{Drive, Node, World};
+
+impl Actor {
+    pub(super) async fn sell(self) {
+        let (Self { world, node, .. }, (client, parties)) = (&self, self.connect());
+        let mut setup = self.setup(&client).await;
+        let mut runner: Arc<dyn Runner> = Arc::new(Dripper(world.clone()));
+        let mut speeds = Speeds::exactly(self.speed(&setup, Side::Server));
+        if *node == Node::CHEATER {
+            speeds = Speeds::least_admitted();
+            let (cheat, workers) =
+                (world.scenario.cheat(), Arc::<dyn Workers>::clone(&setup.workers));
+            setup = cheat.setup(setup);
+            runner = Arc::new(Forger::new(cheat, runner, workers));
+        }
+        let manifest = world.scenario.manifest.clone();
+        let player_runtime = PlayerRuntime::defend(&client, parties.clone(), setup);
+        if let Some(standby) = world.scenario.identities(Node::STANDBY).pop() {
+            for party in &parties {
+                party.name_standby(Some(standby.key())).await.expect("it has an account");
+            }
+        }
+        let config = Config {
+            player_runtime,
+            limits: Limits { speeds, ..Limits::for_model(&manifest) },
+            endpoint: node.to_string(),
+            outbox: Drive::new(world, *node),
+            on_filing: Box::new(|_| {}),
+            client,
+            manifest,
+            runner,
+        };
+        let provider = |identity: Identity| Provider {
+            identity,
+            name: node.to_string(),
+            tariff: world.scenario.tariff(),
+            stake: STAKE,
+        };
+        let providers = world.scenario.identities(*node).into_iter().map(provider).collect();
+        match Server::open(config, providers).await {
+            Ok(server) => world.network.listen(*node, server),
+            Err(why) => {
+                world.history.lock().story.fail(Promise::Survival, format!("{node}: {why}"))
+            }
+        }
+    }
+}
+
+/// Reports an honest run a token at a time, slowly enough for a fault to strike in mid-stream.
+struct Dripper(Arc<World>);
+
+impl Runner for Dripper {
+    fn start(&self, Job { order, prompt, progress, .. }: Job) -> bool {
+        let token_ms = self.0.rng.choose(&[0, 20, 100]);
+        tokio::spawn(async move {
+            let engine = &Engine::single_threaded(MODEL.clone());
+            let assignment = Assignment { engine, task: &order.task, prompt: &prompt };
+            let Forgery { output, cache_root, trace, .. } = assignment.truth();
+            for &token in &output {
+                sleep_ms(token_ms).await;
+                let _ = progress.send(Progress::Tokens(vec![token]));
+            }
+            let trace = Box::new(trace);
+            let _ = progress.send(Progress::Finished(Finished { output, cache_root, trace }));
+        });
+        true
+    }
+}

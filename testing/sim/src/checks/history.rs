@@ -1,0 +1,359 @@
+//! All that any party has been told so far.
+//!
+//! Everything that the judge reports only ever moves forward, so linearizability needs no search. A
+//! read must show whatever had been learned when it began, and nothing may contradict what was
+//! learned at any time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tollgate_model::Engine;
+use tollgate_player::Trace;
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Interval, LogTime, Outcome, PartyKey,
+    Query, Receipt, Refusal, Reply, Root, SequenceNo, Status, Transaction,
+};
+use tollgate_wire::EventBatch;
+
+use super::watchers::Watch;
+use super::{RunRecord, require};
+use crate::scenario::{MODEL, Scenario, steered_prompt};
+use crate::world::Node;
+
+pub struct History {
+    pub story: RunRecord,
+    /// The log time for which each party has had no way to the judge.
+    pub cut_off_ms: [u64; Node::COUNT],
+    /// The same in pieces, each with the log time at which it ended.
+    cut_offs: [Vec<(LogTime, u64)>; Node::COUNT],
+    /// The errands that were called off, each with the reason that its buyer was given.
+    pub refunds_told: BTreeMap<usize, String>,
+    /// The lie that a schemer files when all else is over.
+    pub last_lie: Option<AnswerNo>,
+    pub(super) watches: BTreeMap<PartyKey, Watch>,
+    /// When each batch that awaits its acknowledgement was sent, by its stream and its id there.
+    pub(super) unanswered: BTreeMap<(Moment, u64), (u64, [Node; 2])>,
+    pub(super) answers: BTreeMap<AnswerNo, Answer>,
+    pub(super) hosts: BTreeMap<PartyKey, Node>,
+    /// The root of each ordered run, done right.
+    truths: BTreeMap<AnswerId, Root>,
+    numbers: BTreeMap<AnswerId, AnswerNo>,
+    /// By index alone, so that two logs which differ there are compared.
+    times: BTreeMap<u64, LogTime>,
+    present: Horizon,
+}
+
+/// A place in the one order in which parties send and hear things.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(u64);
+
+/// How much was known at some moment.
+#[derive(Clone, Copy, Default)]
+pub struct Horizon {
+    pub moment: Moment,
+    now: LogTime,
+    claimed: u64,
+}
+
+/// What is known of one answer, each thing with the moment at which it was first learned.
+#[derive(Clone, Default)]
+pub(super) struct Answer {
+    pub receipt: Option<(Receipt, Moment)>,
+    pub settled: Option<(Status, Moment)>,
+    /// By challenger and by the picks that the move leaves behind it. A challenge leaves none.
+    pub moves: BTreeMap<(PartyKey, u8), Moment>,
+    pub dissections: BTreeMap<Interval, (Arc<[Root]>, Moment)>,
+    /// Each audit that has been owed on it.
+    pub draws: BTreeMap<SequenceNo, AuditView>,
+    pub audit_end: Option<(AuditView, Moment)>,
+    is_passed: bool,
+}
+
+/// All that was known of the log when a backup was begun. The backup must hold at least that.
+pub struct Knowledge {
+    answers: BTreeMap<AnswerNo, Answer>,
+    numbers: BTreeMap<AnswerId, AnswerNo>,
+    times: BTreeMap<u64, LogTime>,
+    horizon: Horizon,
+}
+
+impl History {
+    pub fn new(scenario: &Scenario) -> Self {
+        let truths = scenario.errands.iter().flat_map(|errand| {
+            let (ids, task) = scenario.orders(&errand.purchase);
+            let prompt = &steered_prompt(&errand.purchase);
+            let engine = &Engine::single_threaded(MODEL.clone());
+            let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
+            let root = assignment.truth().trace.root();
+            ids.into_iter().map(move |id| (id, root))
+        });
+        Self {
+            story: RunRecord::default(),
+            cut_off_ms: [0; Node::COUNT],
+            cut_offs: Default::default(),
+            refunds_told: BTreeMap::new(),
+            last_lie: None,
+            watches: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            hosts: scenario.parties().iter().map(|(node, party)| (party.key(), *node)).collect(),
+            truths: truths.collect(),
+            numbers: BTreeMap::new(),
+            times: BTreeMap::new(),
+            present: Horizon::default(),
+        }
+    }
+
+    /// What is known now. All that is learned from here on comes at a later moment.
+    pub fn horizon(&mut self) -> Horizon {
+        let horizon = self.present;
+        self.present.moment.0 += 1;
+        horizon
+    }
+
+    pub fn knowledge(&self) -> Knowledge {
+        Knowledge {
+            answers: self.answers.clone(),
+            numbers: self.numbers.clone(),
+            times: self.times.clone(),
+            horizon: self.present,
+        }
+    }
+
+    /// The judge has been restored, so what was learned since the backup may be undone.
+    pub fn go_back_to(&mut self, Knowledge { answers, numbers, times, horizon }: Knowledge) {
+        (self.answers, self.numbers, self.times) = (answers, numbers, times);
+        self.present = Horizon { moment: self.present.moment, ..horizon };
+        self.refunds_told.clear();
+    }
+
+    /// `node` has had no way to the judge for `ms` of log time, which ended at `until`.
+    pub fn handle_cut_off(&mut self, node: Node, until: LogTime, ms: u64) {
+        self.cut_off_ms[node.index()] += ms;
+        self.cut_offs[node.index()].extend((ms > 0).then_some((until, ms)));
+    }
+
+    /// The log time since `from` for which `node` has been cut off.
+    pub(super) fn away_since(&self, node: Node, from: LogTime) -> u64 {
+        let since = self.cut_offs[node.index()].iter().filter(|(until, _)| *until >= from);
+        since.map(|(_, ms)| ms).sum()
+    }
+
+    pub(super) fn moment(&self) -> Moment {
+        self.present.moment
+    }
+
+    pub(super) fn is_right(&self, receipt: &Receipt) -> bool {
+        self.truths.get(&receipt.id) == Some(&receipt.root)
+    }
+
+    /// How many claims anyone knows of.
+    pub fn claimed(&self) -> u64 {
+        self.present.claimed
+    }
+
+    pub(super) fn learn_time(&mut self, now: LogTime) {
+        self.present.now = self.present.now.max(now);
+        self.story.digest.update(&self.story.now_ms.to_le_bytes()).update(&now.0.to_le_bytes());
+    }
+
+    pub fn learn_receipt(&mut self, receipt: &Receipt) {
+        let Receipt { answer: no, id, claimed_at, window_closes_at, .. } = *receipt;
+        self.learn_time(claimed_at);
+        self.learn_number(id, no);
+        let is_right = self.is_right(receipt);
+        let answer = self.answers.entry(no).or_default();
+        if answer.receipt.is_none() {
+            let kind = if is_right { "right answers" } else { "wrong answers" };
+            self.story.count(kind);
+            self.story.tell(format_args!("{no} is among the {kind}, open to {window_closes_at}"));
+        }
+        let (known, _) = answer.receipt.get_or_insert((receipt.clone(), self.present.moment));
+        require!(self.story, Durability, known == receipt, "{known:?} has become {receipt:?}");
+    }
+
+    fn learn_number(&mut self, id: AnswerId, no: AnswerNo) {
+        self.present.claimed = self.present.claimed.max(no.next().0);
+        let known = *self.numbers.entry(id).or_insert(no);
+        require!(self.story, Durability, known == no, "{id:?} was {known}, and is now {no}");
+    }
+
+    pub(super) fn learn_status(&mut self, no: AnswerNo, status: Status) {
+        if status == Status::Pending {
+            return;
+        }
+        let settled = &mut self.answers.entry(no).or_default().settled;
+        if settled.is_none() {
+            self.story.tell(format_args!("{no} is {status:?} by {}", self.present.now));
+        }
+        let (known, _) = *settled.get_or_insert((status, self.present.moment));
+        require!(self.story, Durability, known == status, "{no} was {known:?}, and is {status:?}");
+    }
+
+    /// The judge accepts a move once and calls any copy a repeat, unless it has forgotten the first.
+    pub(super) fn handle_outcome(
+        &mut self,
+        sent: Horizon,
+        by: PartyKey,
+        transaction: &Transaction,
+        got: &Outcome,
+    ) {
+        if let (Some(parts), Ok(Effect::Each(outcomes))) = (transaction.parts(), got) {
+            require!(
+                self.story,
+                Response,
+                outcomes.len() == transaction.checks(),
+                "{got:?} for {transaction:?}"
+            );
+            return parts
+                .zip(outcomes)
+                .for_each(|(it, got)| self.handle_outcome(sent, by, &it, got));
+        }
+        let no = match (got, transaction.answer()) {
+            (Ok(Effect::Claimed(receipt)), _) => return self.learn_receipt(&receipt.body),
+            (Ok(Effect::Partial), _) => return self.story.count("claims in pieces"),
+            (Ok(Effect::Lodged), _) => return self.story.count("dissections lodged"),
+            (Err(Refusal::Settled(status)), Some(no)) => return self.learn_status(no, *status),
+            (Ok(_), Some(no)) => no,
+            _ => return,
+        };
+        let (answer, moment) = (self.answers.entry(no).or_default(), self.present.moment);
+        let is_new = match *transaction {
+            Transaction::Challenge { .. } => answer.moves.insert((by, 0), moment).is_none(),
+            Transaction::Pick { round, .. } => {
+                answer.moves.insert((by, round + 1), moment).is_none()
+            }
+            Transaction::Dissect { interval, ref roots, .. } => {
+                answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
+            }
+            Transaction::Pass { .. } => !std::mem::replace(&mut answer.is_passed, true),
+            Transaction::Claim(_)
+            | Transaction::ChallengeMany { .. }
+            | Transaction::Resume { .. }
+            | Transaction::Prove { .. }
+            | Transaction::Contradict(_)
+            | Transaction::Stake { .. }
+            | Transaction::Unstake { .. }
+            | Transaction::Raise { .. }
+            | Transaction::Declare { .. }
+            | Transaction::Offer { .. }
+            | Transaction::Confine { .. }
+            | Transaction::NameStandby { .. }
+            | Transaction::Issue { .. }
+            | Transaction::Register(_)
+            | Transaction::Seat { .. }
+            | Transaction::Permit { .. }
+            | Transaction::Prune { .. }
+            | Transaction::Amend { .. } => true,
+        };
+        let (party, story) = (self.hosts[&by], &mut self.story);
+        require!(story, Durability, is_new, "{party} has had {transaction:?} accepted twice");
+        let was_settled = answer.settled.is_some_and(|(_, learned)| learned <= sent.moment);
+        require!(
+            story,
+            Finality,
+            !was_settled,
+            "{no} was settled, yet {transaction:?} is accepted"
+        );
+        story.count("moves");
+        if party == Node::STANDBY {
+            story.count("moves after a takeover");
+        }
+        if let Transaction::Challenge { .. } = transaction {
+            story.tell(format_args!("{party} has challenged {no} by {}", self.present.now));
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        scenario: &Scenario,
+        (asked, replica): (Horizon, Node),
+        query: &Query,
+        reply: &Reply,
+    ) {
+        self.story.count("reads");
+        match (query, reply) {
+            (_, Reply::Overview(overview)) => {
+                self.check_time(asked, replica, overview.now);
+                let (claimed, known) = (overview.counts.claimed, asked.claimed);
+                let story = &mut self.story;
+                require!(
+                    story,
+                    Durability,
+                    claimed >= known,
+                    "{replica} has {claimed}/{known} claims"
+                );
+                self.present.claimed = self.present.claimed.max(claimed);
+            }
+            (Query::Answer { games_from: Query::NO_GAMES, .. }, Reply::Answer(Some(view))) => {
+                self.check_time(asked, replica, view.now);
+                self.learn_receipt(&view.receipt);
+            }
+            (_, Reply::Answer(Some(view))) => {
+                self.check_time(asked, replica, view.now);
+                self.check_answer(scenario, asked.moment, view);
+            }
+            (Query::Answer { answer, .. }, Reply::Answer(None)) => {
+                let was_known = match *answer {
+                    AnswerRef::No(no) => no.0 < asked.claimed,
+                    AnswerRef::Id(id) => {
+                        self.numbers.get(&id).is_some_and(|no| no.0 < asked.claimed)
+                    }
+                };
+                require!(self.story, Durability, !was_known, "{replica} has lost {answer:?}");
+            }
+            (Query::Purchase { id, .. }, Reply::Purchase(view)) if view.spent_on.is_none() => {
+                let was_known = self.numbers.get(id).is_some_and(|no| no.0 < asked.claimed);
+                require!(self.story, Durability, !was_known, "{replica} has lost purchase {id}");
+            }
+            (Query::PendingMoves { party, .. }, Reply::PendingMoves(pending_moves)) => {
+                pending_moves.items.iter().for_each(|pending_move| {
+                    self.check_pending_move(asked.moment, *party, pending_move)
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn check_time(&mut self, asked: Horizon, replica: Node, now: LogTime) {
+        let known = asked.now;
+        require!(
+            self.story,
+            Linearizability,
+            now >= known,
+            "{replica} reads at {now}, after {known}"
+        );
+        self.learn_time(now);
+    }
+
+    /// `next_claim` is the number that the subscriber must hear of next, if it can tell.
+    pub(super) fn handle_event_batch(
+        &mut self,
+        next_claim: &mut Option<AnswerNo>,
+        news: &EventBatch,
+    ) {
+        let EventBatch { cursor, now, gap, ref events } = *news;
+        self.learn_time(now);
+        let known = *self.times.entry(cursor.index).or_insert(now);
+        require!(self.story, Feed, known == now, "{cursor:?} was at {known}, and is now at {now}");
+        next_claim.take_if(|_| gap);
+        for event in events {
+            match *event {
+                Event::Claimed(ref claim) => {
+                    let (no, due) = (claim.answer, next_claim.replace(claim.answer.next()));
+                    require!(
+                        self.story,
+                        Feed,
+                        due.is_none_or(|due| due == no),
+                        "{no}, for {due:?}"
+                    );
+                    self.learn_number(claim.id, no);
+                }
+                Event::Settled { answer, status, .. } => self.learn_status(answer, status),
+                Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),
+                Event::Called { .. } => self.story.count("calls of followers heard"),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Listening in on a party's connection to a replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tollgate_protocol::{Batch, Query, Reply, Topics};
+use tollgate_wire::{
+    Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Response, Submission,
+    Unavailable,
+};
+
+use super::history::{Horizon, Moment};
+use super::require;
+use crate::world::{Node, World};
+
+pub struct Tap {
+    world: Arc<World>,
+    /// The party and the replica.
+    ends: [Node; 2],
+    judge: Arc<dyn Judge>,
+}
+
+impl Tap {
+    pub fn new(world: &Arc<World>, ends: [Node; 2], judge: Arc<dyn Judge>) -> Self {
+        Self { world: world.clone(), ends, judge }
+    }
+}
+
+impl Judge for Tap {
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        let world = self.world.clone();
+        self.judge
+            .heartbeats(pace)
+            .inspect(move |heartbeat| world.history.lock().learn_time(heartbeat.now))
+            .boxed()
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        let (world, opened) = (self.world.clone(), self.world.history.lock().horizon().moment);
+        let session = Arc::new(Session { world, ends: self.ends, opened, sent: Mutex::default() });
+        let sending = Arc::downgrade(&session);
+        let submissions = submissions.inspect(move |submission| {
+            sending.upgrade().inspect(|session| session.handle_submission(submission));
+        });
+        self.judge.submit(submissions.boxed()).inspect(move |ack| session.handle_ack(ack)).boxed()
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let (world, asked) =
+            (self.world.clone(), (self.world.history.lock().horizon(), self.ends[1]));
+        let reply = self.judge.query(query.clone());
+        let check = move |reply: &Reply| {
+            world.history.lock().handle_reply(&world.scenario, asked, &query, reply);
+        };
+        reply.map(|reply| reply.inspect(check)).boxed()
+    }
+
+    fn feed(&self, mut after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
+        let (world, mut next_claim) = (self.world.clone(), None);
+        let event_batches = self.judge.feed(after, topics);
+        let check = move |event_batch: &EventBatch| {
+            let (mut history, cursor) = (world.history.lock(), Some(event_batch.cursor));
+            // Seals have no order. Another one at the same index is how a restored judge tells of its gap.
+            let is_later = after.is_none_or(|after| {
+                let is_same_index = event_batch.cursor.index == after.index;
+                event_batch.cursor.index > after.index
+                    || (is_same_index && (event_batch.cursor == after || event_batch.gap))
+            });
+            require!(history.story, Feed, is_later, "{cursor:?} comes after {after:?}");
+            history.handle_event_batch(&mut next_claim, event_batch);
+            after = cursor;
+        };
+        event_batches.inspect(check).boxed()
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.judge.log(request)
+    }
+}
+
+/// One stream of submissions. Once it has ended, its party knows to send them again.
+struct Session {
+    world: Arc<World>,
+    ends: [Node; 2],
+    opened: Moment,
+    sent: Mutex<BTreeMap<u64, (Horizon, Bytes)>>,
+}
+
+impl Session {
+    fn handle_submission(&self, Submission { id, batch, .. }: &Submission) {
+        let mut history = self.world.history.lock();
+        history.unanswered.insert((self.opened, *id), (self.world.now_ms(), self.ends));
+        self.sent.lock().insert(*id, (history.horizon(), batch.clone()));
+    }
+
+    fn handle_ack(&self, Ack { id, response, .. }: &Ack) {
+        let (mut history, sent) = (self.world.history.lock(), self.sent.lock().remove(id));
+        history.unanswered.remove(&(self.opened, *id));
+        require!(history.story, Response, sent.is_some(), "{response:?} answers no submission");
+        match (response, sent) {
+            (Response::Outcomes(outcomes), Some((horizon, bytes))) => {
+                let batch = Batch::decode(&bytes).ok();
+                let batch = batch.filter(|batch| batch.body.transactions.len() == outcomes.len());
+                require!(history.story, Response, batch.is_some(), "{outcomes:?} fit no batch");
+                let Some(batch) = batch else { return };
+                for (transaction, outcome) in batch.body.transactions.iter().zip(outcomes) {
+                    history.handle_outcome(horizon, batch.signer, transaction, outcome);
+                }
+            }
+            (Response::Elsewhere { .. }, _) => history.story.count("batches sent elsewhere"),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let mut history = self.world.history.lock();
+        for id in self.sent.get_mut().keys() {
+            history.unanswered.remove(&(self.opened, *id));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! What is asked of an honest watcher that may be short of time and of stake.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{AccountView, AnswerNo, Credits, Funds, LogTime, PartyKey, Transcript};
+
+use super::{History, require};
+use crate::scenario::Scenario;
+use crate::world::Node;
+
+/// What is known of one of a watcher's identities.
+#[derive(Default)]
+pub(super) struct Watch {
+    /// The wrong answers that its present process has found.
+    findings: BTreeMap<AnswerNo, Finding>,
+    unbonded_since: Option<LogTime>,
+}
+
+struct Finding {
+    deposit: Credits,
+    window_closes_at: LogTime,
+    affordable_since: Option<LogTime>,
+    /// The longest for which it could have been challenged.
+    affordable_ms: u64,
+}
+
+impl History {
+    pub fn handle_finding(&mut self, scenario: &Scenario, watcher: PartyKey, wrong: &Transcript) {
+        self.watches.entry(watcher).or_default().findings.entry(wrong.answer).or_insert(Finding {
+            deposit: scenario.deposit(wrong.lengths()),
+            window_closes_at: wrong.window_closes_at,
+            affordable_since: None,
+            affordable_ms: 0,
+        });
+    }
+
+    pub fn forget_findings(&mut self, node: Node) {
+        let own = self.watches.iter_mut().filter(|(key, _)| self.hosts[key] == node);
+        own.for_each(|(_, watch)| watch.findings.clear());
+    }
+
+    /// `account` is a watcher's, as it was at `now`.
+    pub fn check_watcher(&mut self, scenario: &Scenario, now: LogTime, account: &AccountView) {
+        let node = self.hosts[&account.key];
+        let patience_ms = self.patience_ms(scenario, node);
+        let watch = self.watches.entry(account.key).or_default();
+        let Funds { stake, .. } = account.funds;
+        for finding in watch.findings.values_mut() {
+            let is_affordable = stake >= finding.deposit && now < finding.window_closes_at;
+            let for_ms = extend(&mut finding.affordable_since, is_affordable, now);
+            finding.affordable_ms = finding.affordable_ms.max(for_ms);
+            self.story.count_many("waits for stake", u64::from(stake < finding.deposit));
+        }
+        let unbonded_ms = extend(&mut watch.unbonded_since, !account.is_bonded, now);
+        require!(
+            self.story,
+            Vigilance,
+            unbonded_ms <= patience_ms
+                || account.record.challenges_lost + account.record.seats_lost > 0,
+            "{node} has lost no game, and has not been bonded for {unbonded_ms} ms: {:?}",
+            account.funds
+        );
+    }
+
+    /// Whether `watcher` knew that answer `no` was wrong, and had the time and the stake to say so.
+    pub(super) fn could_challenge(&self, scenario: &Scenario, watcher: Node, no: AnswerNo) -> bool {
+        let own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
+        let mut findings = own.filter_map(|(_, watch)| watch.findings.get(&no));
+        findings.any(|finding| finding.affordable_ms > self.patience_ms(scenario, watcher))
+    }
+
+    /// How long a party may take over a transaction that needs no work.
+    fn patience_ms(&self, scenario: &Scenario, node: Node) -> u64 {
+        scenario.genesis.settings.response_window_ms + self.cut_off_ms[node.index()]
+    }
+}
+
+/// Follows a condition, and says for how long it has held without a break.
+fn extend(since: &mut Option<LogTime>, holds: bool, now: LogTime) -> u64 {
+    *since = holds.then(|| since.unwrap_or(now));
+    since.map_or(0, |since| now.since(since))
+}

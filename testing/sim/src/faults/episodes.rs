@@ -1,0 +1,323 @@
+//! Faults come in episodes, which overlap freely.
+//!
+//! Some of what a replicated log must survive takes three or four faults in the right order on the
+//! right replicas, which independent draws would all but never produce.
+
+use super::{Fault, Loss, Spell};
+use crate::rng::SharedRng;
+use crate::scenario::{Kind, SLOWEST_READ_MS, Scenario};
+use crate::world::{Node, Outage};
+
+/// The most that a fault lasts: longer than a response window and an allowance together.
+const LONGEST_MS: u64 = 12_000;
+/// How long a leader whose links are half broken may take to give way.
+const NOTICING_MS: u64 = 5000;
+/// Its parties are honest.
+const HONEST: [Node; 4] = [Node::SERVER, Node::WATCHERS[0], Node::WATCHERS[1], Node::GATEWAY];
+
+type Episode = fn(&mut Script<'_>);
+
+const EPISODES: [Episode; 12] = [
+    |script| script.stop_some(),
+    |script| script.stop_all(),
+    |script| script.lose_disks(),
+    |script| script.strand_the_majority(),
+    |script| script.partition(),
+    |script| script.cut_links(),
+    |script| script.trouble_a_party(),
+    |script| script.trouble_a_party(),
+    |script| script.skew_clocks(),
+    |script| script.strain(),
+    |script| script.add(0, script.duration_ms(), Fault::Noise),
+    |script| script.flood(),
+];
+
+const HAND_OVER: Episode = |script| script.add(0, 0, Fault::HandOver(script.replicas[1]));
+
+const HALF_BREAK: Episode = |script| script.half_break();
+
+const HANGS: [Episode; 3] =
+    [|script| script.hang_a_disk(), |script| script.deafen(), |script| script.narrow_the_ways_in()];
+
+/// Those that no party notices, so that all of them meet a restore at once.
+const BESIDE_A_RESTORE: [Episode; 2] = [HAND_OVER, |script| script.stop_some()];
+
+/// Those that leave a party at floor speed as fast as that, by the judge's clock.
+const OUTAGES: [Episode; 7] = [
+    HAND_OVER,
+    |script| script.stop_some(),
+    |script| script.stop_all(),
+    |script| script.partition(),
+    |script| script.cut_links(),
+    |script| script.trouble_a_party(),
+    |script| script.add(0, script.duration_ms(), Fault::Noise),
+];
+
+/// Decides a run's faults.
+pub struct Nemesis {
+    rng: SharedRng,
+    episodes: Vec<Episode>,
+    /// Faults that were fixed at the start.
+    planned: Vec<Spell>,
+    /// The most between two episodes.
+    gap_ms: u64,
+    next_ms: u64,
+    last_ms: u64,
+}
+
+impl Nemesis {
+    pub fn new(scenario: &Scenario, now_ms: u64) -> Self {
+        let rng = SharedRng::new(scenario.seed, "faults");
+        let (episodes, gaps_ms) = match scenario.kind {
+            Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
+            Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
+            Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
+            Kind::Faults | Kind::Audits | Kind::Steered => (&EPISODES[..], [1500, 3000, 6000]),
+            Kind::Standby if scenario.party_machine.is_none() => {
+                (&EPISODES[..], [3000, 6000, 12_000])
+            }
+            _ if scenario.has_outages => (&OUTAGES[..], [6000, 12_000, 24_000]),
+            Kind::Deadlines | Kind::Overload | Kind::Standby => {
+                (&[HAND_OVER][..], [3000, 6000, 24_000])
+            }
+        };
+        let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));
+        let next_ms = now_ms + rng.within(0..=gap_ms);
+        let mut script = Script { rng: &rng, replicas: Node::REPLICAS, now_ms, spells: vec![] };
+        if scenario.kind == Kind::Siege {
+            Node::HONEST_PLAYERS
+                .into_iter()
+                .for_each(|party| script.use_allowance(party, scenario));
+        }
+        if scenario.kind == Kind::Reads {
+            script.slow_the_reads(scenario);
+        }
+        let planned = script.spells;
+        Self { rng, episodes, planned, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.next_ms > self.last_ms
+    }
+
+    /// The faults of the episode that begins now, if one does.
+    pub fn poll(&mut self, now_ms: u64, leader: Option<Node>) -> Vec<Spell> {
+        if self.is_done() || now_ms < self.next_ms {
+            return std::mem::take(&mut self.planned);
+        }
+        let (rng, mut replicas) = (&self.rng, Node::REPLICAS);
+        self.next_ms += rng.within(0..=self.gap_ms);
+        rng.shuffle(&mut replicas);
+        if !rng.one_in(3) {
+            replicas.sort_by_key(|&replica| Some(replica) != leader);
+        }
+        let mut script =
+            Script { rng, replicas, now_ms, spells: std::mem::take(&mut self.planned) };
+        rng.choose(&self.episodes)(&mut script);
+        let stands_alone =
+            |it: &Spell| matches!(it.fault, Fault::Unnoticed | Fault::NarrowForParties(_));
+        if script.spells.iter().any(stands_alone) {
+            self.next_ms += LONGEST_MS + NOTICING_MS;
+        }
+        script.spells
+    }
+}
+
+struct Script<'a> {
+    rng: &'a SharedRng,
+    /// More often than not, the leader comes first.
+    replicas: [Node; 5],
+    now_ms: u64,
+    spells: Vec<Spell>,
+}
+
+impl Script<'_> {
+    fn add(&mut self, after_ms: u64, for_ms: u64, fault: Fault) {
+        let from_ms = self.now_ms + after_ms;
+        self.spells.push(Spell { from_ms, until_ms: from_ms + for_ms, fault });
+    }
+
+    /// Spread over the scales of a message, an election, a response window and an allowance.
+    fn duration_ms(&self) -> u64 {
+        self.rng.within(20..=self.rng.choose(&[200, 1000, 1000, 3000, 3000, 6000, LONGEST_MS]))
+    }
+
+    fn first(&self, most: u64) -> Vec<Node> {
+        self.replicas[..self.rng.within(1..=most) as usize].to_vec()
+    }
+
+    fn half_break(&mut self) {
+        let node = self.replicas[0];
+        let faults = [Fault::Deaf(node), Fault::NarrowIn(node), Fault::NarrowOut(node)];
+        self.add(0, LONGEST_MS, faults[self.rng.within(0..=2) as usize].clone());
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    fn hang_a_disk(&mut self) {
+        self.add(0, 2 * LONGEST_MS, Fault::HungDisk(self.rng.choose(&self.replicas[..2])));
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    /// For long enough that a move which falls due at any time in the first half can be lost.
+    fn deafen(&mut self) {
+        self.add(0, 2 * LONGEST_MS, Fault::Deaf(self.replicas[0]));
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    /// At least one way stays open.
+    fn narrow_the_ways_in(&mut self) {
+        for replica in self.first(4) {
+            self.add(0, 2 * LONGEST_MS, Fault::NarrowForParties(replica));
+        }
+    }
+
+    /// For longer than any deadline, and through a restart of the server, which then holds no transcript.
+    fn slow_the_reads(&mut self, scenario: &Scenario) {
+        let settings = scenario.genesis.settings;
+        let for_ms = scenario.trouble_ms + settings.challenge_window_ms;
+        let ms = self.rng.within(SLOWEST_READ_MS / 2..=SLOWEST_READ_MS);
+        if self.rng.one_in(2) {
+            self.add(0, for_ms, Fault::SlowTranscripts(ms));
+        } else {
+            self.rng.shuffle(&mut self.replicas);
+            self.first(4).into_iter().for_each(|it| self.add(0, for_ms, Fault::SlowReads(it, ms)));
+        }
+        let crash = self.crash(Node::SERVER, Loss::Unflushed);
+        self.add(self.rng.within(0..=scenario.trouble_ms), self.rng.within(20..=1000), crash);
+    }
+
+    fn crash(&self, node: Node, loss: Loss) -> Fault {
+        Fault::Crash(node, self.rng.choose(&[Outage::Killed, Outage::PowerCut]), loss)
+    }
+
+    fn disk_loss(&self) -> Loss {
+        self.rng.choose(&[Loss::Recent, Loss::Everything])
+    }
+
+    fn cut(&self, some: Vec<Node>, others: Vec<Node>) -> Fault {
+        match self.rng.within(0..=3) {
+            0 => Fault::OneWayCut(some, others),
+            1 => Fault::OneWayCut(others, some),
+            _ => Fault::Cut(some, others),
+        }
+    }
+
+    fn stop_some(&mut self) {
+        for node in self.first(3) {
+            let pauses = self.rng.one_in(2);
+            let fault = if pauses { Fault::Pause(node) } else { self.crash(node, Loss::Unflushed) };
+            self.add(self.rng.within(0..=500), self.duration_ms(), fault);
+        }
+    }
+
+    /// At one instant, and perhaps while the disks are behind.
+    fn stop_all(&mut self) {
+        let (at_ms, for_ms) = (self.rng.within(0..=600), self.duration_ms());
+        let (pauses, are_disks_slow) = (self.rng.one_in(3), self.rng.one_in(2));
+        for node in self.replicas {
+            if are_disks_slow {
+                self.add(0, at_ms, Fault::SlowDisk(node, 400));
+            }
+            let power_cut = Fault::Crash(node, Outage::PowerCut, Loss::Unflushed);
+            let fault = if pauses { Fault::Pause(node) } else { power_cut };
+            self.add(at_ms, for_ms + self.rng.within(0..=300), fault);
+        }
+    }
+
+    fn lose_disks(&mut self) {
+        for node in self.first(2) {
+            let crash = self.crash(node, self.disk_loss());
+            let fault = if self.rng.one_in(4) { Fault::CorruptBlocks(node) } else { crash };
+            self.add(self.rng.within(0..=300), self.duration_ms(), fault);
+        }
+    }
+
+    /// Three replicas go on alone. Then one of them forgets, and is left with the two that missed it.
+    fn strand_the_majority(&mut self) {
+        let alone_ms = self.rng.within(300..=2000);
+        let (majority, minority) = self.replicas.split_at(3);
+        let (mut majority, mut minority) = (majority.to_vec(), minority.to_vec());
+        self.add(0, alone_ms, Fault::Cut(majority.clone(), minority.clone()));
+        let forgetful = majority.swap_remove(self.rng.within(0..=2) as usize);
+        self.add(alone_ms, self.rng.within(20..=200), self.crash(forgetful, self.disk_loss()));
+        minority.push(forgetful);
+        self.add(alone_ms, self.duration_ms(), Fault::Cut(majority, minority));
+    }
+
+    fn partition(&mut self) {
+        let some = self.first(2);
+        let fault = self.cut(some.clone(), self.replicas[some.len()..].to_vec());
+        self.add(0, self.duration_ms(), fault);
+    }
+
+    /// Nodes that cannot reach each other, and can both reach a third.
+    fn cut_links(&mut self) {
+        let for_ms = self.duration_ms();
+        for replica in self.first(4) {
+            let others = [self.replicas[4], self.replicas[3], self.rng.choose(&HONEST)];
+            self.add(0, for_ms, self.cut(vec![replica], self.rng.some_of(&others)));
+        }
+    }
+
+    fn trouble_a_party(&mut self) {
+        let party = if self.rng.one_in(8) { Node::CHEATER } else { self.rng.choose(&HONEST) };
+        let fault = self.outage(party);
+        self.add(0, self.duration_ms(), fault);
+    }
+
+    /// Up to three outages, which come to the whole allowance but for what the ticks may add to each.
+    fn use_allowance(&mut self, party: Node, scenario: &Scenario) {
+        let settings = scenario.genesis.settings;
+        let outages = self.rng.within(1..=3);
+        let mut left_ms = settings.allowance_ms - outages * (settings.max_tick_ms / 2);
+        let mut at_ms = 0;
+        for later in (0..outages).rev() {
+            at_ms += self.rng.within(0..=scenario.trouble_ms / outages);
+            let for_ms = if later == 0 { left_ms } else { self.rng.within(0..=left_ms) };
+            self.add(at_ms, for_ms, self.outage(party));
+            at_ms += for_ms;
+            left_ms -= for_ms;
+        }
+    }
+
+    fn outage(&self, party: Node) -> Fault {
+        let others = Node::all().filter(|&other| other != party).collect();
+        match self.rng.within(0..=3) {
+            0 => Fault::Pause(party),
+            1 => self.cut(vec![party], others),
+            2 => self.crash(party, Loss::Unflushed),
+            _ => self.crash(party, Loss::Everything),
+        }
+    }
+
+    fn skew_clocks(&mut self) {
+        for node in [self.replicas[0], self.replicas[1], self.rng.choose(&HONEST)] {
+            let jump_ms = self.rng.within(1..=self.rng.choose(&[1000, 30_000, 3_600_000]));
+            let drift = Fault::ClockDrift(node, self.rng.choose(&[-20, -5, 5, 20]));
+            match self.rng.one_in(2) {
+                true => self.add(self.rng.within(0..=500), 0, Fault::ClockJump(node, jump_ms)),
+                false => self.add(0, self.duration_ms(), drift),
+            }
+        }
+    }
+
+    fn strain(&mut self) {
+        for node in self.first(5) {
+            let ms = self.rng.choose(&[50, 200, 800]);
+            let fault = match self.rng.within(0..=4) {
+                0 => Fault::FullDisk(node),
+                1 | 2 => Fault::SlowCpu(node, ms),
+                _ => Fault::SlowDisk(node, ms),
+            };
+            self.add(0, self.duration_ms(), fault);
+        }
+    }
+
+    fn flood(&mut self) {
+        let for_ms = self.duration_ms();
+        self.add(0, for_ms, Fault::Flood);
+        self.add(0, for_ms, Fault::SlowCpu(self.replicas[0], self.rng.choose(&[10, 30, 100])));
+    }
+}

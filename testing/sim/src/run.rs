@@ -1,0 +1,351 @@
+//! One run: the loop that starts, stops and takes turns among the processes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_judge::Replica;
+use tollgate_protocol::LogTime;
+
+use crate::cast::{Actor, Milestones};
+use crate::checks::{Promise, RunRecord, Survey, check_meters, require};
+use crate::faults::{Fault, Loss, Nemesis, Spell};
+use crate::rng::SharedRng;
+use crate::scenario::{Attack, Kind, Scenario, Standby};
+use crate::world::{Conditions, Disk, Node, Outage, Process, World};
+
+const SURVEY_MS: u64 = 20;
+const BACKUP_MS: u64 = 1000;
+/// How long after a replica stops of its own accord it is started again.
+const RESTART_MS: u64 = 300;
+/// How long a standby is down when its disk is wiped.
+const WIPING_MS: u64 = 200;
+/// How long the mirror goes between kills, on average.
+const MIRROR_LIFE_MS: u64 = 8000;
+/// How long the replicas are down for a restore. All that they had sent arrives meanwhile.
+const RESTORING_MS: u64 = 1000;
+const OPENING_MS: u64 = 20_000;
+/// The most replicas that may be without what they once had on disk.
+const LOST_DISKS: usize = 2;
+
+struct Run {
+    world: Arc<World>,
+    milestones: Arc<Mutex<Milestones>>,
+    machines: [Machine; Node::COUNT],
+    /// From when the market is open.
+    nemesis: Option<Nemesis>,
+    rng: SharedRng,
+    mirror_rng: SharedRng,
+    coming: Vec<Spell>,
+    in_force: Vec<Spell>,
+    /// The replicas whose disks have failed them, and that have yet to say that they have rejoined.
+    bereft: BTreeSet<Node>,
+    /// Whether the run is to have a restore, which has yet to begin.
+    awaits_restore: bool,
+    survey: Survey,
+}
+
+#[derive(Default)]
+struct Machine {
+    process: Option<Process>,
+    starts_at_ms: u64,
+    paused_ms: u64,
+    backups: Vec<Disk>,
+}
+
+/// Plays out `seed`, up to the first broken promise.
+pub fn simulate(seed: u64, kind: Kind) -> RunRecord {
+    let mut run = Run {
+        world: Arc::new(World::new(Scenario::draw(seed, kind))),
+        milestones: Arc::default(),
+        machines: Default::default(),
+        nemesis: None,
+        rng: SharedRng::new(seed, "losses"),
+        mirror_rng: SharedRng::new(seed, "mirror"),
+        coming: vec![],
+        in_force: vec![],
+        bereft: BTreeSet::new(),
+        awaits_restore: kind == Kind::Restores,
+        survey: Survey::default(),
+    };
+    run.introduce();
+    while !run.milestones.lock().is_audited && run.world.history.lock().story.violation.is_none() {
+        run.step();
+    }
+    Node::all().for_each(|node| run.kill(node, Outage::PowerCut));
+    run.world.network.close();
+    let mut story = std::mem::take(&mut run.world.history.lock().story);
+    story.tell(format_args!("log time's longest freeze was {} ms", run.survey.freezes.longest_ms));
+    story.count_many("simulated seconds", story.now_ms / 1000);
+    story
+}
+
+impl Run {
+    fn introduce(&self) {
+        let Scenario { genesis, step_ms, log_retention_bytes, plays, .. } = &self.world.scenario;
+        let story = &mut self.world.history.lock().story;
+        story.tell(format_args!("{:?}", genesis.settings));
+        story.tell(format_args!("{step_ms} ms a hop; {log_retention_bytes} B of log; {plays:?}"));
+        let Scenario { party_machine, judge_machine, watcher_stake, attack, .. } =
+            &self.world.scenario;
+        if let Some(machine) = party_machine {
+            let min_stake = genesis.terms.min_stake;
+            story.tell(format_args!("{machine:?}; watchers stake {watcher_stake} of {min_stake}"));
+        }
+        judge_machine.inspect(|machine| story.tell(format_args!("{machine:?}")));
+        self.world
+            .scenario
+            .auditing
+            .inspect(|it| story.tell(format_args!("{it:?}; {:?}", genesis.terms)));
+        attack.as_ref().inspect(|attack| story.tell(format_args!("{attack:?}")));
+        self.world.scenario.standby.inspect(|it| story.tell(format_args!("standby: {it:?}")));
+    }
+
+    fn step(&mut self) {
+        self.world.advance();
+        let now_ms = self.world.now_ms();
+        self.update_faults(now_ms);
+        self.trouble_mirror(now_ms);
+        Node::all().for_each(|node| self.take_turn(node));
+        self.bury_stopped_replicas();
+        self.restart_outlived_parties();
+        if now_ms.is_multiple_of(SURVEY_MS) {
+            self.take_stock(now_ms);
+        }
+    }
+
+    /// Kills it at any point. Now and then it loses its disk, or stays down while the log is compacted.
+    fn trouble_mirror(&mut self, now_ms: u64) {
+        let (rng, step_ms) = (&self.mirror_rng, self.world.scenario.step_ms);
+        if rng.one_in(MIRROR_LIFE_MS / step_ms) && self.milestones.lock().healed_at_ms.is_none() {
+            let (down_ms, is_wiped) = (rng.choose(&[0, 0, 300, 15_000]), rng.one_in(8));
+            self.kill(Node::MIRROR, Outage::PowerCut);
+            self.machines[Node::MIRROR.index()].starts_at_ms = now_ms + down_ms;
+            if is_wiped {
+                self.swap_disk(Node::MIRROR, Loss::Everything);
+            }
+            self.world.history.lock().story.count("kills of the mirror");
+        }
+    }
+
+    fn take_turn(&mut self, node: Node) {
+        let (world, machine) = (&self.world, &mut self.machines[node.index()]);
+        let (health, step_ms) = (world.conditions.lock()[node], world.scenario.step_ms);
+        if health.is_paused {
+            machine.paused_ms += step_ms;
+            return;
+        }
+        let has_part = match node {
+            Node::ATTACKER => world.scenario.attack.is_some(),
+            Node::STANDBY => world.scenario.standby.is_some(),
+            _ => true,
+        };
+        let is_wanted = node <= Node::AUDITOR || (self.nemesis.is_some() && has_part);
+        if health.outage.is_some() || world.now_ms() < machine.starts_at_ms || !is_wanted {
+            return;
+        }
+        let process = machine.process.get_or_insert_with(|| {
+            let actor = Actor { world: world.clone(), milestones: self.milestones.clone(), node };
+            Process::start(world.rng.number(), actor.main())
+        });
+        let _span = tracing::error_span!("at", ms = world.now_ms(), %node).entered();
+        // A stopped process finds that time has passed. A suspended machine does not.
+        if machine.paused_ms > 0 && !self.rng.one_in(4) {
+            process.jump(machine.paused_ms);
+        }
+        machine.paused_ms = 0;
+        process.run(step_ms, health.drift_percent);
+        if Process::take_panic() {
+            world.history.lock().story.fail(Promise::Survival, format!("{node} has panicked"));
+        }
+    }
+
+    fn kill(&mut self, node: Node, outage: Outage) {
+        if let Some(replica) = self.world.network.service::<Replica>(node) {
+            let status = replica.status();
+            check_meters(&self.world, node, &status);
+            let mut readings = status.readings.into_iter();
+            let installed = readings.find(|reading| reading.name == "snapshots_installed");
+            let story = &mut self.world.history.lock().story;
+            story.count_many("snapshots installed", installed.map_or(0, |it| it.value));
+        }
+        self.world.network.handle_death(node, outage);
+        self.machines[node.index()].process = None;
+        self.world.history.lock().forget_findings(node);
+        self.world.disks[node.index()].lock().crash(&self.rng);
+    }
+
+    fn bury_stopped_replicas(&mut self) {
+        let stopped = std::mem::take(&mut self.milestones.lock().stopped);
+        for (node, why) in stopped {
+            let has_cause = self.world.disks[node.index()].lock().has_failed;
+            self.kill(node, Outage::Killed);
+            self.machines[node.index()].starts_at_ms = self.world.now_ms() + RESTART_MS;
+            let story = &mut self.world.history.lock().story;
+            require!(story, Survival, has_cause, "{node} has stopped: {why}");
+            story.tell(format_args!("{node} stops, for its disk has failed"));
+        }
+    }
+
+    fn restart_outlived_parties(&mut self) {
+        let outlived = std::mem::take(&mut self.milestones.lock().outlived);
+        for node in outlived {
+            self.kill(node, Outage::Killed);
+            let story = &mut self.world.history.lock().story;
+            story.tell(format_args!("{node} starts again, in a new epoch"));
+            story.count("restarts in a new epoch");
+        }
+    }
+
+    fn plan_restore(&mut self, now_ms: u64) {
+        if !self.awaits_restore || self.milestones.lock().backup.is_none() {
+            return;
+        }
+        self.awaits_restore = false;
+        let outage = self.rng.choose(&[Outage::Killed, Outage::PowerCut]);
+        let crashes = Node::REPLICAS.map(|node| Fault::Crash(node, outage, Loss::Unflushed));
+        let spell = |fault| Spell { from_ms: now_ms, until_ms: now_ms + RESTORING_MS, fault };
+        self.coming.extend(crashes.into_iter().chain([Fault::Restore]).map(spell));
+    }
+
+    /// As the operator's guide has it: one disk from the backup, four empty ones, and a new mirror.
+    fn restore(&mut self) {
+        let (file, known) = self.milestones.lock().backup.take().expect("a backup was taken");
+        self.kill(Node::MIRROR, Outage::Killed);
+        for node in Node::REPLICAS.into_iter().chain([Node::MIRROR]) {
+            self.swap_disk(node, Loss::Everything);
+        }
+        self.milestones.lock().restoring = Some((self.rng.choose(&Node::REPLICAS), file));
+        self.milestones.lock().mirrored = 0;
+        self.world.history.lock().go_back_to(known);
+        self.survey.handle_restore();
+    }
+
+    fn update_faults(&mut self, now_ms: u64) {
+        self.plan_restore(now_ms);
+        let Some(nemesis) = &mut self.nemesis else { return };
+        self.coming.extend(nemesis.poll(now_ms, self.survey.leader));
+        let is_quiet = self.coming.is_empty() && self.in_force.is_empty() && !self.awaits_restore;
+        if nemesis.is_done() && is_quiet {
+            self.milestones.lock().healed_at_ms.get_or_insert(now_ms);
+        }
+        let ended = Vec::from_iter(self.in_force.extract_if(.., |spell| spell.until_ms <= now_ms));
+        let begun = Vec::from_iter(self.coming.extract_if(.., |spell| spell.from_ms <= now_ms));
+        if ended.is_empty() && begun.is_empty() {
+            return;
+        }
+        for spell in ended {
+            match spell.fault {
+                Fault::CorruptBlocks(node) => self.replace_damaged_disk(node),
+                Fault::Restore => self.restore(),
+                _ => {}
+            }
+        }
+        begun.into_iter().for_each(|spell| self.begin(spell));
+        let mut conditions = Conditions::default();
+        self.in_force.iter().for_each(|spell| spell.impose(&mut conditions));
+        *self.world.conditions.lock() = conditions;
+    }
+
+    fn begin(&mut self, mut spell: Spell) {
+        match spell.fault {
+            Fault::Crash(node, outage, ref mut loss) => {
+                self.kill(node, outage);
+                if *loss != Loss::Unflushed && self.may_lose_disk(node) {
+                    self.swap_disk(node, *loss);
+                } else {
+                    *loss = Loss::Unflushed;
+                }
+            }
+            Fault::CorruptBlocks(node) if self.may_lose_disk(node) => {
+                self.world.disks[node.index()].lock().is_damaged = true;
+            }
+            Fault::CorruptBlocks(_) => return,
+            Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
+            Fault::HandOver(heir) => self.hand_over(heir),
+            Fault::Lose(node) => {
+                self.kill(node, Outage::Killed);
+                self.machines[node.index()].starts_at_ms = u64::MAX;
+                let allowance_ms = self.world.scenario.genesis.settings.allowance_ms;
+                self.world.history.lock().handle_cut_off(node, LogTime(u64::MAX), allowance_ms + 1);
+            }
+            _ => {}
+        }
+        let story = &mut self.world.history.lock().story;
+        story.tell(format_args!("{} ({} ms)", spell.fault, spell.until_ms - spell.from_ms));
+        story.count(spell.fault.kind());
+        self.in_force.push(spell);
+    }
+
+    fn hand_over(&mut self, heir: Node) {
+        if let Some(leader) = self.survey.leader
+            && let Some(replica) = self.world.network.service::<Replica>(leader)
+            && let Some(process) = &self.machines[leader.index()].process
+            && leader != heir
+        {
+            self.survey.freezes.handle_hand_over(self.world.now_ms());
+            process.spawn(async move { drop(replica.hand_over(heir.replica()).await) });
+        }
+    }
+
+    fn may_lose_disk(&mut self, node: Node) -> bool {
+        if node.replica().is_some() && self.bereft.len() < LOST_DISKS {
+            self.bereft.insert(node);
+        }
+        node.replica().is_none() || self.bereft.contains(&node)
+    }
+
+    fn replace_damaged_disk(&mut self, node: Node) {
+        if self.world.disks[node.index()].lock().is_damaged {
+            self.kill(node, Outage::Killed);
+            self.swap_disk(node, Loss::Everything);
+        }
+    }
+
+    fn swap_disk(&mut self, node: Node, loss: Loss) {
+        let backups = &self.machines[node.index()].backups;
+        let backup = backups.get(self.rng.within(0..=backups.len() as u64) as usize);
+        let mut disk = backup.filter(|_| loss == Loss::Recent).cloned().unwrap_or_default();
+        disk.crash(&self.rng);
+        *self.world.disks[node.index()].lock() = disk;
+    }
+
+    fn take_stock(&mut self, now_ms: u64) {
+        let (world, milestones) = (&self.world, self.milestones.lock());
+        self.survey.take(world, milestones.healed_at_ms);
+        let is_damaged = |node: Node| world.disks[node.index()].lock().is_damaged;
+        self.bereft.retain(|&node| is_damaged(node) || !self.survey.is_serving(node));
+        if now_ms.is_multiple_of(BACKUP_MS) && milestones.healed_at_ms.is_none() {
+            for node in Node::REPLICAS.into_iter().filter(|&node| !is_damaged(node)) {
+                self.machines[node.index()].backups.push(world.disks[node.index()].lock().clone());
+            }
+        }
+        let due_ms = match (milestones.opened_at_ms, milestones.healed_at_ms) {
+            (None, _) => OPENING_MS,
+            (_, Some(healed_at_ms)) => healed_at_ms + world.scenario.settling_ms(),
+            (Some(_), None) => {
+                if self.nemesis.is_none() && matches!(world.scenario.attack, Some(Attack::Flood(_)))
+                {
+                    let (from_ms, until_ms) = (now_ms + 1000, now_ms + world.scenario.trouble_ms);
+                    self.coming.push(Spell { from_ms, until_ms, fault: Fault::Flood });
+                }
+                if self.nemesis.is_none()
+                    && let Some(Standby::Honest { server_lost_at_ms, wiped_at_ms }) =
+                        world.scenario.standby
+                {
+                    let spell = |after_ms, for_ms, fault| {
+                        let from_ms = now_ms + after_ms;
+                        Spell { from_ms, until_ms: from_ms + for_ms, fault }
+                    };
+                    let wipe = Fault::Crash(Node::STANDBY, Outage::Killed, Loss::Everything);
+                    self.coming.push(spell(server_lost_at_ms, 0, Fault::Lose(Node::SERVER)));
+                    self.coming.push(spell(wiped_at_ms, WIPING_MS, wipe));
+                }
+                self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
+                if self.awaits_restore { world.scenario.settling_ms() } else { u64::MAX }
+            }
+        };
+        let (story, awaited) = (&mut world.history.lock().story, &milestones.awaited);
+        require!(story, Progress, now_ms <= due_ms, "the auditor still waits for {awaited}");
+    }
+}

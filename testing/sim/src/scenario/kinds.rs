@@ -1,0 +1,286 @@
+//! The kinds of run, and how each differs from a market under faults.
+
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::str::FromStr;
+
+use tollgate_adversary::Play;
+use tollgate_protocol::{Credits, FloorSpeed, Identity, Lengths, Side, Speed};
+
+use super::scheme::DECOY_TOKENS;
+use super::{Attack, Flood, JudgeMachine, Rogue, Scenario, Scheme};
+use crate::rng::SharedRng;
+use crate::world::Node;
+
+/// The small model is registered as if it were a large one: a decoy takes about a second.
+const SLOW_FLOOR: FloorSpeed = FloorSpeed {
+    prefill_ns: 20_000_000,
+    decode_ns: 40_000_000,
+    attention_ns: 100_000,
+    steer_ns: 0,
+    step_ns: 500,
+    move_ns: 20_000_000,
+};
+
+pub const SLOWEST_READ_MS: u64 = 16_000;
+
+const LONGEST_DECOY: Lengths = Lengths::plain(DECOY_TOKENS as u32 - 1, 1);
+
+/// What a run puts under strain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Every kind of fault strikes a market in which work takes next to no time.
+    Faults,
+    /// Honest parties are as slow and as poor as they may be, and a schemer exploits that.
+    Deadlines,
+    /// The judge's processors are weak, a crowd floods it, and its lead is handed over.
+    Overload,
+    /// The servers name a standby. Either it is honest and the honest server is lost, or it lies.
+    Standby,
+    /// Honest parties have exactly their declared speed and no cache, a mob challenges every answer,
+    /// and each of them is down or cut off for the whole of its allowance.
+    Siege,
+    /// Answers are audited in a run of another kind. Some auditors are absent, lazy or accomplices.
+    Audits,
+    /// One replica at a time is half alive, for longer than a window and an allowance. No party is cut
+    /// off. No seed is of this kind unless that is asked for.
+    Links,
+    /// For twice as long, a replica's disk hangs, or all calls to it, or parties' large batches to some
+    /// replicas. Only when asked for.
+    Hangs,
+    /// Some replicas are slow over every query, or all of them over transcripts. Only when asked for.
+    Reads,
+    /// Most orders of a run of another kind are steered. Only when asked for.
+    Steered,
+    /// All five disks are lost, and the judge is restored from a backup while its parties run on.
+    /// Only when asked for.
+    Restores,
+}
+
+/// What the servers' standby is like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standby {
+    /// The times count from when the market is open.
+    Honest { server_lost_at_ms: u64, wiped_at_ms: u64 },
+    /// It sends made-up roots for every demand, ahead of the server if it can.
+    Lying,
+}
+
+/// What each honest server and watcher runs on.
+#[derive(Clone, Copy, Debug)]
+pub struct PartyMachine {
+    pub cores: NonZeroUsize,
+    /// How long a core takes, as a percentage of the time at floor speed.
+    pub percent: u64,
+    pub cache_bytes: usize,
+    /// Whether it declares all the speed that it has, and is besieged.
+    pub declares: bool,
+    /// Whether a watcher with two keys has twice the cores. In a siege it has not, though it needs them.
+    pub has_cores_for_each_key: bool,
+}
+
+impl PartyMachine {
+    /// What it declares, if deadlines can count on so many `workers`.
+    pub fn speed(self, workers: usize) -> Speed {
+        Speed::new(if self.declares { workers as u64 * 100 / self.percent } else { 1 })
+    }
+}
+
+impl Kind {
+    const ALL: [Self; 11] = [
+        Self::Faults,
+        Self::Deadlines,
+        Self::Overload,
+        Self::Standby,
+        Self::Siege,
+        Self::Audits,
+        Self::Links,
+        Self::Hangs,
+        Self::Reads,
+        Self::Steered,
+        Self::Restores,
+    ];
+
+    /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
+    pub fn of(seed: u64) -> Self {
+        match seed % 16 {
+            2 | 10 => Self::Standby,
+            3 | 5 | 11 => Self::Deadlines,
+            7 | 15 => Self::Overload,
+            13 => Self::Siege,
+            6 | 14 => Self::Audits,
+            _ => Self::Faults,
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Kind {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
+        kind.ok_or(
+            "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
+             reads, steered and restores",
+        )
+    }
+}
+
+impl Scenario {
+    pub(super) fn tighten_deadlines(&mut self, rng: &SharedRng) {
+        self.slow_the_model();
+        self.party_machine = Some(PartyMachine {
+            cores: NonZeroUsize::MIN.saturating_add(rng.choose(&[0, 0, 0, 1, 3])),
+            percent: rng.choose(&[100, 100, 100, 90, 50]),
+            cache_bytes: rng.choose(&[0, 0, 0, 1 << 30]),
+            declares: false,
+            has_cores_for_each_key: false,
+        });
+        let settings = &mut self.genesis.settings;
+        // With nothing to be cut off by, a party needs no allowance, and has none to hide a mistake.
+        self.has_outages = rng.one_in(3);
+        if !self.has_outages {
+            settings.response_window_ms = 2000;
+            settings.allowance_ms = rng.choose(&[0, 0, 1000]);
+        }
+
+        let scheme = Scheme::draw(rng);
+        let check_ms = |lengths| SLOW_FLOOR.work(Side::Challenger, lengths, 0).ms();
+        settings.challenge_window_ms += scheme.answers().map(check_ms).sum::<u64>();
+        self.trouble_ms += settings.challenge_window_ms;
+        self.attack = Some(Attack::Scheme(scheme));
+        self.make_room_for_attackers(3, rng);
+        self.errands.truncate(rng.within(1..=8) as usize);
+        self.lengthen_prompts(rng);
+
+        let dearest = self.deposit(LONGEST_DECOY);
+        if !rng.one_in(3) {
+            self.watcher_stake = dearest.times(rng.within(1..=6)) + Credits(rng.within(0..=999));
+            let spare = rng.choose(&[Credits::ZERO, Credits::ZERO, dearest.percent(50)]);
+            self.genesis.terms.min_stake = self.watcher_stake - spare;
+        }
+        let rng = SharedRng::new(self.seed, "speeds");
+        if rng.one_in(2) {
+            self.declare_speeds(&rng);
+        }
+
+        // A deadline counts one key's work, so a process with two keys needs the speed for each.
+        self.party_machine = self.party_machine.map(|it| PartyMachine {
+            has_cores_for_each_key: it.declares || (it.cores.get() as u64) * 100 < 2 * it.percent,
+            ..it
+        });
+    }
+
+    pub(super) fn lay_siege(&mut self, rng: &SharedRng) {
+        self.slow_the_model();
+        self.lengthen_prompts(rng);
+        self.declare_speeds(rng);
+        self.party_machine = self.party_machine.map(|it| PartyMachine { percent: 100, ..it });
+        self.plays = vec![rng.choose(&[Play::Prompt, Play::Scatter, Play::Scatter])];
+        self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+        let settings = &mut self.genesis.settings;
+        settings.response_window_ms = 2000;
+        settings.horizon_ms = 10_000;
+        // A watcher has the time to check every answer on one core.
+        let check_ms = SLOW_FLOOR.work(Side::Challenger, LONGEST_DECOY, 0).ms();
+        settings.challenge_window_ms += check_ms * self.errands.len() as u64;
+        self.trouble_ms += rng.choose(&[0, 10_000, 30_000]);
+    }
+
+    fn slow_the_model(&mut self) {
+        self.manifest.floor = SLOW_FLOOR;
+        // Deadlines allow for a batch at the end of the context, which must not be time to spare.
+        self.manifest.context = DECOY_TOKENS as u32;
+        self.step_ms = 20;
+        let settings = &mut self.genesis.settings;
+        settings.arity = settings.arity.max(32);
+        settings.max_tick_ms = 200;
+    }
+
+    fn lengthen_prompts(&mut self, rng: &SharedRng) {
+        let tariff = self.tariff();
+        for errand in self.errands.iter_mut() {
+            errand.purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);
+            let tokens = rng.within(1..=DECOY_TOKENS - 5);
+            errand.purchase.prompt.resize(tokens as usize, 0);
+        }
+    }
+
+    /// Honest parties have many slow cores, nothing cached, and no speed in hand. One key sells all the
+    /// right answers, and a larger mob scatters over each of them.
+    fn declare_speeds(&mut self, rng: &SharedRng) {
+        self.party_machine = Some(PartyMachine {
+            cores: NonZeroUsize::MIN.saturating_add(rng.choose(&[1, 3, 7, 7])),
+            percent: rng.choose(&[100, 100, 100, 50]),
+            cache_bytes: 0,
+            declares: true,
+            has_cores_for_each_key: false,
+        });
+        self.genesis.settings.horizon_ms = rng.choose(&[2000, 10_000]);
+        let server = self.identities(Node::SERVER)[0].key();
+        let listings = self.errands.iter_mut().flat_map(|errand| &mut errand.purchase.servers);
+        listings
+            .filter(|it| it.endpoint == Node::SERVER.to_string())
+            .for_each(|it| it.server = server);
+        self.plays = vec![Play::Scatter];
+        let member = |_| (Node::MOB, Identity::from_secret(rng.bytes()));
+        self.identities.extend((0..rng.within(0..=13)).map(member));
+    }
+
+    pub(super) fn overload_the_judge(&mut self, rng: &SharedRng) {
+        let rogues = Rogue::draw_some(&SharedRng::new(self.seed, "rogues"));
+        let flood = Flood { rogues, ..Flood::draw(rng) };
+        self.make_room_for_attackers(flood.parties, rng);
+        self.attack = Some(Attack::Flood(flood));
+        self.judge_machine = Some(JudgeMachine::draw(rng));
+        self.has_outages = false;
+        self.step_ms = self.step_ms.max(10);
+    }
+
+    pub(super) fn name_a_standby(&mut self, rng: &SharedRng) {
+        let honest = Standby::Honest {
+            server_lost_at_ms: rng.within(self.trouble_ms / 6..=self.trouble_ms),
+            wiped_at_ms: rng.within(0..=self.trouble_ms),
+        };
+        self.standby = Some(rng.choose(&[honest, honest, Standby::Lying]));
+        self.identities.push((Node::STANDBY, Identity::from_secret(rng.bytes())));
+        if rng.one_in(4) {
+            self.tighten_deadlines(rng);
+        }
+    }
+
+    /// Log time does not wait for reads, so a party's allowance must cover the few that it needs in a row.
+    pub(super) fn allow_for_slow_reads(&mut self) {
+        let settings = &mut self.genesis.settings;
+        settings.allowance_ms += 3 * SLOWEST_READ_MS;
+        settings.challenge_window_ms += 3 * SLOWEST_READ_MS;
+        self.step_ms = 20;
+        self.plays.retain(|&play| play != Play::LastMoment);
+        self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+    }
+
+    /// The words are anything, since a buyer may send anything.
+    pub(super) fn steer_orders(&mut self, rng: &SharedRng) {
+        for errand in self.errands.iter_mut().filter(|_| !rng.one_in(3)) {
+            let words = rng.choose(&[1, 7, 12, 40, 300]);
+            let words = if rng.one_in(16) && self.party_machine.is_none() { 3000 } else { words };
+            let word = |_| rng.choose(&[0, 1, 2, 5, 1 << 16, rng.number() as u32]);
+            errand.purchase.steering = (0..words).map(word).collect();
+        }
+    }
+
+    fn make_room_for_attackers(&mut self, count: usize, rng: &SharedRng) {
+        self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+        // An attack makes a run long enough without stalling.
+        self.plays.retain(|&play| play != Play::LastMoment);
+        self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+        let attacker = |_| (Node::ATTACKER, Identity::from_secret(rng.bytes()));
+        self.identities.extend((0..count).map(attacker));
+    }
+}

@@ -1,0 +1,72 @@
+//! Threads for long work, as tasks that wait a while and then do it in no time.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tollgate_judge::host::{Cpu, Job, Pool};
+use tollgate_player_runtime::Workers;
+
+use super::{Node, World};
+
+/// A node's processors. It belongs to one process, and must be made there.
+pub struct Processor {
+    world: Arc<World>,
+    node: Node,
+    cores: NonZeroUsize,
+    rules: mpsc::UnboundedSender<(u64, Job)>,
+}
+
+impl Processor {
+    pub fn new(world: &Arc<World>, node: Node) -> Arc<Self> {
+        let (rules, mut jobs) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some((delay_ms, job)) = jobs.recv().await {
+                run_after(delay_ms, job).await;
+            }
+        });
+        let cores = NonZeroUsize::MIN.saturating_add(world.rng.choose(&[0, 1, 3]));
+        Arc::new(Self { world: world.clone(), node, cores, rules })
+    }
+
+    fn delay_ms(&self) -> u64 {
+        let (rng, health) = (&self.world.rng, self.world.conditions.lock()[self.node]);
+        u64::from(rng.one_in(8)) + rng.within(0..=health.cpu_delay_ms)
+    }
+}
+
+async fn run_after(delay_ms: u64, job: Job) {
+    if delay_ms > 0 {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+    }
+    job();
+}
+
+impl Cpu for Processor {
+    fn spawn(&self, pool: Pool, job: Job) {
+        let (delay_ms, world) = (self.delay_ms(), &self.world);
+        match pool {
+            Pool::Rules => drop(self.rules.send((delay_ms, job))),
+            // A signature is a small part of what an entry takes.
+            Pool::Signatures | Pool::Entries => drop(tokio::spawn(run_after(delay_ms / 64, job))),
+            Pool::Disk | Pool::Log => {
+                let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
+                tokio::spawn(async move {
+                    world.wait_while_disk_hangs(node).await;
+                    run_after(flush_ms, job).await;
+                });
+            }
+        }
+    }
+}
+
+impl Workers for Processor {
+    fn count(&self) -> NonZeroUsize {
+        self.cores
+    }
+
+    fn spawn(&self, job: Job) {
+        tokio::spawn(run_after(self.delay_ms() + self.world.rng.within(0..=30), job));
+    }
+}

@@ -1,0 +1,222 @@
+//! The system's three ways onto a network, over the simulated one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use prost::Message;
+use tollgate_judge::host::{Caller, Link, Network};
+use tollgate_judge::{Replica, Request, Response};
+use tollgate_protocol::{Delivery, Identity, PartyKey, PlacedOrder, Query, Reply, Token, Topics};
+use tollgate_server::Server;
+use tollgate_wire::market::{Seller, Sellers};
+use tollgate_wire::{
+    Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, REPLICAS,
+    ReplicaId, Submission, Unavailable,
+};
+
+use super::network::Broken;
+use super::{Node, World};
+use crate::checks::Tap;
+use crate::scenario::Kind;
+
+/// The largest message that passes a narrow link.
+const MTU: usize = 1280;
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+/// One node's way to all the others.
+#[derive(Clone)]
+pub struct Interface {
+    world: Arc<World>,
+    node: Node,
+    /// Whose tickets its connections show.
+    owner: Option<PartyKey>,
+}
+
+/// One node's way to one other.
+#[derive(Clone)]
+struct Line {
+    world: Arc<World>,
+    ends: [Node; 2],
+    owner: Option<PartyKey>,
+}
+
+impl Interface {
+    pub fn new(world: &Arc<World>, node: Node) -> Self {
+        let owner = world.scenario.identities(node).first().map(Identity::key);
+        Self { world: world.clone(), node, owner }
+    }
+
+    /// The same with the tickets of `owner`, in place of those of the node's first identity.
+    pub fn with_tickets_of(self, owner: PartyKey) -> Self {
+        Self { owner: Some(owner), ..self }
+    }
+
+    /// A replica as a party sees it. All that passes is checked.
+    pub fn judge(&self, replica: Node) -> Arc<dyn Judge> {
+        Arc::new(Tap::new(&self.world, [self.node, replica], Arc::new(self.line(replica))))
+    }
+
+    fn line(&self, to: Node) -> Line {
+        Line { world: self.world.clone(), ends: [self.node, to], owner: self.owner }
+    }
+}
+
+impl Line {
+    /// A large message waits until neither end is narrow, and those behind it wait too.
+    fn narrowed<T: Send + 'static>(
+        &self,
+        [from, to]: [Node; 2],
+        messages: BoxStream<'static, T>,
+        bytes: fn(&T) -> usize,
+    ) -> BoxStream<'static, T> {
+        if !matches!(self.world.scenario.kind, Kind::Links | Kind::Hangs) {
+            return messages;
+        }
+        let world = self.world.clone();
+        let is_narrow = move || {
+            let conditions = world.conditions.lock();
+            conditions[from].is_narrow_out
+                || conditions[to].is_narrow_in
+                || (conditions[to].is_narrow_for_parties && from.replica().is_none())
+        };
+        let carry = move |message| {
+            let is_narrow = is_narrow.clone();
+            async move {
+                while bytes(&message) > MTU && is_narrow() {
+                    tokio::time::sleep(RETRANSMISSION).await;
+                }
+                message
+            }
+        };
+        messages.then(carry).boxed()
+    }
+
+    /// A call whose one request is in `serve`.
+    fn ask<S: 'static, A: Send + 'static>(
+        &self,
+        serve: impl FnOnce(&S) -> BoxStream<'static, A> + Send + 'static,
+    ) -> BoxStream<'static, A> {
+        until_broken(self.world.call(self.ends, stream::empty::<()>().boxed(), |it, _| serve(it)))
+    }
+
+    /// A call in which a noisy network repeats some requests, up to seconds later.
+    fn converse<Q: Clone + Send + 'static, A: Send + 'static>(
+        &self,
+        requests: BoxStream<'static, Q>,
+        serve: impl Fn(&Replica, BoxStream<'static, Q>) -> BoxStream<'static, A> + Copy + Send + 'static,
+    ) -> BoxStream<'static, Result<A, Broken>> {
+        let line = self.clone();
+        let echo = move |request: &Q| {
+            if line.world.conditions.lock().is_noisy && line.world.rng.one_in(16) {
+                let (Line { world, ends, .. }, again) =
+                    (line.clone(), stream::iter([request.clone()]));
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(world.rng.within(0..=4000))).await;
+                    world.call(ends, again.boxed(), serve).count().await
+                });
+            }
+        };
+        self.world.call(self.ends, requests.inspect(echo).boxed(), serve)
+    }
+}
+
+fn until_broken<A: Send + 'static>(
+    responses: BoxStream<'static, Result<A, Broken>>,
+) -> BoxStream<'static, A> {
+    responses.filter_map(|response| ready(response.ok())).boxed()
+}
+
+async fn only<A>(mut responses: BoxStream<'static, A>) -> Result<A, Unavailable> {
+    responses.next().await.ok_or_else(|| Unavailable("the connection broke".to_owned()))
+}
+
+impl Network for Interface {
+    fn exchange(
+        &self,
+        peer: ReplicaId,
+        link: Link,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<Response>> {
+        let line = self.line(Node::REPLICAS[peer as usize]);
+        let caller = self.node.replica().map_or(Caller::Operator, Caller::Replica);
+        let serve = move |replica: &Replica, requests| replica.exchange(caller, requests);
+        let requests = line.narrowed(line.ends, requests, Request::encoded_len);
+        let responses = match link {
+            // A part of a snapshot means nothing without those before it.
+            Link::Bulk => self.world.call(line.ends, requests, serve),
+            _ => line.converse(requests, serve),
+        };
+        let responses =
+            responses.map(|it| it.unwrap_or(Err(io::ErrorKind::ConnectionReset.into())));
+        let bytes = |it: &io::Result<Response>| it.as_ref().map_or(0, Response::encoded_len);
+        line.narrowed([line.ends[1], line.ends[0]], responses.boxed(), bytes)
+    }
+}
+
+impl Dial for Interface {
+    fn replicas(&self) -> u64 {
+        REPLICAS as u64
+    }
+
+    fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        let replica = Node::REPLICAS[replica as usize];
+        let greeting = self.line(replica).ask(|_: &Replica| stream::iter([()]).boxed());
+        let judge = self.judge(replica);
+        only(greeting).map(|greeted| greeted.map(|()| judge)).boxed()
+    }
+}
+
+impl Judge for Line {
+    fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
+        self.ask(move |replica: &Replica| replica.heartbeats(pace))
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        let owner = self.owner;
+        let submissions = self.narrowed(self.ends, submissions, |it| it.batch.len());
+        until_broken(self.converse(submissions, move |replica, submissions| match owner {
+            Some(owner) => replica.as_party(owner).submit(submissions),
+            None => replica.submit(submissions),
+        }))
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let health = self.world.conditions.lock()[self.ends[1]];
+        let is_long = matches!(query, Query::Transcripts(_));
+        let delay_ms = health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
+        let delay = async move |reply| {
+            if delay_ms > 0 {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+            reply
+        };
+        let replies = self
+            .ask(move |replica: &Replica| replica.query(query).then(delay).into_stream().boxed());
+        only(replies).map(Result::flatten).boxed()
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
+        self.ask(move |replica: &Replica| replica.feed(after, topics))
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.ask(move |replica: &Replica| replica.log(request))
+    }
+}
+
+impl Sellers for Interface {
+    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+        let server = Node::all().find(|node| node.to_string() == endpoint);
+        Arc::new(self.line(server.expect("an endpoint is a node's name")))
+    }
+}
+
+impl Seller for Line {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.ask(|server: &Server| server.sell(order, prompt))
+    }
+}

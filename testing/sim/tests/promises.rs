@@ -1,0 +1,195 @@
+//! The market, held to its promises. `planted/catch.sh` shows that these checks can fail.
+
+use std::num::NonZeroUsize;
+
+use tollgate_sim::{Campaign, Kind, Summary};
+
+fn conduct(kind: Kind, runs: u64, threads: NonZeroUsize) -> Summary {
+    Campaign { seed: 0, runs, kind: Some(kind), threads, stops_early: true }
+        .conduct(|_, _| {})
+        .unwrap()
+}
+
+fn cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap()
+}
+
+/// A run in which nothing happened has shown nothing.
+fn assert_holds_through(summary: &Summary, events: &[&str]) {
+    assert_eq!(summary.violations, 0, "\n{summary}");
+    for event in events {
+        assert!(summary.tally.get(event) > Some(&0), "no {event} in\n{summary}");
+    }
+}
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault() {
+    let summary = conduct(Kind::Faults, 300, cores());
+    let events = [
+        "batches sent elsewhere",
+        "changes of leader",
+        "claims in pieces",
+        "clock faults",
+        "corrupt disks",
+        "crashes",
+        "disks rolled back",
+        "disks wiped",
+        "final answers",
+        "full disks",
+        "noisy spells",
+        "one-way partitions",
+        "overdrawn streams",
+        "overturned by a contradiction",
+        "overturned by a step",
+        "overturned by a timeout",
+        "partitions",
+        "pauses",
+        "snapshots installed",
+    ];
+    assert_holds_through(&summary, &events);
+}
+
+#[test]
+fn slow_and_poor_parties_keep_their_deadlines_and_their_bonds_against_a_schemer() {
+    let events = [
+        "hand-overs",
+        "overturned by a contradiction",
+        "overturned by a step",
+        "overturned by a timeout",
+        "waits for stake",
+    ];
+    assert_holds_through(&conduct(Kind::Deadlines, 32, cores()), &events);
+}
+
+#[test]
+fn parties_at_exactly_their_speed_outlast_a_siege_and_a_whole_allowance_of_outages() {
+    let events = ["crashes", "disks wiped", "final answers", "overturned by a step", "pauses"];
+    assert_holds_through(&conduct(Kind::Siege, 16, cores()), &events);
+}
+
+#[test]
+fn log_time_goes_on_under_floods_and_hand_overs() {
+    let events = ["batches sent elsewhere", "floods", "hand-overs", "rogue streams"];
+    assert_holds_through(&conduct(Kind::Overload, 8, cores()), &events);
+}
+
+#[test]
+fn an_honest_standby_saves_a_lost_server_and_a_lying_one_harms_none_that_is_up() {
+    let events = ["dissections lodged", "final answers", "moves after a takeover", "servers lost"];
+    assert_holds_through(&conduct(Kind::Standby, 48, cores()), &events);
+}
+
+#[test]
+fn audits_are_made_or_drawn_again_whatever_faults_and_dishonest_auditors_do() {
+    let events = [
+        "answers unaudited",
+        "audited purchases",
+        "audits drawn again",
+        "audits failed",
+        "audits passed",
+        "crashes",
+        "seats lost",
+    ];
+    assert_holds_through(&conduct(Kind::Audits, 48, cores()), &events);
+}
+
+#[test]
+fn a_replica_that_is_deaf_or_loses_large_messages_harms_nobody_and_stops_nothing() {
+    let events = ["changes of leader", "deaf replicas", "narrow links", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Links, 32, cores()), &events);
+}
+
+#[test]
+fn a_disk_or_a_line_that_hangs_harms_nobody_and_stops_nothing() {
+    let events =
+        ["deaf replicas", "hung disks", "narrow ways from parties", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Hangs, 24, cores()), &events);
+}
+
+#[test]
+fn reads_that_take_many_seconds_cost_nobody_a_verdict() {
+    let events = ["crashes", "overturned by a step", "slow reads", "slow transcripts"];
+    assert_holds_through(&conduct(Kind::Reads, 12, cores()), &events);
+}
+
+#[test]
+fn steered_orders_keep_every_promise() {
+    let events = ["overturned by a step", "steered purchases"];
+    assert_holds_through(&conduct(Kind::Steered, 24, cores()), &events);
+}
+
+#[test]
+fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
+    let events = ["overturned by a step", "restarts in a new epoch", "restores"];
+    assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
+}
+
+/// C14. Its batches waited for the quota of refused transactions.
+#[test]
+fn a_flooders_batches_are_answered_within_seconds_of_its_flood() {
+    let (kind, threads) = (Some(Kind::Faults), NonZeroUsize::MIN);
+    let campaign = Campaign { seed: 880_000_224, runs: 1, kind, threads, stops_early: true };
+    assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &["floods"]);
+}
+
+#[test]
+fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
+    for (kind, runs) in [
+        (Kind::Faults, 10),
+        (Kind::Deadlines, 4),
+        (Kind::Overload, 2),
+        (Kind::Standby, 3),
+        (Kind::Audits, 4),
+        (Kind::Restores, 2),
+    ] {
+        let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
+        assert_eq!(alone, together);
+    }
+}
+
+#[test]
+#[ignore = "takes an hour or two of processor time"]
+fn every_promise_holds_in_thousands_of_runs() {
+    for (kind, runs) in [
+        (Kind::Faults, 10_000),
+        (Kind::Deadlines, 2000),
+        (Kind::Overload, 500),
+        (Kind::Standby, 2000),
+        (Kind::Siege, 2000),
+        (Kind::Audits, 2000),
+        (Kind::Links, 2000),
+        (Kind::Hangs, 1000),
+        (Kind::Reads, 500),
+        (Kind::Steered, 1000),
+        (Kind::Restores, 1000),
+    ] {
+        assert_holds_through(&conduct(kind, runs, cores()), &[]);
+    }
+}
+
+/// X18. One of the three needed a snapshot, and each leader first waited out the two that were cut off.
+#[test]
+fn log_time_keeps_its_pace_through_two_elections_among_three_replicas() {
+    let threads = NonZeroUsize::MIN;
+    let campaign = Campaign { seed: 640_100_428, runs: 1, kind: None, threads, stops_early: true };
+    let summary = campaign.conduct(|_, _| {}).unwrap();
+    assert_holds_through(&summary, &[]);
+}
+
+fn assert_seed_holds(seed: u64) {
+    let threads = NonZeroUsize::MIN;
+    let campaign = Campaign { seed, runs: 1, kind: None, threads, stops_early: true };
+    assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[]);
+}
+
+/// X34. Neither could reach the witness that their leader saw.
+#[test]
+fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
+    assert_seed_holds(880_000_153);
+}
+
+/// X34. A pause fell within the flush of each vote, and was taken for a slow disk.
+#[test]
+fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {
+    assert_seed_holds(880_000_664);
+}
