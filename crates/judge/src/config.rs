@@ -18,6 +18,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// Enough for ten seconds of a storm, or nearly three minutes of a busy market.
-    pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
+    /// The default.
+    pub const LOG_RETENTION_BYTES: u64 = crate::state::LOG_RETENTION_BYTES;
 }

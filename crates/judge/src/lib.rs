@@ -1,39 +1,19 @@
 //! A replica of the judge: the [rules](tollgate_rules), made durable and served.
 //!
-//! | Module | Its part |
-//! |---|---|
-//! | `admission` | a batch's way to the log: credit, screening, forwarding, fair queues, entries |
-//! | `ticker` | when log time may move |
-//! | `raft` | agreeing on the log |
-//! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
-//! | `pings`, `fast_election` | who can be reached, how far away they are, and replacing a leader that is gone |
-//! | `append_validation` | what a follower checks before it takes a leader's entries |
-//! | `ceiling` | how high a term or an index may be in a peer's message |
-//! | `backlog` | when log time waits for batches that are still at a follower |
-//! | `path_probe`, `step_down` | whether batches can reach the leader, and giving way if they cannot |
-//! | `presence`, `sightings` | whether parties can get in, and who was at a replica that is lost |
-//! | `roster` | which process counts as each replica |
-//! | `rejoin` | what a replica may do after it boots |
-//! | `stall_guard` | what it may do after it has been frozen |
-//! | `contradiction` | stopping a replica whose entries have been undone |
-//! | `handover`, `backup` | what an operator can ask for |
-//! | `state` | applying the log; its hash chain; checkpoints and snapshots |
-//! | `comparison` | holding this replica's hashes, and a snapshot's, against its peers' |
-//! | `witness` | whether other replicas have the rows of a snapshot |
-//! | `reads`, `feed` | telling parties of the state |
-//! | `publisher` | the signed log, for anyone who wants to check it |
-//! | `heartbeat` | telling them who leads, and what time it is |
-//! | `halt`, `meters` | how a replica stops, and what it counts |
-//! | `timing` | what each check costs and takes |
-//! | [`host`] | all that the above need from a machine |
-//! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who gets in first |
+//! | Folder | What it decides | What it must not know |
+//! |---|---|---|
+//! | `consensus` | Which entries are committed, and which reads are linearizable | Parties' connections |
+//! | `leadership` | Whether the leader is fit, and who leads next | Log time |
+//! | `clock` | Whether log time may advance, and by how much | Tokio, sockets, Raft |
+//! | `admission` | Whose transactions reach the log, and in which order | How the clock decides |
+//! | `recovery` | What a replica may do after it boots, and which process counts as it | Parties |
+//! | `state_sync` | Whether this state, or a snapshot, is the quorum's | Parties |
+//! | `api` | Nothing: it serves parties, peers and operators | |
+//! | [`host`] | Nothing: it is the disks, network and threads, as traits and for real | |
 //!
-//! A [`Replica`] is everything above the last row, and runs on any [`Host`]. A [`Daemon`] is one on
-//! this machine, and a [`LocalJudge`] is five of those. A [`Solo`] is one replica's log and state alone.
-//! A [`LogReplayer`] is the state alone, for a mirror.
-//!
-//! No two modules depend on each other, however indirectly. Each part holds handles on the parts
-//! below it, and only `serve` and the last row know of the whole [`Replica`].
+//! The state machine itself is in [`tollgate_judge_state`]. A [`Replica`] puts the folders together,
+//! and runs on any [`Host`]. A [`Daemon`] is one on this machine, and a [`LocalJudge`] is five of
+//! those. A [`Solo`] is one replica's log and state alone.
 
 mod admission;
 mod api;
@@ -41,32 +21,23 @@ mod clock;
 mod config;
 mod consensus;
 mod daemon;
-mod halt;
 pub mod host;
 mod leadership;
 mod local;
-mod log_replayer;
-mod metrics;
-mod position;
 #[doc(hidden)]
 pub mod proto;
 mod recovery;
 mod replica;
 mod solo;
-mod state;
 mod state_sync;
-mod timing;
 
 pub use config::Config;
 pub use consensus::peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
 pub use host::Host;
-pub use host::os::{OUR_FORMAT, describe_footprint};
+pub use host::os::OUR_FORMAT;
 pub use local::LocalJudge;
-pub use log_replayer::{
-    AppliedEntry, CheckedEntry, Durable, LiveRules, LocalHost, LogReplayer, Transactions, Witness,
-};
 pub use metrics::Reading;
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
@@ -74,5 +45,6 @@ pub use recovery::backup::{begin_restore, keep_backup, restore, restore_onto};
 pub use recovery::{epoch_from, needs_salvage, refusal_to_salvage};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
-pub use state::{STRETCH_BYTES, TABLES};
+pub use state::TABLES;
+use tollgate_judge_state::{halt, metrics, position, state};
 use tollgate_wire::ReplicaId;

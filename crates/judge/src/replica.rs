@@ -350,7 +350,7 @@ fn refuse_empty_source(machine: &Machine, host: &Host, roster: &Roster) -> Resul
 }
 
 async fn open_machine(config: Config, host: Host, halt: Halt) -> Result<Machine, Stopped> {
-    let opening = host.cpu.clone().run(Pool::Rules, move || Machine::open(&config, host, halt));
+    let opening = host.cpu.clone().run(Pool::Rules, move || host.open_machine(&config, halt));
     opening.await.map_err(|error| Stopped::Broken(error.to_string()))?
 }
 

@@ -57,7 +57,7 @@ impl Solo {
             identity: secrets.identity(),
             log_retention_bytes: Config::LOG_RETENTION_BYTES,
         };
-        let machine = Machine::open(&config, host.clone(), Halt::default());
+        let machine = host.open_machine(&config, Halt::default());
         let machine = Arc::new(machine.map_err(io::Error::other)?);
         let mut solo = Self { machine, host, writing: None, _threads: threads };
         while solo.machine.applied().index < solo.host.log.state().last.index {

@@ -8,8 +8,8 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_judge::Stopped;
-use tollgate_judge::host::{Staged, StateDisk};
+use tollgate_judge_state::Stopped;
+use tollgate_judge_state::host::{Staged, StateDisk};
 use tollgate_protocol::{Genesis, Head, Root, RowHasher, Signed, Snapshot, encode};
 use tollgate_rules::FORMAT;
 

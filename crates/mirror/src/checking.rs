@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
 use tokio::time::sleep;
-use tollgate_judge::CheckedEntry;
-use tollgate_judge::host::Pool;
+use tollgate_judge_state::CheckedEntry;
+use tollgate_judge_state::host::Pool;
 use tollgate_protocol::{Genesis, Refusal};
 
 use crate::QUORUM;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep};
-use tollgate_judge::STRETCH_BYTES;
+use tollgate_judge_state::STRETCH_BYTES;
 use tollgate_protocol::Head;
 use tollgate_rules::FORMAT;
 use tollgate_wire::{LogPart, LogRequest, Record};

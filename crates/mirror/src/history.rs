@@ -5,7 +5,7 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 use tollgate_archive::{Deviation, Recorder};
-use tollgate_judge::{AppliedEntry, Durable, LiveRules, Witness};
+use tollgate_judge_state::{AppliedEntry, Durable, LiveRules, Witness};
 use tollgate_protocol::Genesis;
 
 /// The [archive](tollgate_archive) that a mirror keeps.

@@ -40,7 +40,7 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_protocol::{Genesis, REPLICAS};
 use tollgate_wire::{Dial, Judge};
 

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tollgate_judge::Position;
-use tollgate_judge::host::{LogDisk, LogEntry};
+use tollgate_judge_state::Position;
+use tollgate_judge_state::host::{LogDisk, LogEntry};
 use tollgate_protocol::{Head, Signed, encode};
 use tollgate_wire::Record;
 

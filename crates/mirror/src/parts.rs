@@ -7,8 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
-use tollgate_judge::host::Pool;
-use tollgate_judge::{LocalHost, LogReplayer};
+use tollgate_judge_state::host::Pool;
+use tollgate_judge_state::{LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 
 use crate::base::{self, Base};

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::Semaphore;
-use tollgate_judge::host::Pool;
+use tollgate_judge_state::host::Pool;
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Submission, Unavailable,

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::select_all;
 use tokio::time::{Instant, sleep};
-use tollgate_judge::host::Export;
+use tollgate_judge_state::host::Export;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
 use tollgate_wire::{LogPart, LogRequest};
 

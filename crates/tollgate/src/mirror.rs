@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tollgate_judge::{LocalHost, describe_footprint};
+use tollgate_judge_state::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
 use tollgate_service::{Probes, in_bulkhead};
 use tollgate_wire::{Directory, Encodings, Judge, MirrorUrl, REQUESTS};

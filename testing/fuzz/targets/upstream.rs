@@ -20,7 +20,7 @@ use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use tokio::time::{sleep, timeout};
 use tollgate_fuzz::memory::{Log, Processor, State};
 use tollgate_fuzz::{join, paused, split};
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_mirror::{Config, Directory, Mirror};
 use tollgate_protocol::{Query, REPLICAS, Reply, Topics};
 use tollgate_wire::fuzzing::Message;

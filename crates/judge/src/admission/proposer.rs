@@ -52,6 +52,7 @@ struct Shared {
     admitted: Notify,
     alarm: Mutex<Alarm>,
     machine: Arc<Machine>,
+    draw_secret: [u8; 32],
 }
 
 /// When the proposer wants to be woken by a batch that is not the first to wait.
@@ -71,7 +72,11 @@ pub struct Waiting {
 }
 
 impl Proposer {
-    pub(super) fn new(machine: Arc<Machine>, signatures: FairQueue<Job>) -> Self {
+    pub(super) fn new(
+        machine: Arc<Machine>,
+        signatures: FairQueue<Job>,
+        draw_secret: [u8; 32],
+    ) -> Self {
         Self(Arc::new(Shared {
             queue: FairQueue::default(),
             signatures,
@@ -79,6 +84,7 @@ impl Proposer {
             admitted: Notify::new(),
             alarm: Alarm { at: Instant::now(), weight: 0 }.into(),
             machine,
+            draw_secret,
         }))
     }
 
@@ -132,7 +138,7 @@ impl Proposer {
     ) {
         let ticker = Ticker::new(self.0.machine.genesis.settings.max_tick_ms);
         let mut proposer = ProposerTask {
-            draws: Draws::new(self.0.machine.draw_secret()),
+            draws: Draws::new(self.0.draw_secret),
             shared: self.0,
             raft,
             pings,

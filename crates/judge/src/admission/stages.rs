@@ -62,7 +62,7 @@ impl Admission {
     ) -> Self {
         let forwarder = Forwarder::default();
         let signatures = FairQueue::default();
-        let proposer = Proposer::new(machine.clone(), signatures.clone());
+        let proposer = Proposer::new(machine.clone(), signatures.clone(), host.draw_secret);
         Self {
             proposer,
             latencies: Latencies::default(),

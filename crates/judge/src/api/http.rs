@@ -67,7 +67,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         body[name] = value.into();
     }
     body["slow_checks"] = json!(*replica.machine.meters.slow_checks.lock());
-    crate::host::os::describe_footprint(&mut body);
+    tollgate_judge_state::describe_footprint(&mut body);
     Json(body)
 }
 

@@ -1,7 +1,6 @@
-//! What a replica serves: the feed, the signed log, heartbeats, HTTP and its peers' calls.
+//! What a replica serves: the signed log, heartbeats, HTTP and its peers' calls.
 
 pub(crate) mod admin_rate_limit;
-pub(crate) mod feed;
 pub(crate) mod heartbeat;
 pub(crate) mod http;
 pub(crate) mod peer_service;

@@ -3,8 +3,6 @@
 //! Above these traits nothing opens a file or a socket, starts a thread, draws a random number or
 //! reads any clock but tokio's. A simulator can therefore run the real replica on one paused thread.
 
-mod cpu;
-mod disk;
 pub(crate) mod os;
 
 use std::io;
@@ -14,13 +12,12 @@ use futures::stream::BoxStream;
 use tokio::runtime::Handle;
 use tollgate_wire::Relocation;
 
-pub use self::cpu::{Cpu, Job, Pool};
-pub use self::disk::{
-    Anchor, Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Rows, Staged,
-    StateDisk, TableNo, Vote,
-};
+pub use tollgate_judge_state::host::*;
+
+use crate::halt::{Halt, Stopped};
 use crate::proto::{Request, Response};
-use crate::{Boot, ReplicaId};
+use crate::state::Machine;
+use crate::{Boot, Config, ReplicaId};
 
 /// One replica's machine.
 #[derive(Clone)]
@@ -46,6 +43,15 @@ pub struct Host {
     pub wall_clock_s: Option<fn() -> u64>,
     /// This replica's latest relocation as this run began, if it has ever been replaced.
     pub relocation: Option<Relocation>,
+}
+
+impl Host {
+    /// The state as of the last checkpoint. Blocks.
+    pub(crate) fn open_machine(&self, config: &Config, halt: Halt) -> Result<Machine, Stopped> {
+        let Self { log, state, cpu, .. } = self.clone();
+        let local = LocalHost { log, state, cpu };
+        Machine::open(&config.genesis, config.id, config.log_retention_bytes, local, halt)
+    }
 }
 
 /// Whom the transport knows to be at the other end of a call.

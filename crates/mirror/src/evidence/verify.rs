@@ -5,7 +5,7 @@
 
 use std::io::{self, Read};
 
-use tollgate_judge::{CheckedEntry, LocalHost, LogReplayer};
+use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head};
 use tollgate_rules::FORMAT;
 

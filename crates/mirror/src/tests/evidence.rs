@@ -3,7 +3,7 @@
 use std::io::Cursor;
 use std::ops::Range;
 
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_protocol::{ClusterId, Genesis, Head, Signable, Signed, Snapshot};
 use tollgate_rules::FORMAT;
 use tollgate_wire::{Record, Row};

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tempfile::TempDir;
 use tokio::sync::watch;
-use tollgate_judge::{CheckedEntry, LocalHost, LogReplayer};
+use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::*;
 use tollgate_rules::{Entry, FORMAT};
 use tollgate_wire::{Record, *};

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_protocol::Genesis;
 use tollgate_wire::{Dial, Judge, ReplicaId, Unavailable};
 

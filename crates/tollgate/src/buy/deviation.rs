@@ -5,7 +5,7 @@ use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::Context;
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_mirror::{Finding, MAGIC};
 use tollgate_wire::{Cluster, Founding};
 

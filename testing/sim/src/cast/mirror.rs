@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_judge::LocalHost;
+use tollgate_judge_state::LocalHost;
 use tollgate_mirror::{Config, Mirror, Status};
 
 use super::Actor;

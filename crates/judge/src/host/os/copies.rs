@@ -11,7 +11,8 @@ use std::io;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use super::watermark;
+use tollgate_judge_state::store::watermark;
+
 use crate::host::LogDisk;
 use crate::recovery::fencing::Record;
 

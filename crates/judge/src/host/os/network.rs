@@ -43,7 +43,8 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// start on an empty disk, apply the same entries by other rules, and differ without knowing it.
 const FORMAT: &str = "tollgate-format";
 /// The formats of the data directory and of the rules. Replicas deal only with peers that share it.
-pub const OUR_FORMAT: u64 = (super::directory::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
+pub const OUR_FORMAT: u64 =
+    (tollgate_judge_state::store::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
 /// What a caller with another is told. Releases know each other by these very words.
 const OTHER_FORMAT: &str = "I run a release with another format; run the same one";
 /// The header in which a caller gives the digest of its genesis, for the same reason. A cluster file

@@ -12,6 +12,7 @@ const PER_DECADE: usize = 90;
 /// The last holds all that is over 99 s.
 const BUCKETS: usize = 101 + 6 * PER_DECADE;
 
+/// Counts readings in buckets, without a lock.
 pub struct Histogram {
     buckets: [AtomicU64; BUCKETS],
     max_us: AtomicU64,
@@ -37,6 +38,7 @@ impl Default for Histogram {
 }
 
 impl Histogram {
+    /// Counts one reading.
     pub fn record(&self, reading: Duration) {
         let us = (reading.as_nanos() as u64).div_ceil(1000);
         if us > self.max_us.load(Relaxed) {
@@ -50,6 +52,7 @@ impl Histogram {
         self.total_ns.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
+    /// The count, total and quantiles so far.
     pub fn summary(&self) -> Summary {
         let counts = self.buckets.each_ref().map(|count| count.load(Relaxed));
         let (count, max_us): (u64, _) = (counts.iter().sum(), self.max_us.load(Relaxed));

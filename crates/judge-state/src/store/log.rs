@@ -32,6 +32,7 @@ const SECTOR_BYTES: usize = 512;
 /// The file that has what was last cut off at a hole. Nothing reads it.
 const TORN: &str = "torn";
 
+/// A [`LogDisk`] in one directory.
 pub struct FileLog {
     log: RwLock<RaftLog<Types>>,
     watermark: Watermark,
@@ -40,6 +41,7 @@ pub struct FileLog {
 }
 
 impl FileLog {
+    /// Opens the log in `directory`, or creates an empty one.
     pub fn open(directory: &Path) -> io::Result<Self> {
         create_directory(directory)?;
         let mut config = Config::new(directory.display());

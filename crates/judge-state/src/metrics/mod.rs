@@ -7,28 +7,33 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-pub(crate) use self::histogram::Histogram;
+pub use self::histogram::Histogram;
 
 /// The index of an entry, and the place of a check among that entry's. It is the same on every
 /// replica, so it tells a check that is slow wherever it runs from a stop of one machine.
-pub(crate) type CheckId = (u64, u64);
+pub type CheckId = (u64, u64);
 
+/// One counter or level.
 #[derive(Default)]
-pub(crate) struct Meter(AtomicU64);
+pub struct Meter(AtomicU64);
 
 impl Meter {
+    /// Adds to a counter.
     pub fn add(&self, amount: u64) {
         self.0.fetch_add(amount, Ordering::Relaxed);
     }
 
+    /// The present value.
     pub fn get(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
 
+    /// Sets a level.
     pub fn set(&self, level: u64) {
         self.0.store(level, Ordering::Relaxed);
     }
 
+    /// Sets a level, unless it is higher already.
     pub fn raise(&self, to: u64) {
         self.0.fetch_max(to, Ordering::Relaxed);
     }
@@ -49,11 +54,13 @@ pub struct Reading {
 
 macro_rules! meters {
     ($($name:ident, $is_total:literal, $help:literal;)*) => {
+        /// Every counter and level of one replica. A field's name is its metric's name.
         #[derive(Default)]
-        pub(crate) struct Metrics {
-            $(pub $name: Meter,)*
-            /// The clock's readings of checks, and of the control loop.
+        pub struct Metrics {
+            $(#[doc = $help] pub $name: Meter,)*
+            /// The clock's readings of checks.
             pub checks: Histogram,
+            /// The clock's readings of the control loop.
             pub control: Histogram,
             /// The latest checks in the log that read over 1 ms.
             pub slow_checks: Mutex<VecDeque<CheckId>>,
@@ -127,6 +134,7 @@ macro_rules! clock_readings {
 }
 
 impl Metrics {
+    /// The present value of each.
     pub fn read(&self) -> Vec<Reading> {
         let mut readings = self.read_plain();
         readings.extend(clock_readings!(self.checks, "check", "checks", "checks"));

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tollgate_protocol::{Audiences, AuditStatus, Event, GameParams, Insider, LogTime, Topics};
 use tollgate_wire::{Cursor, EventBatch};
 
-pub(crate) use self::ring::KEPT_MILESTONES;
+pub use self::ring::KEPT_MILESTONES;
 use self::ring::{Ring, size};
 
 /// An event batch ends with the entry that takes it past this.
@@ -38,8 +38,9 @@ const LONGEST_SPACING: Duration = Duration::from_millis(25);
 /// Those who follow no games have no deadline that hangs on the feed, and wait so many times as long.
 const UNTIMED_SPACINGS: u32 = 4;
 
+/// The events of recent entries, and those who follow them.
 #[derive(Clone)]
-pub(crate) struct Feed {
+pub struct Feed {
     ring: Arc<RwLock<Ring>>,
     /// Only the thread that applies entries uses it.
     audiences: Arc<Mutex<Audiences>>,

@@ -433,9 +433,9 @@ mod tests {
     fn an_answer_is_not_read_from_the_disk_by_the_first_check_after_a_power_cut() {
         use rustix::fs::{Advice, fadvise};
 
-        use crate::host::os::FileState;
-        use crate::host::os::footprint::files_under;
         use crate::host::{Key, StateDisk};
+        use crate::store::FileState;
+        use crate::store::footprint::files_under;
 
         let directory = tempfile::tempdir().unwrap();
         let generation = Generation::open(directory.path().join("0"), false).unwrap();

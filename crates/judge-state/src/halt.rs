@@ -46,7 +46,8 @@ pub enum Stopped {
 }
 
 impl Stopped {
-    pub(crate) fn disk(error: &io::Error) -> Self {
+    /// The reason to give for an error of a disk.
+    pub fn disk(error: &io::Error) -> Self {
         // A replica that has stopped fails every later use of its disk, for the first reason.
         if let Some(why) = error.get_ref().and_then(|cause| cause.downcast_ref::<Self>()) {
             return why.clone();
@@ -63,9 +64,10 @@ impl Stopped {
 
 /// The switch that every part of a replica can throw. The first reason given is the one kept.
 #[derive(Clone, Default)]
-pub(crate) struct Halt(watch::Sender<Option<Stopped>>);
+pub struct Halt(watch::Sender<Option<Stopped>>);
 
 impl Halt {
+    /// Stops the replica. The first reason given is the one that is kept.
     pub fn stop(&self, why: Stopped) {
         self.0.send_if_modified(|reason| {
             let first = reason.is_none();
@@ -89,6 +91,7 @@ impl Halt {
         self.0.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
+    /// Waits until the replica has stopped, and returns why.
     pub async fn stopped(&self) -> Stopped {
         let mut reason = self.0.subscribe();
         let reason = reason.wait_for(Option::is_some).await;

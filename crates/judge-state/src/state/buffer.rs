@@ -22,7 +22,8 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    pub(crate) fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
+    /// An empty buffer over `disk`. A failed read stops the replica through `halt`.
+    pub fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
         Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt }
     }
 

@@ -7,8 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
-use tokio::runtime::Handle;
+use futures::stream::BoxStream;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tollgate_protocol::{
@@ -18,22 +17,10 @@ use tollgate_rules::{Entry, Rules};
 use tollgate_wire::{Cursor, EventBatch, Record};
 
 use crate::halt::{Halt, Stopped};
-use crate::host::os::{FileLog, FileState, Threads, claim_directory};
-use crate::host::{Cpu, Export, Link, LogDisk, LogEntry, Network, Pool, Staged, StateDisk};
-use crate::proto::{Request, Response};
+use crate::host::{Cpu, Export, LocalHost, LogEntry, Pool, Staged};
 use crate::state::{Buffer, Checkpoint, Command, Effects, Machine};
-use crate::{Boot, Host, Position, ReplicaId};
-
-/// The part of a [`Host`] that needs no peers.
-#[derive(Clone)]
-pub struct LocalHost {
-    /// A checkpoint is made only once this has been flushed. What it holds is the caller's affair.
-    pub log: Arc<dyn LogDisk>,
-    /// The rules' rows as of the last checkpoint.
-    pub state: Arc<dyn StateDisk>,
-    /// Where work that would block a runtime is done.
-    pub cpu: Arc<dyn Cpu>,
-}
+use crate::store::{FileLog, FileState, claim_directory};
+use crate::{Position, Threads};
 
 impl LocalHost {
     /// Real files in `data`, and real threads. Those stop when the second value is dropped.
@@ -116,24 +103,11 @@ impl LogReplayer {
     /// The state as of the last checkpoint.
     pub async fn open(
         genesis: Genesis,
-        LocalHost { log, state, cpu }: LocalHost,
+        host: LocalHost,
         witness: Option<Arc<dyn Witness>>,
     ) -> io::Result<Self> {
-        let (halt, network, consensus) = (Halt::default(), Arc::new(NoPeers), Handle::current());
-        // It proposes nothing, and so draws nothing.
-        let (boot, draw_secret) = (Boot(0), [0; 32]);
-        let host = Host {
-            log,
-            state,
-            network,
-            cpu: cpu.clone(),
-            consensus,
-            boot,
-            draw_secret,
-            started_us: 0,
-            wall_clock_s: None,
-            relocation: None,
-        };
+        let halt = Halt::default();
+        let cpu = host.cpu.clone();
         let opening = cpu.run(Pool::Rules, {
             let halt = halt.clone();
             move || Machine::open_apart(&genesis, host, halt)
@@ -290,17 +264,4 @@ fn describe<'a>(
         }
     }
     applied
-}
-
-struct NoPeers;
-
-impl Network for NoPeers {
-    fn exchange(
-        &self,
-        _: ReplicaId,
-        _: Link,
-        _: BoxStream<'static, Request>,
-    ) -> BoxStream<'static, io::Result<Response>> {
-        stream::empty().boxed()
-    }
 }

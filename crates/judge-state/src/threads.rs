@@ -7,8 +7,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::reserve::Reserve;
 use crate::host::{Cpu, Job, Pool};
+use crate::reserve::Reserve;
 use crate::timing::control;
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
@@ -36,6 +36,7 @@ pub struct Queues {
 }
 
 impl Threads {
+    /// Starts the threads of every pool.
     pub fn start() -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let (senders, waiting): (Vec<_>, Vec<_>) = (0..5).map(|_| unbounded()).unzip();
@@ -60,6 +61,7 @@ impl Threads {
         Ok(Self { queues, running: Some(running), threads, waiting })
     }
 
+    /// The queues through which work reaches them.
     pub fn cpu(&self) -> Queues {
         self.queues.clone()
     }

@@ -32,6 +32,7 @@ const DEVIANT: &str = "deviant";
 /// A process that has been killed may take a moment to let go of its lock.
 const LOCK_PATIENCE: Duration = Duration::from_millis(200);
 
+/// A [`StateDisk`] in one directory.
 pub struct FileState {
     directory: PathBuf,
     current: Arc<RwLock<Arc<Generation>>>,

@@ -34,38 +34,46 @@ pub use self::chain::STRETCH_BYTES;
 use tollgate_wire::History;
 
 use self::chain::{Chain, Heads};
-pub(crate) use self::chain::{HEAD_PERIOD_MS, Milestones, head_in};
-pub(crate) use self::checkpoint::Checkpoint;
-pub(crate) use self::command::Command;
+pub use self::chain::{HEAD_PERIOD_MS, Milestones, head_in};
+pub use self::checkpoint::Checkpoint;
+pub use self::command::Command;
 use self::hashing::Hashes;
 use self::hints::Hints;
-pub(crate) use self::replay::{Change, with_changes};
-pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
+pub use self::replay::{Change, with_changes};
+pub use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
-use crate::api::feed::Feed;
+use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
-use crate::host::{Export, LogEntry, Pool};
+use crate::host::{Export, LocalHost, LogEntry, Pool};
 use crate::metrics::Metrics;
 use crate::timing::{self, Stopwatch};
-use crate::{Config, Host, Position};
+use crate::{Position, ReplicaId};
+
+/// How much log a replica keeps by default: ten seconds of a storm, or nearly three minutes of a
+/// busy market.
+pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
 
 /// How many tables the rules have.
 pub const TABLES: usize = Table::ALL.len();
 
 /// What became of each transaction in a command.
-pub(crate) type Effects = Vec<Result<Effect, Refusal>>;
+pub type Effects = Vec<Result<Effect, Refusal>>;
 
 /// How far the state has come.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Progress {
+pub struct Progress {
+    /// The last entry that has been applied.
     pub applied: Position,
+    /// Log time after that entry.
     pub now: LogTime,
+    /// See [`Rules::has_deferred`].
     pub has_deferred: bool,
     /// See [`Rules::awaits_draw`].
     pub awaits_draw: Option<AnswerNo>,
 }
 
-pub(crate) struct Machine {
+/// The state machine: the rules, their hash chain and their checkpoints.
+pub struct Machine {
     /// Used on the rules' thread, and for a moment when a checkpoint has been written.
     rules: Mutex<Rules<Buffer>>,
     progress: watch::Sender<Progress>,
@@ -85,30 +93,40 @@ pub(crate) struct Machine {
     hashed_at: Mutex<Instant>,
     /// Those who wait for the rows that are hashed next.
     readers: Mutex<Vec<oneshot::Sender<(Head, Export)>>>,
+    /// What admission may read of the state without locking the rules.
     pub hints: Hints,
+    /// The events of recent entries.
     pub feed: Feed,
+    /// What the judge was founded with.
     pub genesis: Genesis,
+    /// The replica's metrics.
     pub meters: Arc<Metrics>,
-    host: Host,
+    host: LocalHost,
     halt: Halt,
 }
 
 impl Machine {
     /// The state as of the last checkpoint. Blocks.
-    pub fn open(config: &Config, host: Host, halt: Halt) -> Result<Self, Stopped> {
-        let schedule = Schedule::new(config.id, config.log_retention_bytes);
-        Self::open_with(&config.genesis, schedule, host, halt)
+    pub fn open(
+        genesis: &Genesis,
+        id: ReplicaId,
+        log_retention_bytes: u64,
+        host: LocalHost,
+        halt: Halt,
+    ) -> Result<Self, Stopped> {
+        let schedule = Schedule::new(id, log_retention_bytes);
+        Self::open_with(genesis, schedule, host, halt)
     }
 
     /// The same, for a process that is no replica.
-    pub fn open_apart(genesis: &Genesis, host: Host, halt: Halt) -> Result<Self, Stopped> {
-        Self::open_with(genesis, Schedule::new(0, Config::LOG_RETENTION_BYTES), host, halt)
+    pub fn open_apart(genesis: &Genesis, host: LocalHost, halt: Halt) -> Result<Self, Stopped> {
+        Self::open_with(genesis, Schedule::new(0, LOG_RETENTION_BYTES), host, halt)
     }
 
     fn open_with(
         genesis: &Genesis,
         schedule: Schedule,
-        host: Host,
+        host: LocalHost,
         halt: Halt,
     ) -> Result<Self, Stopped> {
         let position = host.state.position().map_err(|error| Stopped::disk(&error))?;
@@ -151,26 +169,32 @@ impl Machine {
         })
     }
 
+    /// What a heartbeat tells parties of the log so far.
     pub fn history(&self) -> History {
         *self.history.lock()
     }
 
+    /// Follows how far the state has come.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
     }
 
+    /// The last entry that has been applied.
     pub fn applied(&self) -> Position {
         self.progress.borrow().applied
     }
 
+    /// Log time after the last applied entry.
     pub fn now(&self) -> LogTime {
         self.progress.borrow().now
     }
 
+    /// Follows the last checkpoint that is durable.
     pub fn checkpoints(&self) -> watch::Receiver<Position> {
         self.durable.subscribe()
     }
 
+    /// Follows the recent heads of the hash chain.
     pub fn heads(&self) -> watch::Receiver<Heads> {
         self.heads.subscribe()
     }
@@ -192,10 +216,12 @@ impl Machine {
         self.schedule.lock().is_calm()
     }
 
+    /// The host's wall clock, if it has one.
     pub fn unix_ms(&self) -> Option<u64> {
         self.host.cpu.unix_ms()
     }
 
+    /// Times checks that are made outside the log, under the name `subject`.
     pub fn stopwatch(&self, subject: &'static str) -> Stopwatch<'_> {
         Stopwatch::start(&*self.host.cpu, &self.meters, subject)
     }
@@ -206,6 +232,7 @@ impl Machine {
         command.check_observed(self.genesis.cluster, &mut stopwatch)
     }
 
+    /// Locks the rules. Only the rules' thread may hold them for long.
     pub fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
         self.rules.lock()
     }
@@ -229,11 +256,6 @@ impl Machine {
         };
         let reply = self.host.cpu.run(Pool::Rules, answer).await?;
         self.halt.check().map(|()| reply)
-    }
-
-    /// See [`Host::draw_secret`].
-    pub fn draw_secret(&self) -> [u8; 32] {
-        self.host.draw_secret
     }
 
     /// Applies entries. Returns the effects of each one's commands, and the checkpoints now due.
@@ -384,7 +406,7 @@ impl Machine {
     }
 }
 
-fn open_rules(genesis: &Genesis, host: &Host, halt: &Halt) -> Result<Rules<Buffer>, Stopped> {
+fn open_rules(genesis: &Genesis, host: &LocalHost, halt: &Halt) -> Result<Rules<Buffer>, Stopped> {
     let rules = Rules::open(Buffer::new(host.state.clone(), halt.clone()), genesis);
     halt.check().map_err(|error| Stopped::disk(&error))?;
     rules.map_err(|foreign| {

@@ -15,7 +15,7 @@ use tollgate_wire::Cursor;
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
 use crate::Position;
-use crate::api::feed::KEPT_MILESTONES;
+use crate::feed::KEPT_MILESTONES;
 use crate::host::{LogDisk, LogEntry, Row, TableNo};
 
 /// A head closes each such period of log time.
@@ -177,7 +177,7 @@ fn read<T: BorshDeserialize>(store: &impl Store, key: &[u8]) -> Option<T> {
 
 /// The latest heads, oldest first.
 #[derive(Default)]
-pub(crate) struct Heads(VecDeque<Arc<KeptHead>>);
+pub struct Heads(VecDeque<Arc<KeptHead>>);
 
 impl Heads {
     pub(super) fn push(&mut self, head: Head) {
@@ -199,7 +199,7 @@ impl Heads {
 }
 
 /// A head, which is signed when it is first asked for.
-pub(crate) struct KeptHead {
+pub struct KeptHead {
     pub head: Head,
     signed: OnceLock<Signed<Head>>,
 }

@@ -19,9 +19,11 @@ use std::time::Duration;
 
 use super::directory::flush_directory;
 
+/// The watermark's file, in the log's directory.
 pub const FILE: &str = "flushed";
 const PERIOD: Duration = Duration::from_secs(1);
 
+/// The open file that holds the watermark.
 #[derive(Clone)]
 pub struct Watermark {
     file: Arc<File>,

@@ -20,7 +20,7 @@ const HASHED_AT_ONCE_BYTES: u64 = 1 << 20;
 const HUNG: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
-pub(crate) struct Hashes {
+pub struct Hashes {
     /// The latest by index, with no value while one is being made.
     pub snapshots: BTreeMap<u64, Option<Snapshot>>,
     /// The last one that this run has finished.
@@ -29,7 +29,7 @@ pub(crate) struct Hashes {
 
 /// What it took to make a snapshot.
 #[derive(Clone, Copy)]
-pub(crate) struct Hashing {
+pub struct Hashing {
     pub began_at: Instant,
     pub took: Duration,
     pub state_bytes: u64,
@@ -38,6 +38,7 @@ pub(crate) struct Hashing {
 }
 
 impl Machine {
+    /// Follows the hashes of recent snapshots.
     pub fn hashes(&self) -> watch::Receiver<Hashes> {
         self.hashes.subscribe()
     }

@@ -39,6 +39,7 @@ const SLOW_CHECKS: usize = 64;
 pub struct Applying(());
 
 impl Applying {
+    /// Marks this thread as applying entry `index`, until the result is dropped.
     pub fn entry(index: u64) -> Self {
         CHECK.set(Some((index, 0)));
         Self(())
@@ -110,6 +111,7 @@ pub struct Stopwatch<'a> {
 }
 
 impl<'a> Stopwatch<'a> {
+    /// Starts to time checks on this thread, under the name `subject`.
     pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Metrics>, subject: &'static str) -> Self {
         Self {
             subject,

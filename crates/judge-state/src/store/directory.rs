@@ -67,7 +67,7 @@ mod tests {
 
     use super::*;
     use crate::host::StateDisk;
-    use crate::host::os::{FileLog, FileState};
+    use crate::store::{FileLog, FileState};
 
     thread_local! {
         /// The names that a power cut would leave, of those that this thread has made.

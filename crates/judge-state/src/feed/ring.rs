@@ -13,7 +13,7 @@ const MARKS: usize = 32;
 /// The cursors of so many entries are kept, in 3 MiB. That is hours of a quiet log, and minutes of a storm.
 const CURSORS: usize = 1 << 17;
 /// Those of at least thirty terms.
-pub(crate) const KEPT_MILESTONES: usize = 1024;
+pub const KEPT_MILESTONES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Ring {

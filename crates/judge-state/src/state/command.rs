@@ -6,13 +6,15 @@ use tollgate_rules::Entry;
 
 /// One of the things that an entry says.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Command {
+pub enum Command {
+    /// Input for the rules: transactions, a tick or entropy.
     Rules(Entry),
     /// Every replica hashes its rows as they are after this entry.
     HashState,
     /// The leader's wall clock, once for each second of log time. It decides nothing, and lets a
     /// reader of old entries say when they were made.
     WallClock {
+        /// Milliseconds since 1970.
         unix_ms: u64,
     },
     /// Every replica makes a checkpoint after this entry, which may become its anchor.

@@ -18,7 +18,7 @@ use crate::host::{Anchor, Export, Pool};
 const KEPT_CANDIDATES: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct Anchoring {
+pub struct Anchoring {
     /// A process that is no replica has none.
     pub anchor: Option<Anchor>,
     /// The checkpoints that every replica makes, with their digests here. Oldest first.
@@ -40,6 +40,7 @@ impl Anchoring {
 }
 
 impl Machine {
+    /// Follows the anchor, and the checkpoints that may become the next.
     pub fn anchoring(&self) -> watch::Receiver<Anchoring> {
         self.anchoring.subscribe()
     }

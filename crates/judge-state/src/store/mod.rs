@@ -1,0 +1,24 @@
+//! A data directory: the log and the rules' rows, in real files.
+
+#[cfg(test)]
+mod damage;
+mod digest;
+mod directory;
+mod footprint;
+mod generation;
+mod inspection;
+mod log;
+mod state;
+#[cfg(test)]
+mod tests;
+mod tuning;
+mod undo;
+mod warming;
+pub mod watermark;
+
+pub use self::directory::{
+    FORMAT, claim_directory, create_directory, flush_directory, release_directory,
+};
+pub use self::footprint::{describe_footprint, report_footprint};
+pub use self::log::FileLog;
+pub use self::state::FileState;
