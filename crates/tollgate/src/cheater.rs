@@ -35,6 +35,8 @@ pub fn play(name: &str) -> Result<Play, &'static str> {
 
 struct Cheater(Plot);
 
+impl tollgate_party::Hooks for Cheater {}
+
 impl Hooks for Cheater {
     fn adapt_server(&self, _: &Client, engine: &Engine, honest: Conduct) -> Conduct {
         let Conduct { runner, setup, speeds, .. } = honest;

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use serde::Serialize;
+pub(crate) use tollgate_party::rough_span;
 
 /// Who is reading stdout. Progress and logs go to stderr either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,9 +54,4 @@ pub fn harmless(text: &str) -> String {
 /// A span as flags take it.
 pub fn span(ms: u64) -> humantime::Duration {
     Duration::from_millis(ms).into()
-}
-
-/// A span, rounded up to the second.
-pub fn rough_span(ms: u64) -> humantime::Duration {
-    Duration::from_secs(ms.div_ceil(1000)).into()
 }

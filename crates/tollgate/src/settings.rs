@@ -80,7 +80,7 @@ mod tests {
     fn parse(role: &str, file: &Path, flags: &[&str]) -> anyhow::Result<ArgMatches> {
         let start = ["tollgate", role, "--config", file.to_str().unwrap()];
         let argv = start.iter().chain(flags).map(OsString::from).collect();
-        let command = crate::Cli::with_settings();
+        let command = crate::Cli::<crate::Forwarded>::with_settings();
         let matches = command.clone().try_get_matches_from(complete(&command, argv)?)?;
         Ok(matches.subcommand().unwrap().1.clone())
     }

@@ -7,10 +7,12 @@
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
+//! The [`role`] is the process around them.
 
 mod checked;
 mod checker;
 mod handful;
+pub mod role;
 mod shortlist;
 mod sweep;
 mod triage;

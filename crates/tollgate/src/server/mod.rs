@@ -31,6 +31,7 @@ use crate::party::{RETRY, load};
 use crate::quote::Prices;
 use crate::soundness::Soundness;
 
+/// A server's settings.
 #[derive(clap::Args)]
 #[group(id = "server")]
 pub struct Args {
@@ -62,7 +63,7 @@ pub struct Args {
     #[arg(long, value_name = "CREDITS")]
     stake: u64,
     #[command(flatten)]
-    pub prices: Prices,
+    pub(crate) prices: Prices,
     #[command(flatten)]
     hardware: Hardware,
     // A standby saves a lost server's right answers: all 330 became final in one run of
@@ -80,6 +81,7 @@ pub struct Args {
     retire: bool,
 }
 
+/// Runs a server until it is stopped.
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let directory = link::directory(&args.cluster, Some(&args.data))?;
     let (identity, endpoint) = (read_key(&args.key)?, args.endpoint()?);
@@ -217,7 +219,7 @@ async fn blame(
     }
 }
 
-pub fn log(notice: Notice) {
+pub(crate) fn log(notice: Notice) {
     match notice {
         Notice::Settled(answer, Status::Overturned(by)) => {
             tracing::warn!(%answer, %by, "overturned")
@@ -229,7 +231,7 @@ pub fn log(notice: Notice) {
     }
 }
 
-pub fn publish_defence<D: GameTracker + 'static>(
+pub(crate) fn publish_defence<D: GameTracker + 'static>(
     probes: &Probes,
     player_runtime: &PlayerRuntime<D>,
 ) {

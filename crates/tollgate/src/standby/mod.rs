@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use tokio::task::block_in_place;
 use tollgate_model_import::ModelName;
+use tollgate_party::Hooks;
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::{Notice, PlayerRuntime, Speeds};
 use tollgate_protocol::{Credits, PartyKey, Side, Status};
@@ -19,13 +20,13 @@ use tollgate_wire::read_key;
 use self::coverage::Coverage;
 use crate::account::Account;
 use crate::device::Hardware;
-use crate::hooks::Hooks;
 use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{fitness, load, stake};
 use crate::server::{log, publish_defence};
 use crate::soundness::Soundness;
 
+/// A standby's settings.
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
@@ -50,6 +51,7 @@ pub struct Args {
     hardware: Hardware,
 }
 
+/// Runs a standby until it is stopped.
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     // Each server's deadlines count on a whole guaranteed rate, and on all of its declared speed.
     ensure!(

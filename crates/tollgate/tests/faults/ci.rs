@@ -10,7 +10,7 @@ fn ignored_fault_tests() -> Vec<String> {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     let files = fs::read_dir(tests.join("faults")).unwrap().map(|entry| entry.unwrap().path());
     let mut names = vec![];
-    for file in files.chain([tests.join("load.rs")]) {
+    for file in files.chain([tests.join("../../../testing/lab/tests/load.rs")]) {
         for rest in fs::read_to_string(file).unwrap().split("\n#[ignore = \"").skip(1) {
             if !MEASUREMENTS.iter().any(|reason| rest.starts_with(reason)) {
                 let (_, rest) = rest.split_once("fn ").unwrap();

@@ -13,12 +13,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
+use crate::{Checked, Progress, Words};
 use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use tollgate_client::{Client, Landmark};
 use tollgate_player_runtime::thread_time;
 use tollgate_protocol::{AnswerId, AnswerNo, ClusterId, LogTime, PartyKey, Root, Transcript};
-use tollgate_watcher::{Checked, Progress, Words};
 use tollgate_wire::Cursor;
 
 /// A watcher that is restarted every second still gets on.

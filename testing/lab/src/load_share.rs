@@ -13,12 +13,12 @@ use tollgate_model::Engine;
 use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup};
 use tollgate_server::Filing;
 use tollgate_service::Probes;
-use tollgate_watcher::Config;
+use tollgate_watcher::{Config, role as watcher};
 use tollgate_wire::Directory;
 
-use crate::hooks::{Conduct, Hooks};
 use crate::load::or_temporary;
-use crate::{server, standby, watcher};
+use tollgate::hooks::{Conduct, Hooks};
+use tollgate::{server, standby};
 
 /// The counters in which the roles publish the runs that they have made again.
 const REPLAY_COUNTERS: [&str; 3] = ["replays", "watcher_replays", "watcher_checked"];
@@ -58,7 +58,7 @@ pub fn execute(Args { shares, driver, listen, data }: Args) -> anyhow::Result<()
         return tollgate_service::run(tollgate_load::play(options));
     }
     let (solo, argv) = Solo::join(&options)?;
-    let hooks = Arc::new(solo);
+    let hooks = Arc::new(Hooked(solo));
     match Role::try_parse_from(argv)? {
         Role::Server(args) => server::run(args, hooks),
         Role::Standby(args) => standby::run(args, hooks),
@@ -66,7 +66,10 @@ pub fn execute(Args { shares, driver, listen, data }: Args) -> anyhow::Result<()
     }
 }
 
-impl Hooks for Solo {
+/// A workload's changes to a role.
+struct Hooked(Solo);
+
+impl tollgate_party::Hooks for Hooked {
     /// When the run is over, the role is stopped as an operator would stop it.
     fn start(self: Arc<Self>, probes: &Probes) {
         let probes = probes.clone();
@@ -75,7 +78,7 @@ impl Hooks for Solo {
                 runs: REPLAY_COUNTERS.iter().filter_map(|name| probes.total(name)).sum(),
                 positions: probes.total("replayed_positions").unwrap_or(0),
             };
-            if let Err(error) = self.attend(|| probes.readiness().is_ok(), replays).await {
+            if let Err(error) = self.0.attend(|| probes.readiness().is_ok(), replays).await {
                 tracing::error!("{error:#}");
             }
             _ = kill_process(getpid(), Signal::TERM);
@@ -83,24 +86,28 @@ impl Hooks for Solo {
     }
 
     fn connect(&self, directory: &Directory) -> Client {
-        self.connect(directory)
+        self.0.connect(directory)
     }
+}
 
+impl Hooks for Hooked {
     fn adapt_server(&self, client: &Client, engine: &Engine, honest: Conduct) -> Conduct {
         let Conduct { mut runner, mut setup, .. } = honest;
-        let speeds = self.adapt_server(client, engine, &mut setup, &mut runner);
+        let speeds = self.0.adapt_server(client, engine, &mut setup, &mut runner);
         Conduct { runner, setup, speeds, cheats: speeds.is_some() }
     }
 
     fn handle_filing(&self, filing: Filing<'_>) {
-        self.note_filing(filing);
+        self.0.note_filing(filing);
     }
+}
 
+impl watcher::Hooks for Hooked {
     fn adapt_games(&self, client: &Client, engine: &Engine, setup: Setup) -> Setup {
-        self.adapt_games(client, engine, setup)
+        self.0.adapt_games(client, engine, setup)
     }
 
     fn adapt_checks(&self, player_runtime: &PlayerRuntime<Challenger>, config: Config) -> Config {
-        self.adapt_checks(player_runtime, config)
+        self.0.adapt_checks(player_runtime, config)
     }
 }

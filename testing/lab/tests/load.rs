@@ -21,7 +21,7 @@ struct Bench {
 }
 
 fn workload(name: &str) -> Value {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/workloads").join(name);
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads").join(name);
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
@@ -43,7 +43,7 @@ impl Bench {
     }
 
     fn tollgate(&self) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-lab"));
         command.current_dir(self.dir.path()).env("TMPDIR", self.dir.path());
         command
     }

@@ -9,7 +9,7 @@ use tollgate_client::Client;
 use tollgate_protocol::{LogTime, Manifest, Obligation, PartyKey, Root, Side};
 use tollgate_service::Stop;
 
-use crate::output::rough_span;
+use crate::rough_span;
 
 /// How long a process that is stopping waits to hear what it leaves behind.
 const PARTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,8 +19,11 @@ const PARTING_TRIPS: u32 = 3;
 /// What one key must stay online for, on one side of the game.
 #[derive(Clone)]
 pub struct Obligations {
+    /// Its way to the judge.
     pub client: Client,
+    /// The party's key.
     pub key: PartyKey,
+    /// The side that it plays in games.
     pub side: Side,
 }
 

@@ -1,6 +1,9 @@
 //! `tollgate watcher`: does its audits, checks other answers, and challenges the wrong ones.
 
 mod bookmark;
+#[cfg(test)]
+#[path = "../../../party/src/far_judge.rs"]
+mod far_judge;
 mod seat;
 #[cfg(test)]
 mod tests;
@@ -18,24 +21,23 @@ use tokio::time::sleep;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_model::Engine;
 use tollgate_model_import::ModelName;
-use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Speeds};
+use tollgate_party::account::Account;
+use tollgate_party::device::Hardware;
+use tollgate_party::obligations::Obligations;
+use tollgate_party::soundness::Soundness;
+use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
+use tollgate_party::{NoHooks, link};
+use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, By, Credits, Identity, Manifest, Refusal, Root, Side, Speed,
     Status, Transcript,
 };
 use tollgate_service::{Probes, Stop};
-use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::{Bookmark, Find, Watch};
 use self::seat::Seat;
-use crate::account::Account;
-use crate::device::Hardware;
-use crate::hooks::Hooks;
-use crate::link;
-use crate::obligations::Obligations;
-use crate::party::{RETRY, fitness, registered, stake, weights};
-use crate::soundness::Soundness;
+use crate::{Config, Progress, Watcher, secret_share};
 
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
 /// so this has a refund for each.
@@ -43,6 +45,22 @@ const REFUND_PERCENT: u8 = 10;
 /// Finds are read so many at a time, so that the oldest are challenged before the last have come.
 const FINDS_AT_ONCE: usize = 128;
 
+/// Lets a workload change a watcher as it starts. By default nothing is changed.
+pub trait Hooks: tollgate_party::Hooks {
+    /// Changes how it plays its games.
+    fn adapt_games(&self, _client: &Client, _engine: &Engine, setup: Setup) -> Setup {
+        setup
+    }
+
+    /// Changes what it checks, and when it accuses.
+    fn adapt_checks(&self, _runtime: &PlayerRuntime<Challenger>, config: Config) -> Config {
+        config
+    }
+}
+
+impl Hooks for NoHooks {}
+
+/// A watcher's settings.
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
@@ -99,10 +117,12 @@ pub struct Args {
     hardware: Hardware,
 }
 
+/// Parses a share of answers.
 pub fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("use a number from 0 to 1")
 }
 
+/// Runs a watcher until it is stopped.
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_service::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tollgate_history_check::Report;
 
-use crate::output::Output;
+use tollgate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

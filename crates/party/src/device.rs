@@ -11,12 +11,14 @@ use tollgate_player_runtime::{Setup, equip};
 use tollgate_protocol::Manifest;
 use tollgate_service::Probes;
 
-use crate::party::RETRY;
+use crate::startup::RETRY;
 
 /// What runs a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Device {
+    /// This machine's processor.
     Processor,
+    /// The NVIDIA GPU with this number.
     Cuda(usize),
 }
 
@@ -36,6 +38,7 @@ impl FromStr for Device {
     }
 }
 
+/// The flag `--device`.
 #[derive(clap::Args)]
 pub struct DeviceArg {
     // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With

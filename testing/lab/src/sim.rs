@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use indicatif::ProgressBar;
 use tollgate_sim::{Campaign, Kind};
 
-use crate::output::Output;
+use tollgate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -20,8 +20,8 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 
+use super::far_judge::{FarJudge, LAST_INDEX, landmark};
 use super::*;
-use crate::far_judge::{FarJudge, LAST_INDEX, landmark};
 
 const LIE: AnswerNo = AnswerNo(0);
 
@@ -154,11 +154,13 @@ async fn a_start_forgets_its_bookmark_if_any_one_of_those_reads_shows_a_loss() {
 /// Gives a start a client that has been connected since some moment.
 struct Connected(Client, Instant);
 
-impl Hooks for Connected {
+impl tollgate_party::Hooks for Connected {
     fn connect(&self, _: &Directory) -> Client {
         self.0.clone()
     }
+}
 
+impl Hooks for Connected {
     fn adapt_games(&self, _: &Client, _: &Engine, setup: Setup) -> Setup {
         let trips = trips(self.1.elapsed());
         assert!(trips <= 1, "its games have waited for {trips} round trips");
@@ -223,11 +225,13 @@ impl Workers for Blocking {
     }
 }
 
-impl Hooks for Timed {
+impl tollgate_party::Hooks for Timed {
     fn connect(&self, _: &Directory) -> Client {
         self.client.clone()
     }
+}
 
+impl Hooks for Timed {
     fn adapt_games(&self, _: &Client, _: &Engine, setup: Setup) -> Setup {
         Setup { workers: Arc::new(Blocking(Handle::current())), ..setup }
     }

@@ -15,6 +15,7 @@ use tollgate_model::Model;
 /// Opponents can cause some losses. Hashing takes at most one part in so many of the time.
 const REST_RATIO: u32 = 20;
 
+/// Whether this process's results can still be trusted.
 #[derive(Default)]
 pub struct Soundness {
     doubt: Notify,

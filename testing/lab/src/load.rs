@@ -12,7 +12,7 @@ use tollgate_protocol::GameParams;
 use tollgate_wire::{Cluster, read_key};
 
 use crate::check::check;
-use crate::output::{Output, span};
+use tollgate::output::{Output, span};
 
 // Neither crate may know the other. If `load` gave a batch less time than `check` does, sound runs
 // would fail, and if it gave more, slow ones would pass.
@@ -69,7 +69,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["server_shares", "watcher_shares"])]
     shipped: bool,
     /// The share of answers that a watcher checks, besides those that it is to challenge
-    #[arg(long, value_name = "SHARE", default_value = "1", value_parser = crate::watcher::share)]
+    #[arg(long, value_name = "SHARE", default_value = "1", value_parser = tollgate_watcher::role::share)]
     checked_share: f64,
     /// The threads of each watcher, to give it more than it can replay [default: all]
     #[arg(long, value_name = "N", requires = "shipped")]
