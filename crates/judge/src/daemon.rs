@@ -14,7 +14,7 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
 use crate::admission::connections::{PARTIES_ROOM_BYTES, PartyPort};
 use crate::host::os::{
-    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_roll,
+    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_presence,
     report_footprint, serve_peers, touch_program,
 };
 use crate::recovery::backup::refuse_unfinished_restore;
@@ -210,7 +210,7 @@ fn run(
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let open_door = async {
         let door = PartyPort::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
-        replica.halt.spawn(keep_roll(&replica, data.join("attendance")));
+        replica.halt.spawn(keep_presence(&replica, data.join("attendance")));
         door.take_presence();
         door.open(listeners.parties, lobby.handle())
     };

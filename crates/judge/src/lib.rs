@@ -5,6 +5,7 @@
 //! | `consensus` | Which entries are committed, and which reads are linearizable | Parties' connections |
 //! | `leadership` | Whether the leader is fit, and who leads next | Log time |
 //! | `clock` | Whether log time may advance, and by how much | Tokio, sockets, Raft |
+//! | `clock_driver` | Nothing: it gathers the clock's signals, and shows why it pauses | |
 //! | `admission` | Whose transactions reach the log, and in which order | How the clock decides |
 //! | `recovery` | What a replica may do after it boots, and which process counts as it | Parties |
 //! | `state_sync` | Whether this state, or a snapshot, is the quorum's | Parties |
@@ -18,6 +19,7 @@
 mod admission;
 mod api;
 mod clock;
+mod clock_driver;
 mod config;
 mod consensus;
 mod daemon;
@@ -31,6 +33,8 @@ mod replica;
 mod solo;
 mod state_sync;
 
+pub use clock::Pause;
+pub use clock_driver::{ConnectionMonitor, PortProbes, Reader, SlotQueue};
 pub use config::Config;
 pub use consensus::peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use daemon::{Daemon, Listeners, Setup};

@@ -19,6 +19,8 @@ use crate::admission::{Admission, Session};
 use crate::api::admin_rate_limit::AdminRateLimit;
 use crate::api::heartbeat::Heartbeats;
 use crate::api::publisher::Publisher;
+use crate::clock::Pause;
+use crate::clock_driver::{self, ClockDriver, ConnectionMonitor, PortProbes};
 use crate::consensus::append_validation::AppendValidation;
 use crate::consensus::raft::{self, Leadership, Raft};
 use crate::consensus::reads::{Asker, Reads};
@@ -73,6 +75,8 @@ pub struct Status {
     pub applied: u64,
     /// Log time as of that entry.
     pub now: LogTime,
+    /// Why it is holding log time back, if it leads and is.
+    pub clock_pause: Option<Pause>,
     /// What it has counted since it started.
     pub readings: Vec<Reading>,
 }
@@ -106,6 +110,7 @@ pub struct Parts {
     pub(crate) reads: Reads,
     pub(crate) fast_election: FastElection,
     pub(crate) pings: Arc<Pings>,
+    pub(crate) clock: Arc<ClockDriver>,
     pub(crate) publisher: Arc<Publisher>,
     pub(crate) append_validation: AppendValidation,
     pub(crate) pacing: Arc<AdminRateLimit>,
@@ -143,14 +148,15 @@ impl Replica {
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
         let contradictions = UndoneEntries::new(id, &host, raft.clone(), machine.clone(), &halt);
-        let pings = Pings::new(id, host.boot, machine.clone());
+        let clock = ClockDriver::start(id, host.boot, machine.clone(), leadership.clone(), &halt);
+        let pings = Pings::new(machine.clone(), clock.ping_observer());
         let admission = Arc::new(Admission::new(
             &config,
             &host,
             machine.clone(),
             rejoin.clone(),
             leadership.clone(),
-            pings.path_probe.backlog.clone(),
+            clock.clone(),
             halt.clone(),
         ));
         admission.start(raft.clone(), peers.clone(), pings.clone());
@@ -212,6 +218,7 @@ impl Replica {
             handover,
             fast_election,
             pings,
+            clock,
             publisher,
             heartbeats,
             block,
@@ -246,11 +253,12 @@ impl Replica {
             id: self.id,
             raft: raft.clone(),
             peers: peers.clone(),
-            path_probe: self.pings.path_probe.clone(),
+            path_probe: self.clock.path_probe.clone(),
             leadership: self.leadership.clone(),
             block: self.block.clone(),
         };
         halt.spawn(step_down.run());
+        halt.spawn(self.clock.path_probe.clone().run(peers.clone()));
         halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
         let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
         halt.spawn(self.append_validation.clone().keep_time(raft.clone(), pings, leadership));
@@ -281,6 +289,37 @@ impl Replica {
         Self { party: Some(party), ..self.clone() }
     }
 
+    /// Makes log time wait for a port at which parties connect. It belongs on that port's runtime.
+    pub fn watch_port(&self, probes: impl PortProbes) {
+        self.halt.spawn(clock_driver::watch_port(self.clock.clone(), probes));
+    }
+
+    /// Makes log time wait while most bonded parties are absent. Call it once, on the runtime that reads
+    /// the connections given to [`Replica::watch_connection`].
+    pub fn track_presence(&self) {
+        self.halt.spawn(self.clock.clone().track_presence());
+    }
+
+    /// A caller has finished a handshake, which took `round_trip`. None if it need not be watched.
+    pub fn watch_connection(
+        &self,
+        party: Option<PartyKey>,
+        round_trip: Duration,
+        echoes_padding: bool,
+    ) -> Option<Arc<ConnectionMonitor>> {
+        self.clock.path_probe.presence.tracker.lock().watch(party, round_trip, echoes_padding)
+    }
+
+    /// Which parties this replica would miss if it restarted now. It is only a hint, and may be lost.
+    pub fn save_presence(&self) -> Vec<u8> {
+        self.clock.path_probe.presence.save(self.clock.path_probe.latest_log_time())
+    }
+
+    /// Takes up what an earlier run has saved. Call it before [`Replica::track_presence`].
+    pub fn restore_presence(&self, saved: &[u8]) {
+        self.clock.path_probe.presence.restore(saved);
+    }
+
     /// Stops it, with no more ceremony than a crash: nothing needs saving.
     pub fn stop(&self) {
         self.halt.stop(Stopped::Asked);
@@ -309,23 +348,25 @@ impl Replica {
             None => Role::Candidate,
         };
         let (applied, now) = (progress.applied.index, progress.now);
+        let clock_pause = self.clock.governor().pause();
         Status {
             role,
             waiting_because,
             term,
             leader,
-            is_unheard: self.pings.is_unheard(now),
+            is_unheard: self.clock.path_probe.is_unheard(now),
             is_cut_off: self.block.is_cut_off(),
             lag: self.pings.lag(),
             applied,
             now,
-            readings: [self.machine.meters.read(), self.admission.readings().into()].concat(),
+            clock_pause,
+            readings: [
+                self.machine.meters.read(),
+                self.clock.readings().into(),
+                self.admission.readings().into(),
+            ]
+            .concat(),
         }
-    }
-
-    /// The leader, if this replica serves parties and knows of one.
-    pub(crate) fn leader(&self) -> Option<ReplicaId> {
-        self.admission.leader()
     }
 
     pub(crate) fn until_stopped<T>(

@@ -94,10 +94,6 @@ meters! {
     parties_crowded_out, true, "Bonded parties' connections that were closed because there were too many parties";
     parties_told_to_wait, true, "Bonded parties' connections that were refused because every seat was taken";
     seats_taken, false, "Connections that bonded parties have open";
-    door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in, or buyers waited for their turns";
-    absence_held_clock_ms, false, "Time for which this replica, as leader, held log time because most bonded parties had fallen silent";
-    backlog_holds, true, "Times that this replica, as leader, has held log time because followers were behind with parties' batches";
-    uncalled_held_clock_ms, false, "Time for which this replica, as leader, held log time because no quorum could call it";
     connection_bytes, false, "What parties' connections are charged for holding";
     models_without_auditor, false, "Models that have no seat for audits, though audits are drawn or wait";
     audits_waiting, false, "Audits that have no auditor";

@@ -12,7 +12,7 @@ use super::checked::{ApplyResult, Checked, read_fate};
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::FairQueue;
 use crate::ReplicaId;
-use crate::clock::follower_lag::Wait;
+use crate::clock_driver::WaitingBatch;
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::Leadership;
 use crate::host::Link;
@@ -24,7 +24,7 @@ const FORWARDED_WEIGHT: u64 = 8 << 20;
 /// The most batches that this comes to.
 pub const MOST_FORWARDED: usize = (FORWARDED_WEIGHT / BATCH_WEIGHT) as usize + 1;
 
-pub type Errand = (Checked, oneshot::Sender<ApplyResult>, Option<Wait>);
+pub type Errand = (Checked, oneshot::Sender<ApplyResult>, Option<WaitingBatch>);
 
 #[derive(Clone, Default)]
 pub struct Forwarder {
@@ -38,7 +38,7 @@ impl Forwarder {
     }
 
     /// `wait` ends as the batch is sent. The leader then takes a hold of its own.
-    pub async fn forward(&self, batch: Checked, wait: Option<Wait>) -> ApplyResult {
+    pub async fn forward(&self, batch: Checked, wait: Option<WaitingBatch>) -> ApplyResult {
         let (fate, told) = oneshot::channel();
         let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate, wait));
         self.pushed.notify_one();
@@ -73,7 +73,7 @@ impl Forwarder {
             while weight < FORWARDED_WEIGHT
                 && let Some((batch, fate, wait)) = self.queue.pop()
             {
-                wait.iter().for_each(Wait::note_progress);
+                wait.iter().for_each(WaitingBatch::note_progress);
                 let id = ids.next()?;
                 let forward = Forward { id, batch: encode(&batch).into() };
                 requests.unbounded_send(request::Kind::Forward(forward)).ok()?;

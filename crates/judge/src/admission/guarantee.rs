@@ -1,20 +1,20 @@
-//! Whom log time waits for.
+//! Which of the batches queued at the leader log time waits for.
 //!
-//! Deadlines count the delivery of every move at a [guaranteed rate](GameParams::service_time), so
-//! the clock must not outrun that rate for any bonded party. Nor need it wait for more. Each batch
-//! that is served pays for a stretch of log time, and its owner's next batch holds the clock only
-//! once that has passed. Whatever a party sends, and on however many connections, the clock thus
-//! waits for about a hundredth of a core on its behalf.
+//! Deadlines assume that every move is served at a [guaranteed rate](GameParams::service_time), so the
+//! clock must not outrun that rate for any bonded party. Nor need it wait for more. Each batch that is
+//! served pays for a stretch of log time, and its owner's next batch holds the clock back only once
+//! that has passed. So whatever a party sends, on however many connections, the clock waits for about a
+//! hundredth of a core on its behalf.
 //!
-//! A buyer needs no stake to contradict a lie, and only the buyer can. So the clock waits for that
-//! too, at a [smaller rate](BUYERS_PER_PARTY).
+//! Only a buyer can prove that a server has equivocated, and it needs no stake for that. So the clock
+//! waits for such proofs too, at a [smaller rate](BUYERS_PER_PARTY).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{GameParams, LogTime, PartyKey, TrafficClass};
+use tollgate_protocol::{GameParams, LogTime};
 
 use super::queue::Flow;
 
@@ -39,9 +39,10 @@ struct Account {
     paid_until: LogTime,
 }
 
-/// Holds back the ticks that fall due after it was taken, unless its flow has been served enough.
+/// One queued batch. It holds back the ticks that fall due after it was taken, unless its flow has
+/// been served enough.
 /// Dropping it counts as service.
-pub struct ClockPause {
+pub struct Hold {
     guarantees: Guarantees,
     flow: Flow,
     number: u64,
@@ -63,26 +64,16 @@ impl Guarantees {
         Self(Arc::new(State { settings, now: LogTime(0), accounts: [].into(), taken: 0 }.into()))
     }
 
-    /// None if the clock does not wait for `flow`.
-    pub fn hold(&self, flow: Flow, cost: u64) -> Option<ClockPause> {
-        let paid_ms = paid_ms(&self.0.lock().settings, flow, cost)?;
-        Some(self.take(flow, paid_ms))
-    }
-
-    /// A hold on the judge's own account. It pays for nothing, so the end of one lets no tick past
-    /// another.
-    pub fn stop(&self, judge: PartyKey) -> ClockPause {
-        self.take(Flow::Bonded(judge, TrafficClass::Moves), 0)
-    }
-
-    fn take(&self, flow: Flow, paid_ms: u64) -> ClockPause {
+    /// Makes log time wait for `cost` of service to `flow`. None if it has no guarantee.
+    pub fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
         let mut state = self.0.lock();
+        let paid_ms = paid_ms(&state.settings, flow, cost)?;
         let number = state.taken;
         state.taken += 1;
         // Nothing is owed for the time in which a flow had nothing waiting.
         let idle = Account { holds: BTreeMap::new(), paid_until: state.now };
         state.accounts.entry(flow).or_insert(idle).holds.insert(number, Instant::now());
-        ClockPause { guarantees: self.clone(), flow, number, paid_ms }
+        Some(Hold { guarantees: self.clone(), flow, number, paid_ms })
     }
 
     /// The flows that keep the clock from moving on from `now`, each with its oldest hold's time.
@@ -95,7 +86,7 @@ impl Guarantees {
     }
 }
 
-impl Drop for ClockPause {
+impl Drop for Hold {
     fn drop(&mut self) {
         let State { settings, now, accounts, .. } = &mut *self.guarantees.0.lock();
         let account = accounts.get_mut(&self.flow).expect("an account with a hold is kept");
@@ -104,7 +95,7 @@ impl Drop for ClockPause {
         // But service beyond the guarantee runs up no debt.
         let from =
             account.paid_until.clamp(LogTime(now.0.saturating_sub(settings.max_tick_ms)), *now);
-        // Nor does it cancel what has been paid, or a lone pick would buy another full batch.
+        // Service also never cancels what has been paid, or a lone pick would buy another full batch.
         account.paid_until = account.paid_until.max(from.after(self.paid_ms));
     }
 }
@@ -113,7 +104,7 @@ impl Drop for ClockPause {
 mod tests {
     use std::collections::VecDeque;
 
-    use tollgate_protocol::Batch;
+    use tollgate_protocol::{Batch, PartyKey, TrafficClass};
 
     use super::*;
 
@@ -164,14 +155,6 @@ mod tests {
         let paid_ms = 10 * GameParams::default().max_tick_ms;
         assert_eq!(guarantees.arrears(LogTime(paid_ms - 1)), []);
         assert_eq!(guarantees.arrears(LogTime(paid_ms)).len(), 1);
-    }
-
-    #[test]
-    fn the_clock_stays_stopped_when_one_of_two_stops_ends() {
-        let (guarantees, judge) = (Guarantees::new(GameParams::default()), PartyKey([0; 32]));
-        let _staying = guarantees.stop(judge);
-        drop(guarantees.stop(judge));
-        assert_eq!(guarantees.arrears(LogTime(0)).len(), 1);
     }
 
     #[test]

@@ -9,7 +9,7 @@
 //!
 //! - [`credit`] says how much a session may have unanswered, and so keeps the queues here short;
 //! - the fair [`queue`] before each stage says whose batch goes next;
-//! - the [`guarantee`] says for which batches log time waits, and the [backlog](crate::clock::follower_lag) when it does for a follower;
+//! - the [`guarantee`] says for which batches log time waits;
 //! - a [`quota`] bounds how much of the log goes to transactions that are refused.
 //!
 //! A sender that learns of a new term sends its transactions again. So a batch is fenced by the

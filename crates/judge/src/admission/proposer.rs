@@ -15,12 +15,11 @@ use tollgate_rules::Entry;
 
 use super::checked::{Applied, ApplyResult, Checked};
 use super::draws::Draws;
-use super::guarantee::{ClockPause, Guarantees};
+use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
 use crate::ReplicaId;
-use crate::clock::follower_lag::LagBudget;
-use crate::clock::ticker::Ticker;
+use crate::clock_driver::ClockDriver;
 use crate::consensus::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::host::Job;
 use crate::leadership::pings::Pings;
@@ -30,7 +29,7 @@ use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 /// than this, or twice this behind several. Each costs four round trips and five flushes, whatever it
 /// holds, and would only wait for the flushes before it.
 const SPACING: Duration = Duration::from_millis(2);
-/// How often the tick rule is consulted when nothing else happens.
+/// How often the clock is asked for a tick when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
 /// What a tick of no length takes the rules while they have chores. An entry carries as much of
 /// those as it may of batches.
@@ -68,7 +67,7 @@ pub struct Waiting {
     command: Vec<u8>,
     weight: u64,
     fate: oneshot::Sender<Applied>,
-    _hold: Option<ClockPause>,
+    _hold: Option<Hold>,
 }
 
 impl Proposer {
@@ -93,20 +92,15 @@ impl Proposer {
     }
 
     /// Makes log time wait for `cost` of service to `flow`, as far as that is guaranteed.
-    pub(super) fn hold(&self, flow: Flow, cost: u64) -> Option<ClockPause> {
+    pub(super) fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
         self.0.guarantees.hold(flow, cost)
-    }
-
-    /// Stops log time until the result is dropped.
-    pub fn stop_clock(&self) -> impl Send + use<> {
-        self.0.guarantees.stop(self.0.machine.genesis.replicas[0])
     }
 
     /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
     pub fn admit(
         &self,
         batch: Checked,
-        hold: Option<ClockPause>,
+        hold: Option<Hold>,
     ) -> impl Future<Output = ApplyResult> + use<> {
         let (weight, Checked { flow, full_cost, command, .. }) = (batch.weight(), batch);
         let (fate, told) = oneshot::channel();
@@ -134,29 +128,26 @@ impl Proposer {
         id: ReplicaId,
         raft: Raft,
         pings: Arc<Pings>,
+        clock: Arc<ClockDriver>,
         mut leadership: watch::Receiver<Leadership>,
     ) {
-        let ticker = Ticker::new(self.0.machine.genesis.settings.max_tick_ms);
         let mut proposer = ProposerTask {
             draws: Draws::new(self.0.draw_secret),
             shared: self.0,
             raft,
             pings,
-            ticker,
+            clock,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
             refused_at: None,
             ticked_at: None,
-            called_at: None,
-            untrusted_since: None,
-            lag_budget: LagBudget::new(),
-            for_followers: None,
             pipeline: Pipeline::default(),
         };
         let _closing = Closing(proposer.shared.clone());
         loop {
             let Leadership { term, leader } = *leadership.borrow_and_update();
             let leading = leader == Some(id);
+            proposer.clock.handle_leading(leading.then_some(term));
             let again_at = match leading {
                 true => proposer.propose(term).await,
                 false => proposer.stand_down(),
@@ -187,7 +178,7 @@ struct ProposerTask {
     shared: Arc<Shared>,
     raft: Raft,
     pings: Arc<Pings>,
-    ticker: Ticker,
+    clock: Arc<ClockDriver>,
     draws: Draws,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
@@ -195,13 +186,6 @@ struct ProposerTask {
     refused_at: Option<Instant>,
     /// When the last tick was proposed.
     ticked_at: Option<Instant>,
-    /// When a quorum had last called, as far as the ticker has been told.
-    called_at: Option<Instant>,
-    /// Since when the clock has waited for a quorum's call without that being counted.
-    untrusted_since: Option<Instant>,
-    lag_budget: LagBudget,
-    /// Stops the clock while it waits for followers that are behind.
-    for_followers: Option<ClockPause>,
     pipeline: Pipeline,
 }
 
@@ -279,33 +263,7 @@ impl ProposerTask {
         is_due.then(|| self.draws.next(before))
     }
 
-    fn note_calls(&mut self) {
-        let called_at = self.pings.path_probe.quorum_called_at();
-        if std::mem::replace(&mut self.called_at, called_at) != called_at {
-            self.ticker.handle_quorum_call();
-        }
-        let held_ms = self.untrusted_since.map_or(0, |since| since.elapsed().as_millis() as u64);
-        self.shared.machine.meters.uncalled_held_clock_ms.add(held_ms);
-        let since = self
-            .untrusted_since
-            .map_or_else(Instant::now, |it| it + Duration::from_millis(held_ms));
-        let is_held = self.ticked_at.is_some() && !self.ticker.is_trusted();
-        self.untrusted_since = is_held.then_some(since);
-    }
-
-    fn note_laggards(&mut self) {
-        let Shared { machine, guarantees, .. } = &*self.shared;
-        let holds = self.lag_budget.holds(machine.now(), self.pings.path_probe.laggards());
-        let stop = || {
-            machine.meters.backlog_holds.add(1);
-            guarantees.stop(machine.genesis.replicas[0])
-        };
-        self.for_followers = holds.then(|| self.for_followers.take().unwrap_or_else(stop));
-    }
-
     async fn propose_entry(&mut self, term: u64) -> bool {
-        self.note_calls();
-        self.note_laggards();
         for (flow, _) in self.arrears() {
             self.shared.signatures.expedite(flow);
             self.shared.queue.expedite(flow);
@@ -328,8 +286,7 @@ impl ProposerTask {
         }
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
-        self.ticker.handle_distance(self.pings.distance());
-        let step_ms = self.ticker.poll(now.into_std(), Some(term), oldest.map(Instant::into_std));
+        let step_ms = self.clock.poll_tick(oldest, self.pings.distance());
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
             && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
         let chore_ticks =
@@ -367,7 +324,7 @@ impl ProposerTask {
     fn land(&mut self, landed: Option<Landed>) {
         let flight = self.flights.pop_front().expect("only a flight can land");
         if flight.ticks_to.is_some() {
-            self.ticker.handle_settled(Instant::now().into_std());
+            self.clock.handle_tick_settled();
         }
         if let Some(Landing { result: Ok(applied), delays }) = landed {
             let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);
@@ -388,14 +345,9 @@ impl ProposerTask {
 
     /// Sends everyone elsewhere. What is in flight may still commit; a retry is harmless.
     fn stand_down(&mut self) -> Instant {
-        let now = Instant::now();
-        self.ticker.poll(now.into_std(), None, None);
-        self.called_at = self.pings.path_probe.quorum_called_at();
-        self.untrusted_since = None;
-        self.for_followers = None;
         self.shared.queue.clear();
         self.pipeline = Pipeline::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());
-        now
+        Instant::now()
     }
 }

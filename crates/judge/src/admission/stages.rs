@@ -12,14 +12,14 @@ use tollgate_wire::Response;
 
 use super::checked::{Applied, ApplyResult, Checked, Logged};
 use super::forward::Forwarder;
-use super::guarantee::{ClockPause, paid_ms};
+use super::guarantee::{Hold, paid_ms};
 use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
 use super::precheck::{self, Prechecked};
 use super::proposer::Proposer;
 use super::queue::{FairQueue, Flow};
 use super::quota::{Charge, Payer, Quotas, Sizes};
-use crate::clock::follower_lag::{Backlog, Wait};
+use crate::clock_driver::{ClockDriver, WaitingBatch};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
 use crate::halt::Halt;
@@ -44,7 +44,7 @@ pub(crate) struct Admission {
     rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
-    backlog: Backlog,
+    pub clock: Arc<ClockDriver>,
     signatures: FairQueue<Job>,
     quotas: Quotas,
     origins: AtomicU64,
@@ -57,7 +57,7 @@ impl Admission {
         machine: Arc<Machine>,
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
-        backlog: Backlog,
+        clock: Arc<ClockDriver>,
         halt: Halt,
     ) -> Self {
         let forwarder = Forwarder::default();
@@ -74,7 +74,7 @@ impl Admission {
             rejoin,
             leadership,
             forwarder,
-            backlog,
+            clock,
             signatures,
             quotas: Quotas::new(config.genesis.settings.max_tick_ms),
             origins: AtomicU64::new(0),
@@ -85,7 +85,13 @@ impl Admission {
     pub fn start(&self, raft: Raft, peers: Peers, pings: Arc<Pings>) {
         let Self { id, halt, leadership, .. } = self;
         halt.spawn(self.forwarder.clone().run(peers, leadership.clone()));
-        halt.spawn(self.proposer.clone().run(*id, raft, pings, leadership.clone()));
+        halt.spawn(self.proposer.clone().run(
+            *id,
+            raft,
+            pings,
+            self.clock.clone(),
+            leadership.clone(),
+        ));
     }
 
     /// For a new connection.
@@ -161,7 +167,10 @@ impl Admission {
         };
         let screened = self.screen(batch, flow, cost, term).await;
         // To check signatures is no progress for those that wait to be forwarded.
-        hold.1.iter().filter(|_| self.forwarder.queue().is_empty()).for_each(Wait::note_progress);
+        hold.1
+            .iter()
+            .filter(|_| self.forwarder.queue().is_empty())
+            .for_each(WaitingBatch::note_progress);
         let (refusals, rest) = match screened {
             Some(Ok(Prechecked { refusals, rest: Some(rest) })) => (refusals, rest),
             unlogged => {
@@ -190,13 +199,18 @@ impl Admission {
     }
 
     /// What stands for a hold on a follower. None if the clock does not wait for `flow`.
-    fn wait(&self, flow: Flow, cost: u64) -> Option<Wait> {
+    fn wait(&self, flow: Flow, cost: u64) -> Option<WaitingBatch> {
         let owner = match flow {
             Flow::Bonded(party, lane) => (party, Some(lane)),
             Flow::Buyer(buyer) => (buyer, None),
             Flow::Stranger(_) => return None,
         };
-        Some(self.backlog.wait(owner, paid_ms(&self.machine.genesis.settings, flow, cost)?))
+        Some(
+            self.clock
+                .path_probe
+                .lag
+                .wait(owner, paid_ms(&self.machine.genesis.settings, flow, cost)?),
+        )
     }
 
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
@@ -227,7 +241,7 @@ impl Admission {
         &self,
         batch: Checked,
         term: u64,
-        (hold, wait): (Option<ClockPause>, Option<Wait>),
+        (hold, wait): (Option<Hold>, Option<WaitingBatch>),
     ) -> ApplyResult {
         match self.leader().filter(|_| !self.is_stale(term))? == self.id {
             true => self.proposer.admit(batch, hold).await,

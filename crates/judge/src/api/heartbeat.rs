@@ -72,7 +72,8 @@ impl Heartbeats {
     fn heartbeat(&self) -> Heartbeat {
         let term = self.leadership.borrow().term;
         let now = self.machine.now();
-        let leader = self.admission.leader().filter(|_| !self.pings.is_unheard(now));
+        let leader =
+            self.admission.leader().filter(|_| !self.admission.clock.path_probe.is_unheard(now));
         let lag_ms = self.pings.lag().as_millis() as u64;
         Heartbeat { term, leader, now, lag_ms, history: Some(self.machine.history()) }
     }

@@ -62,6 +62,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         "anchor": replica.machine.anchoring().borrow().index(),
         "purged": replica.host.log.state().purged.index,
         "log_time_ms": status.now,
+        "clock_paused_because": status.clock_pause.map(crate::Pause::name),
     });
     for Reading { name, value, .. } in status.readings {
         body[name] = value.into();
@@ -74,6 +75,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
 pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     let probes = Probes::default();
     replica.admission.latencies.publish(&probes);
+    replica.clock.publish(&probes);
     let probed = replica.clone();
     probes.ready_when(move || match probed.status() {
         _ if book.is_shut_out() => Err("a peer has this replica at another address".to_owned()),

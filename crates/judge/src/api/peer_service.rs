@@ -157,10 +157,10 @@ impl Replica {
             Asked::IsSure(_) => {
                 Answer::IsSure(self.stall_guard.is_sure() && self.rejoin.is_serving())
             }
-            Asked::Sounding(it) => Answer::Echo(self.pings.path_probe.handle_sounding(it)?),
-            Asked::Survey(_) => {
-                Answer::Reached(self.pings.path_probe.survey(&self.handover.peers).await)
-            }
+            Asked::Sounding(it) => Answer::Echo(self.clock.path_probe.handle_probe(it)?),
+            Asked::Survey(_) => Answer::Reached(
+                crate::leadership::pings::survey(self.id, &self.handover.peers).await,
+            ),
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 Answer::Committed(raft::log_id(self.commit_hash().await?).encode())

@@ -14,10 +14,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_wire::REPLICAS;
 
-use crate::clock::path_probe::SURVEY_TIMEOUT;
 use crate::consensus::peer::others;
 use crate::consensus::raft::{self, Leadership, Raft, Wire};
 use crate::leadership::pings::Pings;
+use crate::leadership::pings::{SURVEY_TIMEOUT, survey};
 use crate::proto::Succession;
 use crate::recovery::Rejoin;
 use crate::state::Machine;
@@ -117,7 +117,7 @@ impl LeaderTransfer {
             if is_still_so()
                 && !join_all(followers.iter().copied().map(reaches_all)).await.contains(&false)
                 // The two may have come back a moment ago.
-                && pings.path_probe.survey(&self.peers).await.count_ones() as usize == REPLICAS / 2
+                && survey(self.id, &self.peers).await.count_ones() as usize == REPLICAS / 2
                 && is_still_so()
             {
                 tracing::warn!(

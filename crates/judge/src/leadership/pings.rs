@@ -16,18 +16,16 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
-use tollgate_protocol::LogTime;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
-use crate::clock::path_probe::PathProbe;
 use crate::consensus::peer::{Peers, others};
 use crate::consensus::raft::Leadership;
-use crate::position::Boot;
+use crate::proto::Sounding;
 use crate::state::Machine;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -39,13 +37,15 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(125);
 /// leader.
 const BEAT: Duration = Duration::from_millis(25);
 
+/// How long a survey waits for each echo.
+pub(crate) const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) struct Pings {
-    pub path_probe: Arc<PathProbe>,
     machine: Arc<Machine>,
     /// Under the present leader, by peer.
     records: Mutex<[Record; REPLICAS]>,
-    /// In log time, which stands still if it is the leader that has stopped, or this replica.
-    asking_leader_since: Mutex<Option<LogTime>>,
+    /// Told when a follower begins to wait for its leader's answer, and when it stops.
+    on_wait: Box<dyn Fn(bool) + Send + Sync>,
     is_leader_overdue: watch::Sender<bool>,
     /// When the leader was due to be asked, and what it had applied, if this replica may not have got as far.
     /// The last has no index until it is answered.
@@ -61,24 +61,15 @@ struct Record {
 }
 
 impl Pings {
-    pub fn new(id: ReplicaId, boot: Boot, machine: Arc<Machine>) -> Arc<Self> {
+    pub fn new(machine: Arc<Machine>, on_wait: impl Fn(bool) + Send + Sync + 'static) -> Arc<Self> {
         Arc::new(Self {
-            path_probe: PathProbe::new(id, boot, machine.clone()).into(),
             machine,
             records: Mutex::default(),
-            asking_leader_since: Mutex::default(),
+            on_wait: Box::new(on_wait),
             is_leader_overdue: watch::Sender::default(),
             ahead: Mutex::default(),
             stranded_since: Mutex::default(),
         })
-    }
-
-    /// Whether log time has gone on for too long without an answer from the leader, to a ping or to
-    /// a [sounding](crate::clock::path_probe).
-    pub fn is_unheard(&self, now: LogTime) -> bool {
-        let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
-        let since = [*self.asking_leader_since.lock(), self.path_probe.sounding_since()];
-        since.into_iter().flatten().any(|since| now.since(since) > most_ms)
     }
 
     /// How long ago the leader may have had something that this replica still lacks.
@@ -120,14 +111,10 @@ impl Pings {
         mut leadership: watch::Receiver<Leadership>,
     ) {
         loop {
-            let Leadership { term, leader } = *leadership.borrow_and_update();
-            self.path_probe.handle_leading((leader == Some(id)).then_some(term));
+            let leader = leadership.borrow_and_update().leader;
             let pinging = async {
                 match leader {
-                    Some(leader) if leader != id => {
-                        let sounding = self.path_probe.sound_leader(&peers, leader);
-                        join(self.ping_leader(&peers, leader), sounding).await;
-                    }
+                    Some(leader) if leader != id => self.ping_leader(&peers, leader).await,
                     Some(_) => {
                         *self.stranded_since.lock() = None;
                         join_all(others(id).map(|peer| self.ping_follower(&peers, peer))).await;
@@ -143,7 +130,6 @@ impl Pings {
             *self.records.lock() = Default::default();
             self.ahead.lock().clear();
             self.handle_wait_over();
-            self.path_probe.handle_wait_over();
         }
     }
 
@@ -157,7 +143,7 @@ impl Pings {
     async fn ping_leader(&self, peers: &Peers, leader: ReplicaId) {
         self.ahead.lock().push_back((Instant::now(), None));
         loop {
-            *self.asking_leader_since.lock() = Some(self.machine.now());
+            (self.on_wait)(true);
             tokio::select! {
                 biased;
                 index = self.ping(peers, leader) => self.handle_leader_s_answer(index),
@@ -208,9 +194,19 @@ impl Pings {
     }
 
     fn handle_wait_over(&self) {
-        *self.asking_leader_since.lock() = None;
+        (self.on_wait)(false);
         self.is_leader_overdue.send_if_modified(std::mem::take);
     }
+}
+
+/// Sends every peer more than any packet holds. Bit `n` of the result says whether replica `n` echoed it.
+pub(crate) async fn survey(id: ReplicaId, peers: &Peers) -> u64 {
+    let sound = async |peer| {
+        let padding = vec![0; 64 << 10].into();
+        let echo = peers.sound(peer, Sounding { caller: id, padding, ..Sounding::default() });
+        u64::from(matches!(timeout(SURVEY_TIMEOUT, echo).await, Ok(Ok(_)))) << peer
+    };
+    join_all(others(id).map(sound)).await.into_iter().sum()
 }
 
 impl Record {
@@ -243,7 +239,7 @@ mod tests {
         let judge = LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
         let leader = judge.ready().await;
         let follower = judge.replica((leader + 1) % REPLICAS as ReplicaId).unwrap();
-        let pings = Pings::new(follower.id, Boot(0), follower.machine.clone());
+        let pings = Pings::new(follower.machine.clone(), drop);
         tokio::select! {
             () = pings.ping_leader(&follower.handover.peers, leader) => {}
             () = until(|| pings.records.lock()[leader as usize].is_answering) => {}

@@ -1,7 +1,7 @@
 //! A leader whose own links are broken gives way, and stays out of elections until they are mended.
 //!
 //! Its heartbeats may still pass, so Raft sees nothing wrong. It grows suspicious when no quorum has
-//! [sounded](crate::clock::path_probe) it for a while, or its entries are not committed. An overload and five
+//! [sounded](PathProbe) it for a while, or its entries are not committed. An overload and five
 //! slow disks can look the same, and an election cures neither. So it first has every replica sound
 //! every other, which waits for no disk. It gives way only if it lacks a quorum that another has.
 //!
@@ -17,9 +17,10 @@ use tokio::time::{sleep, timeout};
 use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
-use crate::clock::path_probe::{PathProbe, SURVEY_TIMEOUT};
+use crate::clock_driver::PathProbe;
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{self, Leadership, OutboundBlock, Raft};
+use crate::leadership::pings::{self, SURVEY_TIMEOUT};
 
 /// Beats are counted in place of time, so that a process that was paused does not blame its links.
 const BEAT: Duration = Duration::from_millis(100);
@@ -59,7 +60,7 @@ impl StepDown {
 
     /// Ends once this replica has led for a while without calls, or without commits.
     async fn grow_suspicious(&self) {
-        let progress = || (self.path_probe.quorum_called_at(), raft::committed(&self.raft));
+        let progress = || (self.path_probe.quorum_probed_at(), raft::committed(&self.raft));
         let (mut uncalled_beats, mut uncommitted_beats) = (0, 0);
         while uncalled_beats.max(uncommitted_beats) < SUSPICIOUS_BEATS {
             let (called_at, committed) = progress();
@@ -74,7 +75,7 @@ impl StepDown {
 
     async fn is_worse_than_another(&self) -> bool {
         let survey = async |replica| match replica == self.id {
-            true => Some(self.path_probe.survey(&self.peers).await),
+            true => Some(pings::survey(self.id, &self.peers).await),
             false => timeout(SURVEY_TIMEOUT * 3 / 2, self.peers.survey(replica)).await.ok()?.ok(),
         };
         let reached = join_all((0..REPLICAS as ReplicaId).map(survey)).await;

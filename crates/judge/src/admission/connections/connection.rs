@@ -21,7 +21,6 @@ use super::hearing::{Heard, Padder};
 use super::shares::Place;
 use super::slots::Slot;
 use super::{PartyPort, calls};
-use crate::clock::presence::Presence;
 use crate::consensus::reads::Asker;
 use crate::state::Machine;
 
@@ -133,14 +132,13 @@ impl PartyPort {
             let mut key = caller.key.lock();
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
-        let presence = &self.replica.pings.path_probe.presence;
         let party = *caller.key.lock();
         // The probe shows nothing about the world outside.
         let is_probe = party == Some(self.replica.identity.key());
         let is_counted = !is_probe && self.takes_presence.load(Ordering::Relaxed);
         let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
-        let admit = if is_padded { Presence::admit_padded } else { Presence::admit };
-        let line = is_counted.then(|| admit(presence, party, began.elapsed())).flatten();
+        let watch = || self.replica.watch_connection(party, began.elapsed(), is_padded);
+        let line = is_counted.then(watch).flatten();
         let ping_period = line.as_ref().map(|line| line.ping_period);
         let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
@@ -150,7 +148,7 @@ impl PartyPort {
             http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
         }
         let padder = line.clone().filter(|_| is_padded).map(Padder::new);
-        let stream = Padded::new(Heard { socket: stream, line }, padder);
+        let stream = Padded::new(Heard { socket: stream, monitor: line }, padder);
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
         Some(())
     }

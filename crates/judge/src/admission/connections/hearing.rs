@@ -1,4 +1,4 @@
-//! Tells a party's [`Line`] whenever anything arrives on its connection, and sends it padding to echo.
+//! Tells a [`ConnectionMonitor`] whenever anything arrives on its connection, and sends the party padding to echo.
 
 use std::io;
 use std::pin::Pin;
@@ -10,21 +10,21 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 use tollgate_wire::{End, Sign};
 
-use crate::clock::presence::Line;
+use crate::clock_driver::ConnectionMonitor;
 
 /// Padding goes as often as pings may, but no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 
-/// The replica's end of a padded line. One padding is on its way at a time, so a slow link gets fewer.
+/// The replica's end of a padded connection. One padding is on its way at a time, so a slow link gets fewer.
 pub(super) struct Padder {
-    line: Arc<Line>,
+    monitor: Arc<ConnectionMonitor>,
     sent_at: Option<Instant>,
     is_echoed: bool,
 }
 
 impl Padder {
-    pub fn new(line: Arc<Line>) -> Self {
-        Self { line, sent_at: None, is_echoed: true }
+    pub fn new(monitor: Arc<ConnectionMonitor>) -> Self {
+        Self { monitor, sent_at: None, is_echoed: true }
     }
 }
 
@@ -33,11 +33,11 @@ impl End for Padder {
 
     fn handle_sign(&mut self, sign: Sign) {
         self.is_echoed |= matches!(sign, Sign::FirstPadding | Sign::Padding);
-        self.line.handle_sign(sign);
+        self.monitor.handle_sign(sign);
     }
 
     fn poll_sign(&mut self) -> Option<Sign> {
-        let pause = self.line.ping_period.max(SHORTEST_PAUSE);
+        let pause = self.monitor.ping_period.max(SHORTEST_PAUSE);
         if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
             return None;
         }
@@ -48,12 +48,12 @@ impl End for Padder {
 
 pub(super) struct Heard<S> {
     pub socket: S,
-    pub line: Option<Arc<Line>>,
+    pub monitor: Option<Arc<ConnectionMonitor>>,
 }
 
 impl<S> Heard<S> {
     fn hear(&self) {
-        self.line.iter().for_each(|line| line.handle_bytes());
+        self.monitor.iter().for_each(|monitor| monitor.handle_bytes());
     }
 
     /// A reset comes from the other end, and a timeout does not.

@@ -12,22 +12,20 @@
 //! | `holders` | says which accounts must wait for a handshake when there are too many |
 //! | `seats` | says which parties must wait when there are too many |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
-//! | `crowding` | says for how long the clock waits for them |
-//! | `hearing` | notices which parties fall silent |
-//! | `probe` | holds the leader's clock while a bonded party could not get in |
-//! | `stand_in` | slows the clock while the port is slow to read |
+//! | `hearing` | tells the clock what arrives on each connection |
+//! | `probe` | lets the clock try this port as a party would |
 
 mod acceptor;
 mod caller;
 mod calls;
 mod connection;
+#[cfg(test)]
 mod crowding;
 mod hearing;
 mod holders;
 mod probe;
 mod shares;
 mod slots;
-mod stand_in;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -42,9 +40,10 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::{MemoryBudget, Owner, Scheduler};
+use tollgate_listener::{MemoryBudget, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
+use self::probe::Probes;
 use self::shares::Shares;
 use self::slots::Slots;
 use self::tickets::Tickets;
@@ -74,9 +73,6 @@ pub(crate) struct PartyPort {
     handshakes: Semaphore,
     tickets: Tickets,
     takes_presence: AtomicBool,
-    /// The part of `door_held_clock_ms` that a crowd has caused.
-    #[cfg(test)]
-    crowd_held_clock_ms: std::sync::atomic::AtomicU64,
     /// Where connections are served.
     runtime: Handle,
 }
@@ -104,8 +100,6 @@ impl PartyPort {
             room,
             tickets: Tickets::new(replica),
             takes_presence: false.into(),
-            #[cfg(test)]
-            crowd_held_clock_ms: 0.into(),
             runtime: Handle::current(),
         }))
     }
@@ -115,11 +109,7 @@ impl PartyPort {
     pub fn open(self: &Arc<Self>, socket: TcpListener, lobby: &Handle) -> io::Result<()> {
         let halt = &self.replica.halt;
         halt.spawn(self.clone().report());
-        halt.spawn(self.clone().probe(socket.local_addr()?));
-        halt.spawn(self.clone().hold_clock_while_crowded());
-        for owner in [Owner::Party, Owner::Holder] {
-            halt.spawn(self.clone().stand_in(owner(self.replica.identity.key())));
-        }
+        self.replica.watch_port(Probes::new(self.clone(), socket.local_addr()?));
         socket.set_nonblocking(true)?;
         let _lobby = lobby.enter();
         #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
@@ -132,7 +122,7 @@ impl PartyPort {
     /// since silence is counted on the runtime that reads the lines.
     pub fn take_presence(self: &Arc<Self>) {
         self.takes_presence.store(true, Ordering::Relaxed);
-        self.replica.halt.spawn(self.clone().call_roll());
+        self.replica.track_presence();
     }
 
     /// Keeps the replica told of what the connections hold.

@@ -9,7 +9,7 @@
 //! - Whoever is told to wait is given a **turn**, and gets in when it next asks after that.
 //!
 //! A party that waits may be a watcher or a standby, whose time is running out though it owes no move.
-//! So the leader [holds the clock](super::crowding) while it turns anyone away. Purchases and moves go on meanwhile.
+//! So the leader slows log time while it turns anyone away. Purchases and moves go on meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tollgate_protocol::PartyKey;
+
+use crate::clock_driver::SlotQueue;
 
 /// A key may have a few processes, and connections that have died without a word.
 const SEATS_PER_PARTY: usize = 4;
@@ -84,19 +86,17 @@ impl Slots {
         self.hall.lock().taken.len()
     }
 
-    /// Whether a party may be waiting for a seat.
-    pub fn are_awaited(&self) -> bool {
-        self.hall.lock().turned_away_at.is_some_and(|at| at.elapsed() < RETURN)
-    }
-
-    /// The latest turn that has been given.
-    pub fn last_turn(&self) -> Instant {
-        self.hall.lock().last_turn
-    }
-
-    /// Whether a party whose turn is no later than `last` may yet come to take it.
-    pub fn is_turn_awaited(&self, last: Instant) -> bool {
-        self.hall.lock().turns.values().any(|&turn| turn <= last && turn.elapsed() < RETURN)
+    /// Who waits for a slot, for the clock. So many parties' connections have ever been evicted.
+    pub fn queue(&self, evictions: u64) -> SlotQueue {
+        let hall = self.hall.lock();
+        let awaited_turns = hall.turns.values().filter(|turn| turn.elapsed() < RETURN);
+        SlotQueue {
+            evictions,
+            is_awaited: hall.turned_away_at.is_some_and(|at| at.elapsed() < RETURN),
+            first_turn: awaited_turns.min().map(|turn| turn.into_std()),
+            last_turn: hall.last_turn.into_std(),
+            retry_within: RETURN,
+        }
     }
 
     /// A seat for `party`, free or not. `unseated` is told if it must be given up.
@@ -300,24 +300,26 @@ mod tests {
     async fn a_watcher_that_parties_in_disputes_keep_out_is_waited_for_as_long_as_it_asks() {
         let seats = Slots::new(SEATS.into());
         let _crowd = Vec::from_iter((0..SEATS).map(|it| enter(&seats, 2 * it + 1).unwrap()));
-        assert!(!seats.are_awaited());
+        assert!(!seats.queue(0).is_awaited);
         // A hundred others are in line before it, and keep asking.
         let ask_all = || Vec::from_iter((1..=100).filter_map(|it| enter(&seats, 2 * it)));
         assert!(ask_all().is_empty() && enter(&seats, 0).is_none());
-        let last = seats.last_turn();
+        let last = seats.queue(0).last_turn;
         for _ in 0..100 {
             tokio::time::sleep(TURNOVER).await;
             drop(ask_all());
             assert!(enter(&seats, 0).is_none());
-            assert!(seats.are_awaited() && seats.is_turn_awaited(last));
+            assert!(
+                seats.queue(0).is_awaited && seats.queue(0).first_turn.is_some_and(|it| it <= last)
+            );
         }
         tokio::time::sleep(TURNOVER).await;
         let watcher = enter(&seats, 0).expect("its turn has come");
-        assert!(!seats.is_turn_awaited(last));
+        assert!(seats.queue(0).first_turn.is_none_or(|it| it > last));
 
         let _more = Vec::from_iter((30..100).map(|it| enter(&seats, 2 * it + 1).unwrap()));
         assert!(!watcher.has_lost_its_seat());
         tokio::time::sleep(RETURN).await;
-        assert!(!seats.are_awaited());
+        assert!(!seats.queue(0).is_awaited);
     }
 }

@@ -33,7 +33,9 @@ use self::test_market::{OUTPUT, PROMPT, TestMarket};
 use super::*;
 use crate::LocalJudge;
 use crate::admission::Session;
-use crate::clock::presence::{MISSED_MS, Missed, OutageBudget};
+use crate::clock::Pause;
+use crate::clock::budgets::OutageBudget;
+use crate::clock::presence::{MISSED_MS, MissedParties};
 use crate::proto::Sounding;
 
 const ROOM_BYTES: usize = 8 << 20;
@@ -136,11 +138,16 @@ impl Bench {
     }
 
     fn held_clock_ms(&self) -> u64 {
-        self.doors.iter().map(|door| door.replica.machine.meters.door_held_clock_ms.get()).sum()
+        self.doors.iter().map(|door| reading(&door.replica, "door_held_clock_ms")).sum()
     }
 
     fn crowd_held_clock_ms(&self) -> u64 {
-        self.doors.iter().map(|door| door.crowd_held_clock_ms.load(Relaxed)).sum()
+        self.doors
+            .iter()
+            .map(|door| {
+                door.replica.clock.governor().paused_for(Pause::PortCrowded).as_millis() as u64
+            })
+            .sum()
     }
 
     /// Log time, once `meter` has gained 500 ms.
@@ -175,6 +182,10 @@ impl Bench {
         let before = self.now();
         until(|| self.now().since(before) > 1000).await;
     }
+}
+
+fn reading(replica: &Replica, name: &str) -> u64 {
+    replica.clock.readings().iter().find(|it| it.name == name).unwrap().value
 }
 
 async fn until(holds: impl Fn() -> bool) {
@@ -414,7 +425,7 @@ async fn log_time_waits_for_what_the_followers_have_yet_to_read() {
     let party = Owner::Party(PartyKey([1; 32]));
     let turns = join_all(bench.doors.iter().map(|it| it.scheduler.wait_in_line(party))).await;
     let laggards =
-        || bench.doors.iter().map(|it| it.replica.pings.path_probe.laggards().busy).max();
+        || bench.doors.iter().map(|it| it.replica.clock.path_probe.laggards().busy).max();
     until(|| laggards() > Some(REPLICAS / 2)).await;
     drop(turns);
     until(|| laggards() == Some(0)).await;
@@ -759,11 +770,15 @@ async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_ge
         lines.push(cluster.dial_at(replica, &address, key).await.unwrap());
     }
     let replicas = || bench.doors.iter().map(|door| &door.replica);
-    until(|| replicas().take(3).all(|it| it.pings.path_probe.presence.settled_lines() == 1)).await;
+    until(|| {
+        replicas()
+            .take(3)
+            .all(|it| it.clock.path_probe.presence.tracker.lock().settled_connections() == 1)
+    })
+    .await;
 
     is_cut.send_replace(true);
-    let held_ms =
-        || replicas().map(|it| it.machine.meters.absence_held_clock_ms.get()).sum::<u64>();
+    let held_ms = || replicas().map(|it| reading(it, "absence_held_clock_ms")).sum::<u64>();
     // On a busy machine, an earlier hold may have been for a moment's silence.
     loop {
         let (before, began_at) = (held_ms(), bench.now());
@@ -790,11 +805,15 @@ async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
         lines.push(cluster.dial_at(replica, &address, key).await.unwrap());
     }
     let replicas = || bench.doors.iter().map(|door| &door.replica);
-    until(|| replicas().take(3).all(|it| it.pings.path_probe.presence.settled_lines() == 1)).await;
+    until(|| {
+        replicas()
+            .take(3)
+            .all(|it| it.clock.path_probe.presence.tracker.lock().settled_connections() == 1)
+    })
+    .await;
 
     is_cut.send_replace(true);
-    let held_ms =
-        || replicas().map(|it| it.machine.meters.absence_held_clock_ms.get()).sum::<u64>();
+    let held_ms = || replicas().map(|it| reading(it, "absence_held_clock_ms")).sum::<u64>();
     let before = held_ms();
     until(|| held_ms() >= before + 1000).await;
     // The cables close their sockets, with pings unread.
@@ -809,11 +828,12 @@ async fn a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago() 
     until(|| bench.doors[0].replica.machine.now() > LogTime(3000)).await;
     bench.judge.stop(1);
     let (machine, path_probe) =
-        (&bench.doors[0].replica.machine, &bench.doors[0].replica.pings.path_probe);
+        (&bench.doors[0].replica.machine, &bench.doors[0].replica.clock.path_probe);
     let (caller, absent) = (1, vec![1, 2]);
     let sounding = Sounding { caller, was_echoed: true, absent, missed_at_ms: 0, ..<_>::default() };
-    path_probe.handle_sounding(sounding).unwrap();
-    assert!(!OutageBudget::new(&machine.genesis.settings).holds(path_probe.turnout()));
+    path_probe.handle_probe(sounding).unwrap();
+    let now = std::time::Instant::now();
+    assert!(!OutageBudget::new(&machine.genesis.settings, now).pauses(now, path_probe.headcount()));
 }
 
 /// W1. Its parties can reach no other replica, and fall silent while its rules are stalled.
@@ -830,14 +850,14 @@ async fn a_follower_that_lags_begins_a_hold_for_a_new_silence_and_keeps_it_once_
         let key = TicketKey::of_party(party, cluster.genesis.replicas[id as usize]);
         lines.push(cluster.dial_at(id, &address, key).await.unwrap());
     }
-    until(|| follower.pings.path_probe.presence.settled_lines() == 2).await;
+    until(|| follower.clock.path_probe.presence.tracker.lock().settled_connections() == 2).await;
     let ((resume, stall), machine) = (std::sync::mpsc::channel::<()>(), follower.machine.clone());
     tokio::spawn(async move { machine.query(Query::Overview, move || _ = stall.recv()).await });
     until(|| bench.now().since(follower.machine.now()) > 6000).await;
 
     is_cut.send_replace(true);
-    let meters = || bench.doors.iter().map(|door| &door.replica.machine.meters);
-    let held_ms = || meters().map(|it| it.absence_held_clock_ms.get()).sum::<u64>();
+    let replicas = || bench.doors.iter().map(|door| &door.replica);
+    let held_ms = || replicas().map(|it| reading(it, "absence_held_clock_ms")).sum::<u64>();
     let assert_held = async || {
         let (before, began_at) = (held_ms(), bench.now());
         // That is longer than a grace.
@@ -903,10 +923,9 @@ impl Bench {
     /// Waits until the clock has stood still through 4 s of a hold for absent parties. Till then it
     /// may gain less than `most_ms`.
     async fn assert_clock_waits_within(&self, most_ms: u64) {
-        let machines =
-            || (0..REPLICAS as ReplicaId).filter_map(|id| Some(&self.judge.replica(id)?.machine));
-        let held_ms = || machines().map(|it| it.meters.absence_held_clock_ms.get()).sum::<u64>();
-        let now = || machines().map(|it| it.now()).max().unwrap();
+        let replicas = || (0..REPLICAS as ReplicaId).filter_map(|id| self.judge.replica(id));
+        let held_ms = || replicas().map(|it| reading(it, "absence_held_clock_ms")).sum::<u64>();
+        let now = || replicas().map(|it| it.machine.now()).max().unwrap();
         let began_at = now();
         loop {
             let (before, stopped_at) = (held_ms(), now());
@@ -940,7 +959,10 @@ async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_
     let (bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
     bench.bond(std::slice::from_ref(&party)).await;
     let _line = strait.dial(&bench, &party).await;
-    until(|| bench.doors[0].replica.pings.path_probe.presence.settled_lines() == 1).await;
+    until(|| {
+        bench.doors[0].replica.clock.path_probe.presence.tracker.lock().settled_connections() == 1
+    })
+    .await;
     strait.is_narrow_out.store(true, Relaxed);
     bench.assert_clock_waits_within(5000).await;
 
@@ -1001,10 +1023,17 @@ impl Site {
             for (party, &id) in parties.iter().zip(near.iter().cycle()) {
                 lines.push(bench.judge.cluster().as_party(party).dial(id).await.unwrap());
             }
-            let path_probe = |id: &ReplicaId| &bench.judge.replica(*id).unwrap().pings.path_probe;
-            let settled = || near.iter().map(|id| path_probe(id).presence.settled_lines());
+            let path_probe = |id: &ReplicaId| &bench.judge.replica(*id).unwrap().clock.path_probe;
+            let settled = || {
+                near.iter().map(|id| path_probe(id).presence.tracker.lock().settled_connections())
+            };
             until(|| settled().sum::<usize>() == 3).await;
-            until(|| others.iter().all(|id| path_probe(id).sighted() >= 3)).await;
+            until(|| {
+                others.iter().all(|id| {
+                    path_probe(id).presence.listed_parties(path_probe(id).latest_log_time()) >= 3
+                })
+            })
+            .await;
         };
         let (mut woke_at, mut longest_stall) = (std::time::Instant::now(), Duration::ZERO);
         let timing = async {
@@ -1030,7 +1059,9 @@ impl Site {
     fn has_saved_a_silence(&self) -> bool {
         (0..REPLICAS as ReplicaId).filter(|id| !self.others.contains(id)).any(|id| {
             let file = std::fs::read(self.bench.judge.data(id).join("attendance"));
-            file.is_ok_and(|it| Missed::deserialize(&mut &*it).is_ok_and(|it| it.has_silences()))
+            file.is_ok_and(|it| {
+                MissedParties::deserialize(&mut &*it).is_ok_and(|it| it.has_silences())
+            })
         })
     }
 
@@ -1107,11 +1138,15 @@ async fn log_time_goes_on_after_parties_have_failed_over_and_left_while_there_wa
     assert!(!site.has_saved_a_silence(), "parties that were heard are saved as silent");
     let judge = &site.bench.judge;
     for (party, &id) in site.parties.iter().zip(site.others.iter().cycle()) {
-        let presence = &judge.replica(id).unwrap().pings.path_probe.presence;
+        let presence = &judge.replica(id).unwrap().clock.path_probe.presence;
         let line = judge.cluster().as_party(party).dial(id).await.unwrap();
-        until(|| presence.settled_lines() == 1 && !presence.roll().present.is_empty()).await;
+        until(|| {
+            presence.tracker.lock().settled_connections() == 1
+                && !presence.report().present.is_empty()
+        })
+        .await;
         drop(line);
-        until(|| presence.settled_lines() == 0).await;
+        until(|| presence.tracker.lock().settled_connections() == 0).await;
     }
     let stopped = (0..REPLICAS as ReplicaId).filter(|id| !site.others.contains(id));
     site.restart(&Vec::from_iter(stopped)).await;

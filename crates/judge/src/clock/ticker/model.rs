@@ -92,8 +92,9 @@ impl World {
             _ => oldest,
         };
         let replica = &mut self.replicas[id];
-        replica.ticker.handle_quorum_call();
-        let Some(step_ms) = replica.ticker.poll(self.now, replica.leading, oldest) else {
+        replica.ticker.handle_quorum_probe();
+        replica.ticker.handle_leading(self.now, replica.leading);
+        let Some(step_ms) = replica.ticker.poll(self.now, oldest) else {
             return false;
         };
         replica.ticks.push((step_ms, leads));
@@ -128,10 +129,11 @@ impl World {
         let turn = Duration::from_millis(MAX_STEP_MS);
         let tick = |turns| {
             let now = self.now + GRACE + turn * turns;
-            let step_ms = ticker.poll(now, leading, None)?;
+            ticker.handle_leading(now, leading);
+            let step_ms = ticker.poll(now, None)?;
             ticker.handle_settled(now);
             if rule == Rule::TrustCommits {
-                ticker.handle_quorum_call();
+                ticker.handle_quorum_probe();
             }
             Some(step_ms)
         };
@@ -256,7 +258,7 @@ fn log_time_keeps_its_promises_through_stalls_floods_and_elections() {
 }
 
 #[test]
-fn it_keeps_them_with_several_ticks_in_flight_between_sites() {
+fn log_time_keeps_its_promises_with_several_ticks_in_flight_between_sites() {
     holds(3, FAR);
 }
 

@@ -20,4 +20,4 @@ pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::copies::{has_been_run, notice_copy};
 pub use self::network::OUR_FORMAT;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
-pub(crate) use self::presence_file::keep_roll;
+pub(crate) use self::presence_file::keep_presence;

@@ -1,0 +1,68 @@
+//! What the leader knows from each follower's latest probe.
+
+use std::time::{Duration, Instant};
+
+use tollgate_protocol::LogTime;
+use tollgate_wire::{REPLICAS, ReplicaId};
+
+use super::presence::PresenceReport;
+use crate::position::Boot;
+
+/// A follower counts as behind only if it has said so within this time.
+const BEHIND_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Followers([Option<Probe>; REPLICAS]);
+
+pub struct Probe {
+    pub at: Instant,
+    /// The log time from which the absences that it reports age.
+    pub log_time: LogTime,
+    /// Which run of the follower's process sent it. None unless its report was fresh.
+    pub boot: Option<Boot>,
+    pub presence: PresenceReport,
+    /// Whether the follower serves parties' moves more slowly than is guaranteed.
+    pub is_behind: bool,
+    /// Whether it has lately served none.
+    pub is_stuck: bool,
+}
+
+/// How many followers are behind.
+#[derive(Clone, Copy)]
+pub struct Laggards {
+    pub all: usize,
+    /// Those of them that are not stuck.
+    pub busy: usize,
+}
+
+impl Followers {
+    pub fn handle_probe(&mut self, follower: ReplicaId, probe: Probe) {
+        self.0[follower as usize] = Some(probe);
+    }
+
+    /// The latest time since which enough followers have probed to make a quorum with the leader.
+    pub fn quorum_probed_at(&self) -> Option<Instant> {
+        let mut times = self.0.each_ref().map(|probe| probe.as_ref().map(|it| it.at));
+        times.sort_unstable();
+        times[REPLICAS - REPLICAS / 2]
+    }
+
+    pub fn laggards(&self, now: Instant) -> Laggards {
+        let behind =
+            || self.0.iter().flatten().filter(|it| it.is_behind && now - it.at < BEHIND_FOR);
+        Laggards { all: behind().count(), busy: behind().filter(|it| !it.is_stuck).count() }
+    }
+
+    /// What each replica's report still shows, with the run that made it if it is still fresh.
+    pub fn presence(
+        &self,
+        now: Instant,
+        log_time: LogTime,
+    ) -> [(Option<Boot>, PresenceReport); REPLICAS] {
+        let aged = |probe: &Probe| {
+            let report = probe.presence.aged(now - probe.at, log_time.since(probe.log_time));
+            (probe.boot.filter(|_| report.is_fresh), report)
+        };
+        self.0.each_ref().map(|probe| probe.as_ref().map(aged).unwrap_or_default())
+    }
+}

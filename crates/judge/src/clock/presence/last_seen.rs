@@ -1,0 +1,274 @@
+//! Where each bonded party was last seen, so that it is missed even if its replica is lost with it.
+//!
+//! Only a replica that has a party's connection can say that the party has left or fallen silent, and
+//! a replica that is cut off, paused or killed says nothing. So the leader keeps the parties from each
+//! replica's last report. Once that replica is **lost**, those parties are **stranded**.
+//!
+//! - A party that any replica hears afterwards is struck off. So one that fails over is stranded only
+//!   for as long as that takes, and is then free to leave.
+//! - A replica that comes back reports on its parties again, unless it has restarted. Then it cannot
+//!   know what became of them.
+//! - Followers keep a copy of this record, and offer it to each new leader. So it outlives a leader.
+//! - A party may fail over and leave while there is no leader to tell. Its new replica notes the
+//!   departure in its copy, and the note overrides the copies of those who did not see it.
+
+use std::cmp::Reverse;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::LogTime;
+
+use super::report::{GUESTS, MISSED_MS, PartyId, PresenceReport};
+use crate::position::Boot;
+
+/// More than the five replicas have connection slots. It bounds what a lying replica can add.
+const MOST_PARTIES: usize = 1 << 14;
+/// Two for each replica, and for each of many restarts.
+const MOST_SIGHTINGS: usize = 64;
+/// Followers that lose their leader together have copies whose dates differ by less than this.
+/// A sighting that is later still may show a party that has come back.
+const COPIES_DIFFER_MS: u64 = 1000;
+
+/// The leader's record, or a follower's copy of it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct LastSeen(Vec<Sighting>);
+
+/// Parties that were last seen by one run of a replica.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Sighting {
+    boot: Boot,
+    /// Whether they had fallen silent there. Otherwise they were heard.
+    were_silent: bool,
+    at: LogTime,
+    is_lost: bool,
+    parties: Vec<PartyId>,
+    /// Those that were listed, and have since been seen to leave.
+    departed: Vec<PartyId>,
+}
+
+impl LastSeen {
+    /// The run `boot` of a replica has just made `report`.
+    pub fn handle_report(&mut self, boot: Boot, report: &PresenceReport, log_time: LogTime) {
+        let present = sorted(&report.present);
+        let silent = sorted(&Vec::from_iter(report.silent()));
+        self.0.retain(|it| it.boot != boot);
+        for other in &mut self.0 {
+            strike(&mut other.parties, &present);
+        }
+        let sighting = |were_silent, at, parties| Sighting {
+            boot,
+            were_silent,
+            at,
+            is_lost: false,
+            parties,
+            departed: vec![],
+        };
+        self.0.push(sighting(false, log_time, present));
+        self.0.push(sighting(true, log_time.min(report.missed_at), silent));
+        self.trim(log_time);
+    }
+
+    /// Strikes off the parties that have left a follower between two of its reports. One that is still
+    /// there stays listed, since nobody would miss it otherwise if the follower restarted.
+    pub fn note_departures(&mut self, before: &PresenceReport, after: &PresenceReport) {
+        let mut departed = sorted(&before.present);
+        strike(&mut departed, &sorted(&after.present));
+        strike(&mut departed, &sorted(&Vec::from_iter(after.silent())));
+        for Sighting { parties, departed: noted, .. } in &mut self.0 {
+            noted.extend(parties.extract_if(.., |party| departed.binary_search(party).is_ok()));
+        }
+    }
+
+    /// Adds whatever is new in a copy of an earlier leader's record.
+    pub fn merge(&mut self, offered: Self, log_time: LogTime) {
+        for mut offer in offered.0.into_iter().take(MOST_SIGHTINGS) {
+            // One that was dated ahead would never be forgotten.
+            offer.at = offer.at.min(log_time);
+            let is_same =
+                |it: &&mut Sighting| (it.boot, it.were_silent) == (offer.boot, offer.were_silent);
+            match self.0.iter_mut().find(is_same) {
+                Some(known) => known.merge(offer),
+                None => self.0.push(offer),
+            }
+        }
+        self.trim(log_time);
+    }
+
+    /// Marks every run as lost but those in `reporting`.
+    pub fn mark_lost(&mut self, reporting: &[Boot]) {
+        self.0.iter_mut().for_each(|it| it.is_lost = !reporting.contains(&it.boot));
+    }
+
+    /// The runs that have lately been lost.
+    pub fn lost_replicas(&self, log_time: LogTime) -> impl Iterator<Item = Boot> {
+        self.at_lost_replicas(log_time).map(|it| it.boot)
+    }
+
+    pub fn stranded(&self, log_time: LogTime) -> impl Iterator<Item = PartyId> {
+        self.at_lost_replicas(log_time).flat_map(|it| it.parties.iter().copied())
+    }
+
+    /// What is kept through a restart. The other parties' own replicas remember them.
+    pub fn after_a_crash(&self, log_time: LogTime) -> Self {
+        let lists_anybody = |it: &&Sighting| !it.parties.is_empty() || !it.departed.is_empty();
+        Self(self.at_lost_replicas(log_time).filter(lists_anybody).cloned().collect())
+    }
+
+    /// No bytes at all if there is nothing to tell.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        if self.0.is_empty() { vec![] } else { tollgate_protocol::encode(self) }
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let mut record: Self = borsh::from_slice(bytes).ok()?;
+        record.trim(LogTime(0));
+        Some(record)
+    }
+
+    fn at_lost_replicas(&self, log_time: LogTime) -> impl Iterator<Item = &Sighting> {
+        self.0.iter().filter(move |it| it.is_lost && log_time.since(it.at) <= MISSED_MS)
+    }
+
+    /// The longest are kept, so that a replica which keeps restarting pushes out none that matters.
+    fn trim(&mut self, log_time: LogTime) {
+        self.0.retain(|it| log_time.since(it.at) <= MISSED_MS);
+        self.0.sort_by_key(|it| Reverse(it.parties.len()));
+        self.0.truncate(MOST_SIGHTINGS);
+        let mut room = MOST_PARTIES;
+        for sighting in &mut self.0 {
+            sighting.parties.truncate(room);
+            room -= sighting.parties.len();
+        }
+        for sighting in &mut self.0 {
+            sighting.departed.truncate(room);
+            room -= sighting.departed.len();
+        }
+    }
+}
+
+impl Sighting {
+    /// Keeps the later of two copies, less the departures that either has noted. A party that one
+    /// merely lacks stays: while the clock is paused, different reports have the same date.
+    fn merge(&mut self, mut other: Self) {
+        if other.at > self.at {
+            std::mem::swap(self, &mut other);
+        }
+        if self.at.since(other.at) <= COPIES_DIFFER_MS {
+            self.departed.append(&mut other.departed);
+            self.departed.sort_unstable();
+            self.departed.dedup();
+            strike(&mut self.parties, &self.departed);
+        }
+    }
+}
+
+fn sorted(parties: &[PartyId]) -> Vec<PartyId> {
+    let mut parties = Vec::from_iter(parties.iter().copied().filter(|&party| party != GUESTS));
+    parties.sort_unstable();
+    parties
+}
+
+fn strike(parties: &mut Vec<PartyId>, sorted: &[PartyId]) {
+    parties.retain(|party| sorted.binary_search(party).is_err());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: LogTime = LogTime(10_000);
+
+    fn hearing(parties: impl IntoIterator<Item = PartyId>) -> PresenceReport {
+        PresenceReport { present: parties.into_iter().collect(), ..PresenceReport::default() }
+    }
+
+    /// Who is stranded if every replica is lost.
+    fn stranded(record: &mut LastSeen, log_time: LogTime) -> Vec<PartyId> {
+        record.mark_lost(&[]);
+        sorted(&Vec::from_iter(record.stranded(log_time)))
+    }
+
+    #[test]
+    fn an_old_offer_brings_back_nobody_who_has_left_or_moved() {
+        let mut record = LastSeen::default();
+        record.handle_report(Boot(1), &hearing([1]), NOW);
+        record.handle_report(Boot(2), &hearing([2, 3]), NOW);
+        let offer = record.clone();
+        record.handle_report(Boot(1), &hearing([2]), NOW);
+        record.handle_report(Boot(1), &hearing([]), NOW);
+        record.merge(offer, NOW);
+        assert_eq!(stranded(&mut record, NOW), [3]);
+    }
+
+    /// A follower's copy, in which the first replica has these parties.
+    fn copy(parties: &[PartyId], at: LogTime) -> LastSeen {
+        let mut copy = LastSeen::default();
+        copy.handle_report(Boot(1), &hearing(parties.iter().copied()), at);
+        copy
+    }
+
+    fn merged<'a>(offers: impl IntoIterator<Item = &'a LastSeen>) -> Vec<PartyId> {
+        let (mut record, log_time) = (LastSeen::default(), NOW.after(2000));
+        offers.into_iter().for_each(|offer| record.merge(offer.clone(), log_time));
+        stranded(&mut record, log_time)
+    }
+
+    #[test]
+    fn departures_outlast_a_restart_and_other_offers_in_any_order() {
+        let mut copies = [0, 200, 400].map(|ms| copy(&[1, 2, 3], NOW.after(ms)));
+        copies[0].note_departures(&hearing([1]), &hearing([]));
+        copies[1].note_departures(&hearing([2]), &hearing([]));
+        copies[1].mark_lost(&[]);
+        copies[1] = LastSeen::from_bytes(&copies[1].after_a_crash(NOW).to_bytes()).unwrap();
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            assert_eq!(merged(order.map(|it| &copies[it])), [3]);
+        }
+    }
+
+    #[test]
+    fn a_party_that_stays_or_falls_silent_has_not_departed_but_one_that_is_killed_has() {
+        let mut copy = copy(&[1, 2, 3], NOW);
+        let after = PresenceReport { absent: [2, 3].into(), gone: [3].into(), ..hearing([1]) };
+        copy.note_departures(&hearing([1, 2, 3]), &after);
+        assert_eq!(merged([&copy]), [1, 2]);
+    }
+
+    #[test]
+    fn an_old_offer_strikes_off_nobody_who_has_come_since() {
+        let mut old = copy(&[1], NOW);
+        old.note_departures(&hearing([1]), &hearing([]));
+        assert_eq!(merged([&copy(&[1], NOW.after(COPIES_DIFFER_MS + 1)), &old]), [1]);
+        assert_eq!(merged([&copy(&[2], NOW), &old]), [2]);
+    }
+
+    #[test]
+    fn the_end_of_an_old_connection_strikes_off_nobody_who_fell_silent_at_a_lost_replica() {
+        let mut record = LastSeen::default();
+        let silent =
+            PresenceReport { absent: [1].into(), missed_at: NOW, ..PresenceReport::default() };
+        record.handle_report(Boot(1), &silent, NOW);
+        record.handle_report(Boot(2), &PresenceReport { gone: [1].into(), ..silent }, NOW);
+        assert_eq!(stranded(&mut record, NOW), [1]);
+    }
+
+    #[test]
+    fn a_replica_that_keeps_restarting_pushes_out_nobody() {
+        let mut record = LastSeen::default();
+        record.handle_report(Boot(0), &hearing([1]), NOW);
+        (1..1000).for_each(|boot| record.handle_report(Boot(boot), &hearing([]), NOW));
+        assert_eq!(stranded(&mut record, NOW), [1]);
+    }
+
+    #[test]
+    fn what_a_lying_replica_adds_is_bounded_and_is_forgotten_whatever_its_date() {
+        let mut record = LastSeen::default();
+        for boot in 0..100 {
+            let mut offer = LastSeen::default();
+            let report = hearing(boot << 16..(boot + 1) << 16);
+            offer.handle_report(Boot(boot), &report, LogTime(u64::MAX));
+            record.merge(offer, NOW);
+            record.handle_report(Boot(100 + boot), &report, NOW);
+        }
+        assert!(record.to_bytes().len() < 130 << 10);
+        assert!(stranded(&mut record, NOW.after(MISSED_MS + 1)).is_empty());
+    }
+}

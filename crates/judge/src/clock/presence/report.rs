@@ -1,0 +1,53 @@
+//! Which parties one replica hears, and which it misses.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_protocol::LogTime;
+
+/// The first eight bytes of a bonded party's key.
+pub type PartyId = u64;
+
+/// The one id under which a report lists all guests.
+pub const GUESTS: PartyId = 0;
+/// For how much log time a party that has fallen silent counts as absent.
+pub const MISSED_MS: u64 = 3000;
+/// An older report shows nobody to be present.
+const FRESH: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub struct PresenceReport {
+    pub present: Arc<[PartyId]>,
+    pub absent: Arc<[PartyId]>,
+    /// Those of the absent that have hung up since.
+    pub gone: Arc<[PartyId]>,
+    /// Those with a connection that has yet to echo its first padding.
+    pub calling: Arc<[PartyId]>,
+    /// When the last of the absent fell silent. A replica that lags does not know how long ago that is.
+    pub missed_at: LogTime,
+    /// Whether it was made lately. Otherwise it does not say who has left.
+    pub is_fresh: bool,
+}
+
+impl PresenceReport {
+    /// Those of the absent that have not gone.
+    pub fn silent(&self) -> impl Iterator<Item = PartyId> {
+        let gone = BTreeSet::from_iter(&*self.gone);
+        self.absent.iter().copied().filter(move |party| !gone.contains(party))
+    }
+
+    /// What it still shows after `age`, in which `log_ms` of log time have passed.
+    pub fn aged(&self, age: Duration, log_ms: u64) -> Self {
+        let keep_if =
+            |keeps, list: &Arc<[PartyId]>| if keeps { list.clone() } else { Arc::default() };
+        Self {
+            present: keep_if(age <= FRESH, &self.present),
+            absent: keep_if(log_ms <= MISSED_MS, &self.absent),
+            gone: keep_if(log_ms <= MISSED_MS, &self.gone),
+            calling: keep_if(age <= FRESH, &self.calling),
+            missed_at: self.missed_at,
+            is_fresh: self.is_fresh && age <= FRESH,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Gathers the signals for the [governor](crate::clock), and shows what it decides. The tasks here
+//! measure and report. None of them can pause the clock by itself.
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `driver` | feeds the governor, and publishes the reason for each pause |
+//! | `path_probe` | the followers' large calls to the leader, which carry their reports |
+//! | `presence` | this replica's view of its parties, shared among the tasks that need it |
+//! | `follower_lag` | how far a follower is behind with its parties' moves |
+//! | `port` | probes of the parties' port |
+
+mod driver;
+mod follower_lag;
+mod path_probe;
+mod port;
+mod presence;
+
+pub(crate) use self::driver::ClockDriver;
+pub use self::follower_lag::Reader;
+pub(crate) use self::follower_lag::WaitingBatch;
+pub(crate) use self::path_probe::PathProbe;
+pub use self::port::PortProbes;
+pub(crate) use self::port::watch_port;
+pub use crate::clock::budgets::SlotQueue;
+pub use crate::clock::presence::ConnectionMonitor;
