@@ -8,7 +8,6 @@
 
 mod by_owner;
 mod connection;
-mod fair_queue;
 mod framing;
 pub mod grpc;
 pub mod http;
@@ -25,12 +24,11 @@ mod usage_table;
 
 pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
-pub use fair_queue::Turn;
 pub use framing::Framing;
 pub use listener::Listener;
 pub use memory_budget::{CONNECTION_BYTES, MemoryBudget};
 pub use one_task::{Calls, Executor, in_one_task};
-pub use scheduler::Scheduler;
+pub use scheduler::{Scheduler, Turn};
 pub use semaphore::{FairSemaphore, Place};
 pub use tables::{Behind, OpenCalls, charge_tables};
 pub use usage::{Charge, Usage};

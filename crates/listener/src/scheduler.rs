@@ -1,22 +1,19 @@
-//! Sharing the processor among owners, however many connections and calls each opens.
+//! Shares the processor among owners, however many connections and calls each opens.
 //!
 //! The runtime serves tasks in the order in which they wake, so whoever had the most tasks would get
-//! most of it. So a connection runs only during its owner's **turn**, and an owner that has run for
-//! a [slice](SLICE) lets everything else go first. Addresses are cheap, so they share one turn
-//! between them: all strangers together weigh as much as one party, and use at most one thread. Holders
-//! of accounts share another such turn, so that addresses cannot keep a buyer from challenging. They
-//! take it by a [`FairQueue`], so that other accounts cannot either.
+//! most of it. Here a connection runs only during its owner's **turn**, and an owner that has run for
+//! a [slice](SLICE) lets everything else go first. Most owners also wait in a queue for a thread:
 //!
-//! Stakes are dearer, but a few hundred busy owners would still make every round of turns that many
-//! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
-//! one line for a thread. Everything else, from a light owner's claim to the judge's tick, then
-//! waits for only a slice or two.
+//! | Queue | Who waits in it | Why |
+//! |---|---|---|
+//! | Strangers | Bare addresses | Addresses are cheap, so together they weigh as much as one party |
+//! | Holders | Accounts with no stake | Neither addresses nor other accounts may keep a buyer from challenging |
+//! | Heavy | Parties that have lately run for more than a small share | Light parties and the judge's tick then wait for only a slice or two |
+//! | Hogs | On a follower, parties that stay heavy | See below |
 //!
-//! That line is given up when it grows long, so that the judge's clock slows down. But a follower
-//! has no clock to slow. There, owners who go on being heavy are **hogs**, and wait in a line that
-//! is never given up. A party that has just started is heavy for a moment, and does not wait behind
-//! them. That line is a fair queue too, so a party that is merely busy passes those that flood.
-//! Hanging up clears no party's record.
+//! A heavy party that has waited too long runs anyway, which slows the leader's clock. A follower has no
+//! clock to slow, so hogs wait for as long as it takes. A party that has just started is heavy for a
+//! moment, and does not wait behind them. Hanging up clears no party's record.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -30,20 +27,26 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
-use tokio::sync::{AcquireError, Mutex as Queue, Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex as AsyncMutex, Notify};
 use tokio::task::{coop, yield_now};
 use tokio::time::timeout;
+use tollgate_fair_queue::{Permit, Permits, Policy};
 
-use crate::fair_queue::{FairQueue, Turn};
 use crate::{ByOwner, OfOwner, Owner};
 
 const SLICE: Duration = Duration::from_millis(1);
-/// Enough for a buyer to shake hands, read and transaction. Among thousands, a round for each step
-/// would outlast its dial.
-const HOLDERS_STINT: Duration = Duration::from_millis(8);
+const HOGS: Policy = Policy {
+    savings: Duration::from_millis(64),
+    // One long turn must not put an owner behind all the others for long.
+    max_charge: Duration::from_millis(16),
+    ..Policy::PLAIN
+};
+/// The quantum is enough for a buyer to shake hands, read and submit. Among thousands of holders, a
+/// round for each step would outlast its dial.
+const HOLDERS: Policy = Policy { quantum: Duration::from_millis(8), ..HOGS };
 /// A shorter turn is not worth asking the kernel about.
 const SHORT_TURN: Duration = Duration::from_micros(100);
-/// To pass a thread on takes time too. So a stint is only so many turns, though each reads a single byte.
+/// To pass a thread on takes time too. So a quantum is only so many turns, though each reads a single byte.
 const LEAST_CHARGE: Duration = Duration::from_micros(250);
 /// A light owner runs for one part in so many of the time, beyond a first slice.
 const LIGHT_PART: u32 = 500;
@@ -63,22 +66,35 @@ thread_local! {
 /// The turns of one port's connections.
 pub struct Scheduler {
     /// Each is held by the connection of its owner's that runs.
-    owners: ByOwner<Queue<CpuTime>>,
+    owners: ByOwner<AsyncMutex<CpuTime>>,
     /// Keeps each party's while it has no connection. Only the operator opens accounts.
-    parties: Mutex<BTreeMap<Owner, Arc<OfOwner<Queue<CpuTime>>>>>,
-    strangers: Line<Semaphore>,
-    holders: Line<FairQueue>,
-    heavy: Line<Semaphore>,
-    hogs: Line<FairQueue>,
+    parties: Mutex<BTreeMap<Owner, Arc<OfOwner<AsyncMutex<CpuTime>>>>>,
+    strangers: Queue,
+    holders: Queue,
+    heavy: Queue,
+    hogs: Queue,
     are_holders_awaited: AtomicBool,
     keeps_time: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Owners that share a few threads.
-struct Line<T> {
-    threads: T,
+struct Queue {
+    threads: Permits<Owner>,
     /// The time that they have used since one of them last gave way.
     used: Mutex<Duration>,
+}
+
+/// One of a queue's threads, until this is dropped.
+pub type Turn = Permit<Owner>;
+
+impl Queue {
+    fn new(threads: usize, policy: Policy) -> Self {
+        Self { threads: Permits::new(threads, policy), used: Mutex::default() }
+    }
+
+    async fn turn(&self, owner: Owner) -> Turn {
+        self.threads.acquire(owner, 1, Duration::ZERO).await
+    }
 }
 
 #[derive(Default)]
@@ -121,19 +137,14 @@ impl Default for Scheduler {
 impl Scheduler {
     /// For the calling runtime. `keeps_time` says whether log time slows down when this runtime does.
     pub fn new(keeps_time: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
-        let fair_queue = |threads, stint| Line {
-            threads: FairQueue::new(threads, stint),
-            used: Mutex::default(),
-        };
         let threads = Handle::current().metrics().num_workers();
         Self {
             owners: ByOwner::default(),
             parties: Mutex::default(),
-            strangers: line(1),
-            holders: fair_queue(1, HOLDERS_STINT),
-            heavy: line(threads),
-            hogs: fair_queue(threads, Duration::ZERO),
+            strangers: Queue::new(1, Policy::PLAIN),
+            holders: Queue::new(1, HOLDERS),
+            heavy: Queue::new(threads, Policy::PLAIN),
+            hogs: Queue::new(threads, HOGS),
             are_holders_awaited: false.into(),
             keeps_time: Box::new(keeps_time),
         }
@@ -158,15 +169,15 @@ impl Scheduler {
         }
     }
 
-    /// A turn in the slowest line that `owner`, which has an account, can have to wait in.
+    /// A turn in the slowest queue that `owner`, which has an account, can have to wait in.
     pub async fn wait_in_line(&self, owner: Owner) -> Turn {
-        let line = if owner.is_stranger() { &self.holders } else { &self.hogs };
-        let turn = line.threads.take(owner).await;
+        let queue = if owner.is_stranger() { &self.holders } else { &self.hogs };
+        let turn = queue.turn(owner).await;
         turn.charge(LEAST_CHARGE);
         turn
     }
 
-    /// Takes as long as it would for `owner` to get a slice in that line, and is charged for one.
+    /// Takes as long as it would for `owner` to get a slice in that queue, and is charged for one.
     pub async fn stand_in(&self, owner: Owner) {
         self.wait_in_line(owner).await.charge(SLICE - LEAST_CHARGE);
         yield_now().await;
@@ -177,10 +188,10 @@ impl Scheduler {
         self.are_holders_awaited.store(are_awaited, Relaxed);
     }
 
-    /// None if the line is given up. It is not while the clock is held for holders. They have one slice in
-    /// each round, so longer rounds would multiply that hold by the number of heavy owners.
-    async fn wait_among_heavy(&self) -> Option<Result<SemaphorePermit<'_>, AcquireError>> {
-        let mut thread = pin!(self.heavy.threads.acquire());
+    /// None if `owner` has waited too long, and may run anyway. It never may while log time is paused
+    /// for holders: they get one slice a round, so longer rounds would multiply that pause.
+    async fn wait_among_heavy(&self, owner: Owner) -> Option<Turn> {
+        let mut thread = pin!(self.heavy.turn(owner));
         loop {
             let thread = timeout(LONGEST_HEAVY_WAIT, &mut thread).await.ok();
             if thread.is_some() || !self.are_holders_awaited.load(Relaxed) {
@@ -189,8 +200,8 @@ impl Scheduler {
         }
     }
 
-    fn usage_of(&self, owner: Owner) -> Arc<OfOwner<Queue<CpuTime>>> {
-        let usage = self.owners.get(owner, Queue::default);
+    fn usage_of(&self, owner: Owner) -> Arc<OfOwner<AsyncMutex<CpuTime>>> {
+        let usage = self.owners.get(owner, AsyncMutex::default);
         if let Owner::Party(_) = owner {
             self.parties.lock().entry(owner).or_insert_with(|| usage.clone());
         }
@@ -198,22 +209,19 @@ impl Scheduler {
     }
 
     async fn in_turn<T>(&self, owner: Owner, usage: &mut CpuTime, work: impl FnOnce() -> T) -> T {
-        let (mut _thread, mut turn) = (None, None);
-        let shared = if let Owner::Stranger(_) = owner {
-            _thread = Some(self.strangers.threads.acquire().await);
-            Some(&self.strangers.used)
-        } else if owner.is_stranger() {
-            turn = Some(self.holders.threads.take(owner).await);
-            Some(&self.holders.used)
-        } else if usage.is_heavy() && usage.is_hog() && !(self.keeps_time)() {
-            turn = Some(self.hogs.threads.take(owner).await);
-            Some(&self.hogs.used)
-        } else if usage.is_heavy() {
-            _thread = self.wait_among_heavy().await;
-            Some(&self.heavy.used)
-        } else {
-            None
+        let queue = match owner {
+            Owner::Stranger(_) => Some(&self.strangers),
+            Owner::Holder(_) => Some(&self.holders),
+            _ if !usage.is_heavy() => None,
+            _ if usage.is_hog() && !(self.keeps_time)() => Some(&self.hogs),
+            _ => Some(&self.heavy),
         };
+        let turn = match queue {
+            Some(queue) if std::ptr::eq(queue, &self.heavy) => self.wait_among_heavy(owner).await,
+            Some(queue) => Some(queue.turn(owner).await),
+            None => None,
+        };
+        let shared = queue.map(|queue| &queue.used);
         let must_give_way = match shared {
             Some(used) => take_slice(&mut used.lock()),
             None => take_slice(&mut usage.used),
@@ -315,7 +323,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_heavy_party_gets_a_hundredth_of_a_thread_however_long_the_line_is() {
         let scheduler = Scheduler::default();
-        let _others = scheduler.heavy.threads.acquire().await;
+        let _others = scheduler.heavy.turn(party(1)).await;
         let began = tokio::time::Instant::now();
         let earned_at = Some(Instant::now() + Duration::from_secs(3600));
         scheduler.in_turn(party(0), &mut CpuTime { earned_at, ..CpuTime::default() }, || ()).await;
@@ -432,7 +440,7 @@ mod tests {
         }
     }
 
-    /// X7. A party becomes a hog by one turn in which the machine runs something else.
+    /// A party becomes a hog by one turn in which the machine runs something else.
     #[tokio::test]
     async fn at_a_follower_a_party_that_has_become_a_hog_waits_for_no_round_of_those_that_flood() {
         let scheduler = Scheduler::new(|| false);
@@ -443,7 +451,6 @@ mod tests {
         assert!(waited < 50, "five turns waited for {waited} of the others'");
     }
 
-    /// W11.
     #[tokio::test]
     async fn a_buyer_takes_its_few_turns_in_a_row_among_accounts_that_flood() {
         let scheduler = Scheduler::default();
@@ -455,7 +462,7 @@ mod tests {
         assert!(waited < 50, "five turns waited for {waited} of the others'");
     }
 
-    /// W11. The clock is held for as long as this takes.
+    /// Log time is paused for as long as this takes.
     #[tokio::test]
     async fn accounts_with_tiny_turns_keep_the_stand_in_waiting_for_few_of_them() {
         const ACCOUNTS: u8 = 20;
@@ -482,11 +489,10 @@ mod tests {
         }
     }
 
-    /// W11.
     #[tokio::test(start_paused = true)]
     async fn heavy_parties_do_not_lengthen_the_rounds_while_the_clock_is_held_for_holders() {
         let scheduler = Scheduler::default();
-        let _others = scheduler.heavy.threads.acquire().await;
+        let _others = scheduler.heavy.turn(party(1)).await;
         scheduler.await_holders(true);
         let mut turn = pin!(take_turn(&scheduler, 0, 3, || ()));
         assert!(timeout(100 * LONGEST_HEAVY_WAIT, &mut turn).await.is_err(), "it left the line");
@@ -494,13 +500,12 @@ mod tests {
         timeout(2 * LONGEST_HEAVY_WAIT, turn).await.expect("its moves would be late");
     }
 
-    /// X7.
     #[tokio::test]
     async fn a_hog_that_hangs_up_and_calls_again_is_still_a_hog() {
         let scheduler = Scheduler::new(|| false);
         let work = async { std::thread::sleep(4 * HOGS_SLICES * SLICE) };
         scheduler.run(|| party(1), work).await;
-        let turn = scheduler.owners.get(party(1), Queue::default);
+        let turn = scheduler.owners.get(party(1), AsyncMutex::default);
         assert!(turn.lock().await.is_hog(), "hanging up cleared its record");
     }
 }

@@ -1,25 +1,31 @@
 //! Sharing work that anyone can ask for, and that goes on outside its connection's task.
 //!
-//! A call first waits behind its owner's other calls, and then behind a few of each other owner's on
-//! its side. So a flood delays only its own sender, and strangers never delay a known party.
+//! A call first waits behind its owner's other calls, and then takes turns with the other owners of
+//! its kind. So a flood delays only its own sender, and strangers never delay a known party.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tollgate_fair_queue::{Permit, Permits, Policy};
 
 use crate::{ByOwner, OfOwner, Owner};
+
+/// All calls count as equally dear.
+const CALL_COST: Duration = Duration::from_millis(1);
 
 /// The queue for one kind of work.
 pub struct FairSemaphore {
     owners: ByOwner<Arc<Semaphore>>,
     per_owner: usize,
-    strangers: Arc<Semaphore>,
-    parties: Arc<Semaphore>,
+    strangers: Permits<Owner>,
+    parties: Permits<Owner>,
 }
 
 /// Leave to do the work, until it is dropped.
 pub struct Place {
-    _permits: [OwnedSemaphorePermit; 2],
+    _own: OwnedSemaphorePermit,
+    _shared: Permit<Owner>,
     _owner: Arc<OfOwner<Arc<Semaphore>>>,
 }
 
@@ -29,8 +35,8 @@ impl FairSemaphore {
         Self {
             owners: ByOwner::default(),
             per_owner,
-            strangers: Semaphore::new(strangers).into(),
-            parties: Semaphore::new(parties).into(),
+            strangers: Permits::new(strangers, Policy::PLAIN),
+            parties: Permits::new(parties, Policy::PLAIN),
         }
     }
 
@@ -38,10 +44,8 @@ impl FairSemaphore {
     pub async fn take(&self, owner: Owner) -> Place {
         let own = self.owners.get(owner, || Semaphore::new(self.per_owner).into());
         let side = if owner.is_stranger() { &self.strangers } else { &self.parties };
-        let acquire = async |places: &Arc<Semaphore>| {
-            places.clone().acquire_owned().await.expect("no queue is ever closed")
-        };
-        Place { _permits: [acquire(&own).await, acquire(side).await], _owner: own }
+        let _own = Arc::clone(&**own).acquire_owned().await.expect("no queue is ever closed");
+        Place { _own, _shared: side.acquire(owner, 1, CALL_COST).await, _owner: own }
     }
 }
 

@@ -10,7 +10,7 @@ use tollgate_protocol::encode;
 
 use super::checked::{ApplyResult, Checked, read_fate};
 use super::pipeline::BATCH_WEIGHT;
-use super::queue::FairQueue;
+use super::queue::BatchQueue;
 use crate::ReplicaId;
 use crate::clock_driver::WaitingBatch;
 use crate::consensus::peer::Peers;
@@ -28,12 +28,12 @@ pub type Errand = (Checked, oneshot::Sender<ApplyResult>, Option<WaitingBatch>);
 
 #[derive(Clone, Default)]
 pub struct Forwarder {
-    queue: FairQueue<Errand>,
+    queue: BatchQueue<Errand>,
     pushed: Arc<Notify>,
 }
 
 impl Forwarder {
-    pub(super) fn queue(&self) -> &FairQueue<Errand> {
+    pub(super) fn queue(&self) -> &BatchQueue<Errand> {
         &self.queue
     }
 

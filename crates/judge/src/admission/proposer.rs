@@ -17,7 +17,7 @@ use super::checked::{Applied, ApplyResult, Checked};
 use super::draws::Draws;
 use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
-use super::queue::{FairQueue, Flow};
+use super::queue::{BatchQueue, Flow};
 use crate::ReplicaId;
 use crate::clock_driver::ClockDriver;
 use crate::consensus::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
@@ -44,9 +44,9 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub struct Proposer(Arc<Shared>);
 
 struct Shared {
-    queue: FairQueue<Waiting>,
+    queue: BatchQueue<Waiting>,
     /// The stage before, where batches can hold the clock too.
-    signatures: FairQueue<Job>,
+    signatures: BatchQueue<Job>,
     guarantees: Guarantees,
     admitted: Notify,
     alarm: Mutex<Alarm>,
@@ -73,11 +73,11 @@ pub struct Waiting {
 impl Proposer {
     pub(super) fn new(
         machine: Arc<Machine>,
-        signatures: FairQueue<Job>,
+        signatures: BatchQueue<Job>,
         draw_secret: [u8; 32],
     ) -> Self {
         Self(Arc::new(Shared {
-            queue: FairQueue::default(),
+            queue: BatchQueue::default(),
             signatures,
             guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
@@ -87,7 +87,7 @@ impl Proposer {
         }))
     }
 
-    pub(super) fn queue(&self) -> &FairQueue<Waiting> {
+    pub(super) fn queue(&self) -> &BatchQueue<Waiting> {
         &self.0.queue
     }
 

@@ -17,7 +17,7 @@ use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
 use super::precheck::{self, Prechecked};
 use super::proposer::Proposer;
-use super::queue::{FairQueue, Flow};
+use super::queue::{BatchQueue, Flow};
 use super::quota::{Charge, Payer, Quotas, Sizes};
 use crate::clock_driver::{ClockDriver, WaitingBatch};
 use crate::consensus::peer::Peers;
@@ -45,7 +45,7 @@ pub(crate) struct Admission {
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
     pub clock: Arc<ClockDriver>,
-    signatures: FairQueue<Job>,
+    signatures: BatchQueue<Job>,
     quotas: Quotas,
     origins: AtomicU64,
 }
@@ -61,7 +61,7 @@ impl Admission {
         halt: Halt,
     ) -> Self {
         let forwarder = Forwarder::default();
-        let signatures = FairQueue::default();
+        let signatures = BatchQueue::default();
         let proposer = Proposer::new(machine.clone(), signatures.clone(), host.draw_secret);
         Self {
             proposer,
