@@ -1,139 +1,88 @@
-//! From a regular expression to the words of an [automaton](tollgate_model::spec::automaton).
+//! From a nondeterministic automaton to the words of an order's [automaton](tollgate_model::spec::automaton).
 //!
-//! `regex-automata` makes the DFA, a transition at a time. Here its equal states are merged, and its rows are packed.
+//! `regex-automata` makes the DFA, a transition at a time. Here its equal states and equal bytes are merged,
+//! and its rows are packed.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
-use std::time::Duration;
 
-use regex_automata::hybrid::dfa::{Config, DFA};
-use regex_automata::nfa::thompson::{self, WhichCaptures};
+use regex_automata::hybrid::LazyStateID;
+use regex_automata::hybrid::dfa::{Cache, Config, DFA};
+use regex_automata::nfa::thompson::NFA;
 use regex_automata::util::start;
 use regex_automata::{Anchored, MatchKind};
-use regex_syntax::ast::{self, Ast, ClassSetBinaryOp, ClassSetItem, Flag};
-use regex_syntax::hir::{Hir, Look};
-use rustix::time::{ClockId, clock_gettime};
 use tollgate_model::spec::automaton::{END, FIRST_CLASS, START, SYMBOL_BITS};
 use tollgate_vm::MAX_STEERING;
 
-use crate::Error;
+use crate::error::{Deadline, Error};
 
-/// A user's expression can name a class of 700 ranges in two bytes, so it is held to much less than a schema's.
-const MAX_REGEX_BYTES: usize = 4096;
-/// To fold the case of a class that has most of Unicode takes 5 ms.
-const MAX_FOLDS: usize = 64;
-const MAX_NFA_BYTES: usize = 2 << 20;
 /// For the DFA and the sets of NFA states that it is made from.
-const MAX_DFA_BYTES: usize = 4 << 20;
-/// Memory does not bound the time well, since any transition may visit the whole NFA. An automaton that
-/// fits an order usually takes less than a twentieth of this. It is processor time, since the refusal is final.
-const MAX_DFA_TIME: Duration = Duration::from_secs(2);
+const MAX_DFA_BYTES: usize = 8 << 20;
 /// The transitions that merging may look at, over all its rounds.
 const MERGING_STEPS: usize = 20_000_000;
 
 /// A state's symbols in ascending order, each with the state that it leads to. Others lead nowhere.
 type Row = Vec<(u32, usize)>;
 
-pub fn of_users_regex(regex: &str) -> Result<Vec<u32>, Error> {
-    if regex.len() > MAX_REGEX_BYTES {
-        return Err(Error::Regex(format!("it is longer than {MAX_REGEX_BYTES} bytes")));
-    }
-    let parsed = ast::parse::Parser::new().parse(regex).ok();
-    let folds = parsed.and_then(|parsed| ast::visit(&parsed, Folds::default()).ok());
-    if folds.is_some_and(|folds| folds > MAX_FOLDS) {
-        return Err(Error::Regex(format!("it has over {MAX_FOLDS} classes and the flag i")));
-    }
-    of_regex(regex)
-}
-
-/// Counts the classes whose case may have to be folded, which is done before any deadline starts.
-#[derive(Default)]
-struct Folds {
-    classes: usize,
-    ignores_case: bool,
-}
-
-impl ast::Visitor for Folds {
-    type Output = usize;
-    type Err = Infallible;
-
-    fn finish(self) -> Result<usize, Infallible> {
-        Ok(if self.ignores_case { self.classes } else { 0 })
-    }
-
-    fn visit_pre(&mut self, part: &Ast) -> Result<(), Infallible> {
-        let flags = match part {
-            Ast::Flags(set) => Some(&set.flags),
-            Ast::Group(group) => group.flags(),
-            _ => None,
-        };
-        self.ignores_case |=
-            flags.and_then(|it| it.flag_state(Flag::CaseInsensitive)) == Some(true);
-        self.classes += usize::from(matches!(part, Ast::ClassBracketed(_) | Ast::ClassUnicode(_)));
-        Ok(())
-    }
-
-    fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
-        self.classes +=
-            usize::from(matches!(item, ClassSetItem::Bracketed(_) | ClassSetItem::Unicode(_)));
-        Ok(())
-    }
-
-    fn visit_class_set_binary_op_pre(&mut self, _: &ClassSetBinaryOp) -> Result<(), Infallible> {
-        self.classes += 2;
-        Ok(())
-    }
-}
-
-pub fn of_regex(regex: &str) -> Result<Vec<u32>, Error> {
-    let dfa = lazy_dfa(regex)?;
-    let classes: [u8; 256] = std::array::from_fn(|byte| dfa.byte_classes().get(byte as u8));
-    let rows = merge(prune(rows(&dfa, &classes).ok_or(Error::TooLarge)?));
+/// The words for the texts that `nfa` accepts, or `None` if there are no such texts.
+pub fn words(nfa: NFA, deadline: Deadline) -> Result<Option<Vec<u32>>, Error> {
+    let mut dfa = LazyDfa::new(nfa, MAX_DFA_BYTES)?;
+    let mut classes = std::array::from_fn(|byte| dfa.dfa.byte_classes().get(byte as u8));
+    let mut rows = prune(rows(&mut dfa, &classes, deadline)?);
     if rows[0].is_empty() {
-        return Err(Error::Regex("no text matches it".to_owned()));
+        return Ok(None);
     }
+    // The first pass shortens the rows that merging reads. Merged states then make more bytes equal.
+    merge_classes(&mut rows, &mut classes);
+    let mut rows = merge(rows);
+    merge_classes(&mut rows, &mut classes);
     let mut words = bytemuck::pod_collect_to_vec(&classes);
     words.extend(pack(&rows)?);
-    Ok(words)
+    Ok(Some(words))
 }
 
-fn lazy_dfa(regex: &str) -> Result<DFA, Error> {
-    let parsed = regex_syntax::parse(regex).map_err(|error| match error {
-        regex_syntax::Error::Parse(error) => Error::Regex(error.kind().to_string()),
-        regex_syntax::Error::Translate(error) => Error::Regex(error.kind().to_string()),
-        _ => Error::Regex("it cannot be read".to_owned()),
-    })?;
-    if parsed.properties().look_set().contains_word_unicode() {
-        return Err(Error::Regex(r"it has a word boundary; (?-u:\b) is one for ASCII".to_owned()));
+/// A DFA whose states are made when they are first reached.
+pub struct LazyDfa {
+    dfa: DFA,
+    cache: Cache,
+    pub start: LazyStateID,
+}
+
+impl LazyDfa {
+    /// A step fails once the states take more than `bytes`.
+    pub fn new(nfa: NFA, bytes: usize) -> Result<Self, Error> {
+        // A full cache is never cleared, so a state keeps its id.
+        let config = (Config::new().match_kind(MatchKind::All).cache_capacity(bytes))
+            .minimum_cache_clear_count(Some(0));
+        let dfa = DFA::builder().configure(config).build_from_nfa(nfa);
+        let dfa = dfa.map_err(|_| Error::TooLarge)?;
+        let mut cache = dfa.create_cache();
+        let start = dfa.start_state(&mut cache, &start::Config::new().anchored(Anchored::Yes));
+        Ok(Self { start: start.map_err(|_| Error::TooLarge)?, dfa, cache })
     }
-    let config = thompson::Config::new().which_captures(WhichCaptures::None);
-    let nfa = (thompson::Compiler::new().configure(config.nfa_size_limit(Some(MAX_NFA_BYTES))))
-        .build_from_hir(&Hir::concat(vec![parsed, Hir::look(Look::End)]))
-        .map_err(|_| Error::TooLarge)?;
-    // A full cache is an error, and is never cleared.
-    let config = (Config::new().match_kind(MatchKind::All).cache_capacity(MAX_DFA_BYTES))
-        .minimum_cache_clear_count(Some(0));
-    DFA::builder().configure(config).build_from_nfa(nfa).map_err(|_| Error::TooLarge)
+
+    pub fn step(&mut self, state: LazyStateID, byte: u8) -> Result<LazyStateID, Error> {
+        self.dfa.next_state(&mut self.cache, state, byte).map_err(|_| Error::TooLarge)
+    }
+
+    pub fn accepts(&mut self, state: LazyStateID) -> Result<bool, Error> {
+        let last = self.dfa.next_eoi_state(&mut self.cache, state);
+        last.map(|last| last.is_match()).map_err(|_| Error::TooLarge)
+    }
 }
 
-/// The states that can be reached, with the start first, unless a limit is passed. [`END`] leads back to
-/// the start.
-fn rows(dfa: &DFA, classes: &[u8; 256]) -> Option<Vec<Row>> {
-    let (cache, deadline) = (&mut dfa.create_cache(), processor_time() + MAX_DFA_TIME);
-    let mut states =
-        vec![dfa.start_state(cache, &start::Config::new().anchored(Anchored::Yes)).ok()?];
-    let mut numbers = HashMap::from([(states[0], 0)]);
+/// The states that can be reached, with the start first. [`END`] leads back to the start.
+fn rows(dfa: &mut LazyDfa, classes: &[u8; 256], deadline: Deadline) -> Result<Vec<Row>, Error> {
+    let mut states = vec![dfa.start];
+    let mut numbers = HashMap::from([(dfa.start, 0)]);
     let mut bytes: Vec<u8> = (0..=255).collect();
     bytes.dedup_by_key(|byte| classes[usize::from(*byte)]);
     let mut rows = Vec::new();
     while let Some(&state) = states.get(rows.len()) {
-        if processor_time() > deadline {
-            return None;
-        }
-        let accepts = dfa.next_eoi_state(cache, state).ok()?.is_match();
-        let mut row = Row::from_iter(accepts.then_some((END, 0)));
+        // Memory does not bound the time well, since any transition may visit the whole NFA.
+        deadline.check()?;
+        let mut row = Row::from_iter(dfa.accepts(state)?.then_some((END, 0)));
         for &byte in &bytes {
-            let next = dfa.next_state(cache, state, byte).ok()?;
+            let next = dfa.step(state, byte)?;
             if !next.is_dead() {
                 let number = *numbers.entry(next).or_insert_with(|| {
                     states.push(next);
@@ -144,12 +93,31 @@ fn rows(dfa: &DFA, classes: &[u8; 256]) -> Option<Vec<Row>> {
         }
         rows.push(row);
     }
-    Some(rows)
+    Ok(rows)
 }
 
-/// This thread's, which stands still while it is paused or waits for a core.
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+/// Gives one class to all the bytes that no state tells apart. The library joins only neighbouring bytes.
+fn merge_classes(rows: &mut [Row], classes: &mut [u8; 256]) {
+    let mut columns = vec![Vec::new(); classes.len()];
+    for (state, row) in rows.iter().enumerate() {
+        for &(symbol, next) in row.iter().filter(|&&(symbol, _)| symbol != END) {
+            columns[(symbol - FIRST_CLASS) as usize].push((state, next));
+        }
+    }
+    let mut numbers = HashMap::new();
+    let renumber = |column| {
+        let number = numbers.len() as u8;
+        *numbers.entry(column).or_insert(number)
+    };
+    let merged = Vec::from_iter(columns.into_iter().map(renumber));
+    *classes = classes.map(|class| merged[usize::from(class)]);
+    for row in rows {
+        for (symbol, _) in row.iter_mut().filter(|(symbol, _)| *symbol != END) {
+            *symbol = FIRST_CLASS + u32::from(merged[(*symbol - FIRST_CLASS) as usize]);
+        }
+        row.sort_unstable();
+        row.dedup();
+    }
 }
 
 /// Cuts every way into a state from which no text is accepted.

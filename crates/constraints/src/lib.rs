@@ -4,7 +4,11 @@
 //! Only the user runs this. The order carries the result, so nothing here can decide a verdict.
 
 mod automaton;
-mod schema;
+mod calls;
+mod error;
+mod json;
+mod nfa;
+mod regex;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,6 +18,12 @@ use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::spec::automaton::START;
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
 use tollgate_vm::Token;
+
+pub use self::calls::{Calls, Otherwise};
+use self::error::Deadline;
+pub use self::error::Error;
+use self::json::Limits;
+use self::nfa::{Nfa, State};
 
 /// What a user asks for besides the temperature and `top_p`, with vLLM's names and meanings.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,34 +51,52 @@ pub enum Constraint {
     Regex(String),
     /// JSON that is valid under a schema.
     Schema(Value),
+    /// These texts.
+    Choice(Vec<String>),
+    /// Calls of tools.
+    Calls(Calls),
 }
 
-/// Why preferences cannot be ordered. Each is one line.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    /// A setting is out of its range.
-    #[error("`{name}` must be {expected}")]
-    Setting {
-        /// Its name in [`Preferences`].
-        name: &'static str,
-        /// What is supported.
-        expected: String,
-    },
-    /// The regular expression cannot be read.
-    #[error(
-        "the regular expression is not supported ({0}); use the syntax of Rust's regex crate, \
-         which has no look-around or backreferences"
-    )]
-    Regex(String),
-    /// The schema has something that no automaton here enforces.
-    #[error("the schema has {0}; supported are {SUPPORTED}", SUPPORTED = schema::SUPPORTED)]
-    Schema(String),
-    /// The automaton, or the work of making it, is over its limit.
-    #[error(
-        "the automaton would be too large, and an order carries at most 64 KiB; \
-         use fewer properties, less nesting or lower counts"
-    )]
-    TooLarge,
+impl Constraint {
+    /// The words of its automaton.
+    fn compile(&self) -> Result<Vec<u32>, Error> {
+        let deadline = Deadline::start();
+        match self {
+            Self::Regex(regex) => {
+                let words = automaton::words(regex::to_nfa(regex::parse(regex)?)?, deadline)?;
+                words.ok_or_else(|| Error::Regex("no text matches it".to_owned()))
+            }
+            Self::Choice(texts) => first_that_fits(deadline, |nfa, _| {
+                let options = texts.iter().map(|text| nfa.text(text, nfa.end));
+                let options = options.collect::<Result<Vec<_>, _>>()?;
+                nfa.either(options)
+            }),
+            Self::Schema(schema) => first_that_fits(deadline, |nfa, limits| {
+                json::write(nfa, schema, false, limits, deadline, nfa.end)
+            }),
+            Self::Calls(calls) => {
+                first_that_fits(deadline, |nfa, limits| calls.write(nfa, limits, deadline))
+            }
+        }
+    }
+}
+
+/// The words of what `write` builds, under the most generous limits that leave it small enough.
+fn first_that_fits(
+    deadline: Deadline,
+    write: impl Fn(&mut Nfa, Limits) -> Result<State, Error>,
+) -> Result<Vec<u32>, Error> {
+    let attempt = |limits| {
+        let mut nfa = Nfa::new()?;
+        let start = write(&mut nfa, limits)?;
+        let words = automaton::words(nfa.finish(start)?, deadline)?;
+        let words = words.ok_or_else(|| Error::schema("conditions that no value fits"))?;
+        let has_room = words.len() + size_of::<Settings>() / 4 <= tollgate_vm::MAX_STEERING;
+        if has_room { Ok(words) } else { Err(Error::TooLarge) }
+    };
+    // Once the deadline has passed every attempt fails, so a slow machine never picks other limits.
+    let mut attempts = Limits::LADDER.into_iter().map(attempt);
+    attempts.find(|words| *words != Err(Error::TooLarge)).unwrap_or(Err(Error::TooLarge))
 }
 
 impl Default for Preferences {
@@ -91,11 +119,7 @@ impl Preferences {
     pub fn compile(&self, temperature_q16: u32, vocabulary: u32) -> Result<Vec<u32>, Error> {
         let settings = self.settings(temperature_q16, vocabulary)?;
         let biases = self.biases(vocabulary)?;
-        let automaton = match &self.constraint {
-            None => Vec::new(),
-            Some(Constraint::Regex(regex)) => automaton::of_users_regex(regex)?,
-            Some(Constraint::Schema(schema)) => automaton::of_regex(&schema::to_regex(schema)?)?,
-        };
+        let automaton = self.constraint.as_ref().map_or(Ok(Vec::new()), Constraint::compile)?;
         let words = Steering::encode(settings, &biases, &automaton);
         if words.len() > tollgate_vm::MAX_STEERING { Err(Error::TooLarge) } else { Ok(words) }
     }

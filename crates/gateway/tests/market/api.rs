@@ -77,7 +77,7 @@ async fn refusals_are_statuses_even_for_streams_and_say_when_to_retry() {
         let reply = post(gateway.clone(), None, extra).await;
         assert_eq!((reply.status, reply.retry_after), (status, status > 402), "{reply:?}");
         let fields: Vec<_> = reply.parts[0]["error"].as_object().unwrap().keys().collect();
-        assert_eq!(fields, ["code", "message", "param", "type"]);
+        assert_eq!(fields, ["message", "type", "param", "code"]);
     };
     futures::future::join_all(cases.map(check)).await;
     assert_eq!(square.funds(&user).await.balance, PRICE);

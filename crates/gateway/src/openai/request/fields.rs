@@ -35,8 +35,27 @@ impl Fields {
         name: &str,
         expected: &str,
     ) -> Result<Option<T>, ApiError> {
-        let value = self.unread.remove(name).unwrap_or_default();
+        let value = match self.unread.swap_remove(name).unwrap_or_default() {
+            // Languages with one type of number write 40 as `40.0`.
+            Value::Number(it) if it.is_f64() => match it.as_f64() {
+                Some(it) if it.fract() == 0.0 && it.abs() < 1e15 => (it as i64).into(),
+                _ => it.into(),
+            },
+            value => value,
+        };
         serde_json::from_value(value).map_err(|_| self.invalid(name, expected))
+    }
+
+    /// The same, but an empty string, list or object is none.
+    pub fn take_filled<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        expected: &str,
+    ) -> Result<Option<T>, ApiError> {
+        if self.unread.get(name).is_some_and(is_empty) {
+            self.unread.swap_remove(name);
+        }
+        self.take(name, expected)
     }
 
     pub fn require<T: DeserializeOwned>(
@@ -58,9 +77,9 @@ impl Fields {
         name: &str,
         expected: &str,
     ) -> Result<Option<T>, ApiError> {
-        let Some(object) = self.take(outer, "an object")? else { return Ok(None) };
+        let Some(object) = self.take_filled(outer, "an object")? else { return Ok(None) };
         let mut fields = Self::of(outer, object)?;
-        let value = fields.take(name, expected)?;
+        let value = fields.take_filled(name, expected)?;
         fields.finish().map(|()| value)
     }
 
@@ -73,6 +92,10 @@ impl Fields {
         let message = format!("`{param}` cannot be honoured in a run that can be checked; omit it");
         Err(ApiError::bad(&param, "unsupported_parameter", message))
     }
+}
+
+fn is_empty(value: &Value) -> bool {
+    *value == json!("") || *value == json!([]) || *value == json!({})
 }
 
 /// Whether leaving this field out would mean the same. Clients send many settings at their
@@ -88,7 +111,8 @@ fn changes_nothing(name: &str, value: &Value) -> bool {
             | "stop_token_ids"
             | "bad_words"
             | "chat_template_kwargs"
-            | "extra_body" => *value == json!([]) || *value == json!({}),
+            | "extra_body" => is_empty(value),
+            "min_tokens" => value == 0,
             "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
             "parallel_tool_calls" => true,
             "n" | "best_of" => value == 1,

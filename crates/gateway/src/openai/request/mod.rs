@@ -17,7 +17,7 @@ const MAX_STOPS: usize = 4;
 const MAX_STOP_BYTES: usize = 1024;
 /// Once it is parsed, an object takes over 600 bytes, however few it has in the body.
 const MAX_CONTAINERS: usize = 16_384;
-/// Twice the tokens of the longest context. Each takes 32 bytes, or 64 with a name.
+/// Twice the tokens of the longest context. Each takes 72 bytes, or about 120 with a name.
 const MAX_VALUES: usize = 1 << 18;
 
 /// Which of the two endpoints was called.
@@ -178,7 +178,7 @@ fn messages(fields: &mut Fields) -> Result<Prompt, ApiError> {
 /// Never the gateway's own date, or a retry after midnight would be another purchase.
 fn date(fields: &mut Fields) -> Result<Date, ApiError> {
     const EXPECTED: &str = "a date such as 2027-01-31";
-    let Some(date) = fields.take::<String>("date", EXPECTED)? else {
+    let Some(date) = fields.take_filled::<String>("date", EXPECTED)? else {
         return Ok(Conversation::DEFAULT_DATE);
     };
     date.parse().map_err(|_| fields.invalid("date", EXPECTED))
@@ -218,12 +218,19 @@ fn prompt(fields: &mut Fields) -> Result<Prompt, ApiError> {
 }
 
 fn max_tokens(fields: &mut Fields) -> Result<Option<u32>, ApiError> {
-    let mut limit = |name| fields.take::<std::num::NonZeroU32>(name, "a whole number above 0");
+    const EXPECTED: &str = "a whole number above 0, or -1 for the default";
+    let mut limit = |name| match fields.take::<i64>(name, EXPECTED)? {
+        None | Some(-1) => Ok(None),
+        Some(limit) => {
+            let limit = u32::try_from(limit).ok().filter(|&limit| limit > 0);
+            limit.map(Some).ok_or_else(|| fields.invalid(name, EXPECTED))
+        }
+    };
     match (limit("max_tokens")?, limit("max_completion_tokens")?) {
         (Some(old), Some(new)) if old != new => {
             Err(fields.invalid("max_tokens", "left out, or the same as max_completion_tokens"))
         }
-        (old, new) => Ok(old.or(new).map(u32::from)),
+        (old, new) => Ok(old.or(new)),
     }
 }
 
@@ -260,15 +267,20 @@ fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiErr
 fn seed(fields: &mut Fields) -> Result<Option<u64>, ApiError> {
     const EXPECTED: &str = "a whole number of at most 64 bits";
     let Some(seed) = fields.take::<Value>("seed", EXPECTED)? else { return Ok(None) };
+    // vLLM and llama.cpp read -1 as a wish for a random seed. llama.cpp also writes it without a sign.
+    if seed == -1 || seed == u32::MAX {
+        return Ok(None);
+    }
     let bits = seed.as_u64().or(seed.as_i64().map(i64::cast_unsigned));
     bits.map(Some).ok_or_else(|| fields.invalid("seed", EXPECTED))
 }
 
 fn stop(fields: &mut Fields) -> Result<Vec<String>, ApiError> {
-    let expected = format!("at most {MAX_STOPS} strings of 1 to {MAX_STOP_BYTES} bytes");
-    let stops: Vec<String> = fields.take("stop", &expected)?.map_or(vec![], OneOrMany::into_vec);
-    let fits = |stop: &String| (1..=MAX_STOP_BYTES).contains(&stop.len());
-    if stops.len() > MAX_STOPS || !stops.iter().all(fits) {
+    let expected = format!("at most {MAX_STOPS} strings of at most {MAX_STOP_BYTES} bytes");
+    let mut stops: Vec<String> =
+        fields.take("stop", &expected)?.map_or(vec![], OneOrMany::into_vec);
+    stops.retain(|stop| !stop.is_empty());
+    if stops.len() > MAX_STOPS || stops.iter().any(|stop| stop.len() > MAX_STOP_BYTES) {
         return Err(fields.invalid("stop", &expected));
     }
     Ok(stops)

@@ -28,12 +28,12 @@ pub fn preferences(fields: &mut Fields) -> Result<Preferences, ApiError> {
 pub fn param_of(constraint: Option<&Constraint>) -> &'static str {
     match constraint {
         Some(Constraint::Regex(_)) => "structured_outputs.regex",
-        Some(Constraint::Schema(_)) | None => "response_format",
+        _ => "response_format",
     }
 }
 
 fn logit_bias(fields: &mut Fields) -> Result<BTreeMap<u32, f64>, ApiError> {
-    Ok(fields.take("logit_bias", "an object from token ids to numbers")?.unwrap_or_default())
+    Ok(fields.take_filled("logit_bias", "an object from token ids to numbers")?.unwrap_or_default())
 }
 
 fn constraint(fields: &mut Fields) -> Result<Option<Constraint>, ApiError> {
@@ -48,8 +48,7 @@ fn constraint(fields: &mut Fields) -> Result<Option<Constraint>, ApiError> {
 
 fn response_format(fields: &mut Fields) -> Result<Option<Value>, ApiError> {
     const TYPES: &str = "text, json_object or json_schema";
-    let format = fields.take::<Value>("response_format", "an object")?;
-    let Some(format) = format.filter(|format| *format != json!({})) else { return Ok(None) };
+    let Some(format) = fields.take_filled("response_format", "an object")? else { return Ok(None) };
     let mut format = Fields::of("response_format", format)?;
     let schema = match format.require::<String>("type", TYPES)?.as_str() {
         "text" => None,

@@ -16,9 +16,40 @@ fn settings_at_their_defaults_change_nothing() {
 }
 
 #[test]
+fn a_value_that_other_servers_read_as_none_is_none() {
+    let meaning = |extra: &Value| {
+        let request = chat(extra).unwrap();
+        let steering = request.steering(288).unwrap();
+        (Request { preferences: Preferences::default(), ..request }, steering)
+    };
+    let empty = json!([null, "", [], {}]);
+    for (name, values) in [
+        ("seed", json!([null, -1, -1.0, u32::MAX])),
+        ("max_tokens", json!([null, -1])),
+        ("max_completion_tokens", json!([null, -1])),
+        ("min_tokens", json!([null, 0])),
+        ("top_k", json!([null, 0, -1, -1.0])),
+        ("stop", json!([null, "", [], [""]])),
+        ("provider", json!([null, {}, {"only": null}, {"only": []}])),
+        ("structured_outputs", json!([null, {}, {"regex": null}, {"regex": ""}])),
+        ("logit_bias", empty.clone()),
+        ("response_format", empty.clone()),
+        ("stream_options", empty.clone()),
+        ("date", empty.clone()),
+        ("tools", empty),
+    ] {
+        for value in values.as_array().unwrap() {
+            assert_eq!(meaning(&json!({name: value})), meaning(&json!({})), "{name}: {value}");
+        }
+    }
+    let seed = |seed: i64| chat(&json!({"seed": seed})).unwrap().seed;
+    assert_eq!([seed(0), seed(-2)], [Some(0), Some(u64::MAX - 1)]);
+}
+
+#[test]
 fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
     let image = json!([{"role": "user", "content": [{"type": "image_url"}]}]);
-    let schema = json!({"type": "json_schema", "json_schema": {"schema": {"not": {}}}});
+    let schema = json!({"type": "json_schema", "json_schema": {"schema": {"contains": {}}}});
     for (extra, param) in [
         (json!({"n": 2}), "n"),
         (json!({"frequency_penalty": 2.5}), "frequency_penalty"),
@@ -39,7 +70,8 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"top_p": "all"}), "top_p"),
         (json!({"seed": 1.5}), "seed"),
-        (json!({"stop": ["a", ""]}), "stop"),
+        (json!({"stop": ["a", 1]}), "stop"),
+        (json!({"max_tokens": -2}), "max_tokens"),
         (json!({"max_tokens": 0}), "max_tokens"),
         (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
         (json!({"provider": {"sort": "price"}}), "provider.sort"),

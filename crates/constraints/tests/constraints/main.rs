@@ -1,5 +1,10 @@
 //! What is compiled means what was asked for, and what cannot be is refused in one line.
 
+mod calls;
+mod schemas;
+mod spellings;
+mod walk;
+
 use std::io::{BufRead, BufReader, read_to_string, stdin};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, LazyLock};
@@ -92,7 +97,7 @@ fn each_setting_has_vllm_s_meaning() {
 #[test]
 fn a_schema_s_automaton_takes_valid_texts_and_no_others() {
     let person = json!({"type": "object", "required": ["name", "age"], "properties": {
-        "age": {"type": "integer"}, "name": {"type": "string", "minLength": 1, "maxLength": 3},
+        "name": {"type": "string", "minLength": 1, "maxLength": 3}, "age": {"type": "integer"},
         "pets": {"type": "array", "items": {"$ref": "#/$defs/pet"}, "maxItems": 2}},
         "$defs": {"pet": {"type": "string", "enum": ["cat", "d.g", 7]}}});
     let optional = json!({"properties": {"a": {"const": 1}, "b\"": {"type": ["null", "number"]}}});
@@ -182,12 +187,15 @@ fn a_constant_of_sixteen_digits_is_kept_exactly() {
 fn what_is_not_supported_is_named_in_one_line() {
     let schema = Constraint::Schema;
     for (constraint, named) in [
-        (schema(json!({"type": "integer", "minimum": 3})), "\"minimum\""),
-        (schema(json!({"items": {"oneOf": []}})), "\"oneOf\""),
-        (schema(json!({"enum": ["a"], "maxLength": 0})), "\"maxLength\""),
-        (schema(json!({"items": {"$ref": "#"}})), "recursion"),
+        (schema(json!({"type": "number", "multipleOf": 0.3})), "\"multipleOf\""),
+        (schema(json!({"items": {"contains": {}}})), "\"contains\""),
+        (schema(json!({"items": {"type": "string"}, "uniqueItems": true})), "\"uniqueItems\""),
+        (schema(json!({"oneOf": [{"pattern": "a"}, {"pattern": "b"}]})), "oneOf"),
+        (schema(json!({"pattern": "(a)\\1"})), "backreferences"),
+        (schema(json!({"enum": ["a"], "maxLength": 0})), "no value fits"),
+        (schema(json!({"anyOf": [{"$ref": "#"}]})), "recursion"),
         (schema(json!({"$ref": "https://example.org/x"})), "$ref"),
-        (schema(json!({"required": ["a"], "additionalProperties": false})), "neither"),
+        (schema(json!({"required": ["a"], "additionalProperties": false})), "no value fits"),
         (schema(json!({"type": "string", "enum": [1]})), "no value fits"),
         (Constraint::Regex("(?=a)".to_owned()), "look-around"),
         (Constraint::Regex(r"a\b".to_owned()), "word boundary"),
@@ -216,7 +224,7 @@ fn an_automaton_that_would_explode_is_refused() {
     }
 }
 
-/// X21. A copy of this program compiles again and again, and is paused for longer than the limit on time.
+/// A copy of this program compiles again and again, and is paused for longer than the limit on time.
 /// Nearly all of its time goes into the part that has the limit.
 #[test]
 fn an_automaton_that_fits_is_not_refused_for_a_pause() {

@@ -1,0 +1,124 @@
+//! A nondeterministic automaton over bytes, built from its end to its start.
+//!
+//! Each method takes the state that follows a piece of text, and returns the state before that piece.
+//! So a list loops back to its one item, where a regular expression would have to spell the item twice.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+
+use regex_automata::nfa::thompson::{BuildError, Builder, NFA, Transition};
+use regex_automata::util::look::Look;
+pub use regex_automata::util::primitives::StateID as State;
+
+use crate::error::Error;
+
+pub const MAX_NFA_BYTES: usize = 2 << 20;
+
+pub struct Nfa {
+    builder: Builder,
+    /// The state from which no text is accepted.
+    pub dead: State,
+    /// The state in which the text must end.
+    pub end: State,
+    /// Equal states are made once.
+    ranges: HashMap<(RangeInclusive<u8>, State), State>,
+    unions: HashMap<Vec<State>, State>,
+}
+
+impl Nfa {
+    pub fn new() -> Result<Self, Error> {
+        let mut builder = Builder::new();
+        builder.set_size_limit(Some(MAX_NFA_BYTES)).map_err(too_large)?;
+        builder.start_pattern().map_err(too_large)?;
+        let dead = builder.add_fail().map_err(too_large)?;
+        let accept = builder.add_match().map_err(too_large)?;
+        let end = builder.add_look(accept, Look::End).map_err(too_large)?;
+        Ok(Self { builder, dead, end, ranges: HashMap::new(), unions: HashMap::new() })
+    }
+
+    /// One byte of `range`.
+    pub fn byte(&mut self, range: RangeInclusive<u8>, next: State) -> Result<State, Error> {
+        if next == self.dead || range.is_empty() {
+            return Ok(self.dead);
+        }
+        let transition = Transition { start: *range.start(), end: *range.end(), next };
+        let key = (range, next);
+        if let Some(&state) = self.ranges.get(&key) {
+            return Ok(state);
+        }
+        let state = self.builder.add_range(transition).map_err(too_large)?;
+        self.ranges.insert(key, state);
+        Ok(state)
+    }
+
+    pub fn text(&mut self, text: &str, next: State) -> Result<State, Error> {
+        text.bytes().rev().try_fold(next, |next, byte| self.byte(byte..=byte, next))
+    }
+
+    /// Any one byte of `bytes`.
+    pub fn one_of(&mut self, bytes: &[u8], next: State) -> Result<State, Error> {
+        let options = bytes.iter().map(|&byte| self.byte(byte..=byte, next));
+        let options = options.collect::<Result<Vec<_>, _>>()?;
+        self.either(options)
+    }
+
+    /// `mark`, and then at most one space.
+    pub fn punctuation(&mut self, mark: &str, next: State) -> Result<State, Error> {
+        let spaced = self.text(" ", next)?;
+        let after = self.either([spaced, next])?;
+        self.text(mark, after)
+    }
+
+    pub fn either(&mut self, options: impl IntoIterator<Item = State>) -> Result<State, Error> {
+        let mut options = Vec::from_iter(options.into_iter().filter(|&it| it != self.dead));
+        options.sort_unstable();
+        options.dedup();
+        if let [] | [_] = options[..] {
+            return Ok(options.pop().unwrap_or(self.dead));
+        }
+        if let Some(&state) = self.unions.get(&options) {
+            return Ok(state);
+        }
+        let state = self.builder.add_union(options.clone()).map_err(too_large)?;
+        self.unions.insert(options, state);
+        Ok(state)
+    }
+
+    /// A state whose options are given later by [`link`](Self::link), which is how a loop is closed.
+    /// Every loop must read a byte.
+    pub fn junction(&mut self) -> Result<State, Error> {
+        self.builder.add_union(Vec::new()).map_err(too_large)
+    }
+
+    pub fn link(&mut self, junction: State, option: State) -> Result<(), Error> {
+        self.builder.patch(junction, option).map_err(too_large)
+    }
+
+    pub fn finish(mut self, start: State) -> Result<NFA, Error> {
+        self.builder.finish_pattern(start).map_err(too_large)?;
+        self.builder.build(start, start).map_err(too_large)
+    }
+}
+
+/// Splits the numbers of `range` by their leading digit, of which each is worth `unit`. Each part is a
+/// range of leading digits, and the range of what may follow any of them.
+pub fn by_leading_digit(range: RangeInclusive<u128>, unit: u128) -> Vec<[RangeInclusive<u128>; 2]> {
+    let (low, high) = range.into_inner();
+    let (first, last) = (low / unit, high / unit);
+    if first == last {
+        return vec![[first..=first, low % unit..=high % unit]];
+    }
+    let starts_whole = low % unit == 0;
+    let ends_whole = high % unit == unit - 1;
+    let whole = first + u128::from(!starts_whole)..=last - u128::from(!ends_whole);
+    let parts = [
+        (!starts_whole).then(|| [first..=first, low % unit..=unit - 1]),
+        (!whole.is_empty()).then(|| [whole, 0..=unit - 1]),
+        (!ends_whole).then(|| [last..=last, 0..=high % unit]),
+    ];
+    parts.into_iter().flatten().collect()
+}
+
+fn too_large(_: BuildError) -> Error {
+    Error::TooLarge
+}
