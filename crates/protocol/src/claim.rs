@@ -37,6 +37,11 @@ impl Claim {
         Lengths::of(&self.order.body.task, self.output_len)
     }
 
+    /// Whether the run ended at a limit to which the user had shortened its order.
+    pub fn is_cut_short(&self) -> bool {
+        self.order.body.shortened_by > 0 && self.output_len == self.order.body.task.max_tokens
+    }
+
     /// The transactions that file this claim, each small enough for one check. They may arrive in
     /// any order, and whichever completes the claim is answered with the receipt.
     pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Transaction> {
@@ -139,20 +144,32 @@ impl Equivocation {
         excerpt: &Signed<SignedTokens>,
         claimed: &[Token],
     ) -> Option<Self> {
-        let chunk = if excerpt.body.overruns(claimed.len() as u32) {
-            None
-        } else {
-            let mut chunks = Chunk::cut(Stream::Output, claimed).into_iter();
-            Some(chunks.find(|chunk| excerpt.body.differs_from(chunk))?)
-        };
-        Some(Self { answer, excerpt: excerpt.clone(), chunk })
+        if excerpt.body.overruns(claimed.len() as u32) {
+            return Some(Self { answer, excerpt: excerpt.clone(), chunk: None });
+        }
+        Self::find_within(answer, excerpt, claimed)
     }
 
-    /// Whether the excerpt disagrees with the output of this root and length.
-    pub fn holds(&self, output_root: Root, output_len: u32) -> bool {
+    /// The same, but tokens past the end of the `claimed` output do not count.
+    pub fn find_within(
+        answer: AnswerNo,
+        excerpt: &Signed<SignedTokens>,
+        claimed: &[Token],
+    ) -> Option<Self> {
+        let mut chunks = Chunk::cut(Stream::Output, claimed).into_iter();
+        let chunk = chunks.find(|chunk| excerpt.body.differs_from(chunk))?;
+        Some(Self { answer, excerpt: excerpt.clone(), chunk: Some(chunk) })
+    }
+
+    /// Whether the signed tokens disagree with the output of this root and length.
+    ///
+    /// Tokens past the end say nothing against a claim that [`is_cut_short`](Claim::is_cut_short). An honest
+    /// server may have signed them for the longer order, and forgotten that in a restart. If they
+    /// counted, a user could take its collateral by ordering the same answer again, shortened.
+    pub fn holds(&self, output_root: Root, output_len: u32, is_cut_short: bool) -> bool {
         let excerpt = &self.excerpt.body;
         match &self.chunk {
-            None => excerpt.overruns(output_len),
+            None => !is_cut_short && excerpt.overruns(output_len),
             Some(chunk) => chunk.opens(output_root, output_len) && excerpt.differs_from(chunk),
         }
     }

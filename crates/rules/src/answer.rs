@@ -1,5 +1,7 @@
 //! Answers. There can be hundreds of millions, so they live in the store and not in memory.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Root, Side, Status, Task, Token,
@@ -40,9 +42,32 @@ pub(crate) struct Answer {
     /// Whether the payment cursor had to leave it unpaid. Its row says that it is pending if the
     /// cursor did pay it, too, so that an ordinary answer is written only once.
     pub is_overdue: bool,
+    pub flags: Flags,
+}
+
+/// The last byte of an answer's row, a bit for each field. A new flag thus needs no row to be rewritten.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Flags {
     /// Whether a game or an audit has kept it pending past its window: see [`retention`](crate::retention).
     /// Until it is settled, this may not say so yet.
     pub is_late: bool,
+    /// See [`Claim::is_cut_short`](tollgate_protocol::Claim::is_cut_short).
+    pub is_cut_short: bool,
+}
+
+impl BorshSerialize for Flags {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (u8::from(self.is_late) | u8::from(self.is_cut_short) << 1).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Flags {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            bits @ 0..4 => Ok(Self { is_late: bits & 1 != 0, is_cut_short: bits & 2 != 0 }),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),
+        }
+    }
 }
 
 /// What only a replay needs.

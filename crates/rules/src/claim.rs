@@ -7,7 +7,7 @@ use tollgate_protocol::{
     Refusal, Side, Status, Stream, Task, Token, Work,
 };
 
-use crate::answer::Answer;
+use crate::answer::{Answer, Flags};
 use crate::audit::{Commission, Undrawn};
 use crate::ledger::{AccountNo, Sells};
 use crate::state::State;
@@ -79,7 +79,7 @@ impl State {
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,
             is_overdue: false,
-            is_late: false,
+            flags: Flags { is_late: false, is_cut_short: claim.is_cut_short() },
         };
         self.check_cap(&answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {

@@ -30,13 +30,13 @@ pub(crate) struct Expiries {
 impl State {
     /// A game or an audit has kept `answer` pending until now.
     pub fn note_pending(&self, answer: &mut Answer) {
-        answer.is_late |= self.head.now > answer.window_closes_at;
+        answer.flags.is_late |= self.head.now > answer.window_closes_at;
     }
 
     /// `answer` has just been settled. One that was final in time can have been spared too, if the
     /// cursor came to it before its payment did.
     pub fn start_retention(&mut self, answer: &Answer) {
-        if answer.is_late || answer.no < self.head.pruning_cursor {
+        if answer.flags.is_late || answer.no < self.head.pruning_cursor {
             let due_at = self.head.now.after(self.genesis.settings.retention_ms);
             self.keep_expiry(self.head.expiries.end, &Expiry { answer: answer.no, due_at });
             self.head.expiries.end += 1;
@@ -53,7 +53,7 @@ impl State {
         if answer.window_closes_at.after(self.genesis.settings.retention_ms) > self.head.now {
             return Ok(false);
         }
-        if answer.settled == Status::Pending || answer.is_late {
+        if answer.settled == Status::Pending || answer.flags.is_late {
             self.spare_tokens(no)?;
         }
         self.head.pruning_cursor = no.next();

@@ -31,7 +31,9 @@ impl State {
         let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
         let is_about_it =
             (excerpt.signer, excerpt.body.id) == (self.ledger[answer.server].key, answer.id);
-        if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output) {
+        let is_cut_short = answer.flags.is_cut_short;
+        if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output, is_cut_short)
+        {
             return Err(Refusal::NoContradiction);
         }
 

@@ -64,6 +64,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         tariff: Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO },
         expires_at: LogTime(0),
         audit: false,
+        shortened_by: 0,
     };
     let mut answers = 0;
     while Instant::now() < end {
@@ -75,6 +76,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
             prompt: prompt.clone(),
             progress,
             is_paused: Arc::default(),
+            early_end: Default::default(),
         };
         if !runner.start(job) {
             tokio::time::sleep(Duration::from_millis(10)).await;

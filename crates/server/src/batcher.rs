@@ -11,10 +11,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tollgate_model::fixed::ACTIVATION_BITS;
+use tollgate_model::spec::spellings::Spellings;
 use tollgate_model::{Engine, Replay, Run, Score};
 use tollgate_protocol::{FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
-use crate::{Finished, Job, Progress, Runner};
+use crate::early_end::Next;
+use crate::runner::{Finished, Job, Progress, Runner};
 
 /// The most runs in a lane. Beyond it a batch gains nothing, and every stream slows.
 const LANE_RUNS: u64 = 256;
@@ -26,8 +28,8 @@ const DEVICE_FLOORS: u64 = 1000;
 /// small model is more than a token does.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
-/// How often a lane whose runs are all paused looks at them again.
-const PAUSE: Duration = Duration::from_millis(10);
+/// How often a lane whose runs are all paused, or waiting for their users, looks at them again.
+const PAUSE: Duration = Duration::from_millis(2);
 
 /// Runs orders on a model. Its threads end when it is dropped and their runs are done.
 pub struct Batcher {
@@ -116,6 +118,8 @@ struct Slot<'a> {
     share: Share<'a>,
     reported: usize,
     reported_at: Instant,
+    /// Whether it is waiting for its user to shorten the order.
+    is_waiting: bool,
 }
 
 /// A run's part of its lane's load, which it gives back however it ends.
@@ -151,13 +155,16 @@ fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, l
             if let Some(WantedLogprobs { rivals, with_prompt }) = job.logprobs {
                 run.keep_scores(rivals.min(WantedLogprobs::MAX_RIVALS) as usize, with_prompt);
             }
-            slots.push(Slot { run, job, share, reported: 0, reported_at: Instant::now() });
+            let reported_at = Instant::now();
+            slots.push(Slot { run, job, share, reported: 0, reported_at, is_waiting: false });
         }
         if slots.is_empty() {
             return;
         }
-        let unpaused = slots.iter_mut().filter(|slot| !slot.job.is_paused.load(Ordering::Relaxed));
-        let mut runs: Vec<_> = unpaused.map(|slot| &mut slot.run).collect();
+        let is_ready =
+            |slot: &&mut Slot| !slot.is_waiting && !slot.job.is_paused.load(Ordering::Relaxed);
+        let mut runs: Vec<_> =
+            slots.iter_mut().filter(is_ready).map(|slot| &mut slot.run).collect();
         if runs.is_empty() {
             std::thread::sleep(PAUSE);
         } else {
@@ -167,13 +174,28 @@ fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, l
         }
 
         let now = Instant::now();
-        slots.iter_mut().for_each(|slot| slot.report(now));
+        for slot in &mut slots {
+            slot.heed_user(engine.model().weights().spellings(), now);
+            slot.report(now);
+        }
         let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
         slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine, defence));
     }
 }
 
 impl Slot<'_> {
+    fn heed_user(&mut self, spellings: Spellings<'_>, now: Instant) {
+        if self.run.is_finished() {
+            return;
+        }
+        let next = self.job.early_end.next(spellings, self.run.output(), now.into());
+        self.is_waiting = next == Next::Wait;
+        if let Next::End(order) = next {
+            self.run.end_here();
+            let _ = self.job.progress.send(Progress::Shortened(order));
+        }
+    }
+
     fn report(&mut self, now: Instant) {
         let news = &self.run.output()[self.reported..];
         if news.is_empty() {
@@ -181,7 +203,8 @@ impl Slot<'_> {
         }
         self.share.end_reading();
         // A finished run's last tokens go out with its commitment, so as to wake its sale once.
-        if !self.run.is_finished() && now >= self.reported_at + REPORT_INTERVAL {
+        let is_due = self.is_waiting || now >= self.reported_at + REPORT_INTERVAL;
+        if is_due && !self.run.is_finished() {
             let _ = self.job.progress.send(Progress::Tokens(news.to_vec()));
             (self.reported, self.reported_at) = (self.run.output().len(), now);
         }

@@ -7,6 +7,7 @@
 
 mod batcher;
 mod capacity;
+mod early_end;
 mod estimate;
 mod exposure;
 mod filing;
@@ -19,6 +20,7 @@ mod server;
 
 pub use batcher::Batcher;
 pub use capacity::Full;
+pub use early_end::{EarlyEnd, Next};
 pub use filing::Filing;
 pub use listing::Confinement;
 pub use outbox::{FileOutbox, Outbox};

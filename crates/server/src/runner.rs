@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerId, Logprob, Order, Root, Token, WantedLogprobs};
+use tollgate_protocol::{AnswerId, Logprob, Order, Root, Signed, Token, WantedLogprobs};
+
+use crate::early_end::EarlyEnd;
 
 /// Runs orders.
 pub trait Runner: Send + Sync {
@@ -27,6 +29,8 @@ pub struct Job {
     pub progress: mpsc::UnboundedSender<Progress>,
     /// While this is set, the server's defence needs the processors.
     pub is_paused: Arc<AtomicBool>,
+    /// Says before each token whether the user wants more.
+    pub early_end: EarlyEnd,
 }
 
 /// What a run has come to.
@@ -35,6 +39,8 @@ pub enum Progress {
     Tokens(Vec<Token>),
     /// All the log-probabilities that were wanted.
     Logprobs(Vec<Vec<Logprob>>),
+    /// The run will finish as a run of this shorter order, which is the one to claim.
+    Shortened(Box<Signed<Order>>),
     /// The run is over, and all its tokens have been reported.
     Finished(Finished),
 }

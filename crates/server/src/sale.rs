@@ -10,10 +10,12 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths, Order,
-    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript, WantedLogprobs,
+    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
+    WantedLogprobs,
 };
 use tollgate_rules::{Quote, audit_price};
 
+use crate::early_end::{EarlyEnd, ShorterOrder};
 use crate::exposure::Risk;
 use crate::filing::file;
 use crate::provider::OpenProvider;
@@ -48,6 +50,8 @@ pub struct Sale {
     pub order: Signed<Order>,
     pub prompt: Arc<[Token]>,
     pub logprobs: Option<WantedLogprobs>,
+    pub stop_strings: Vec<Vec<u8>>,
+    pub shorter: ShorterOrder,
     pub sender: watch::Sender<Vec<Delivery>>,
 }
 
@@ -190,8 +194,9 @@ impl Sale {
         let steering = steering_room(config, task.steering_len);
         let spare = self.shared.spare_room.try_acquire_many(steering);
         let _room_for_steering = spare.or_else(|_| self.room_for(steering))?;
-        let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
-        let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
+        let (order, Finished { output, cache_root, trace }) = self.run(&mut room, cost).await?;
+        let task = order.body.task.clone();
+        let claim = Claim::new(order, &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();
         let tokens = u64::from(lengths.prompt + lengths.steering_tokens() + lengths.output);
 
@@ -200,7 +205,7 @@ impl Sale {
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
                 (cost.price, cost.collateral) = (self.charge(lengths), self.collateral(lengths));
-                config.player_runtime.keep(self.transcript(receipt, output).into(), trace);
+                config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
             }
             // Not the user's doing.
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
@@ -220,12 +225,12 @@ impl Sale {
 
     /// Streams the run's tokens. Those that have come by the time that one can be signed share the
     /// signature. A run is stopped if its order expires, or if it outgrows its `room` and there is no
-    /// more to be had.
+    /// more to be had. Also gives the order that the run has fulfilled, which may be a shortened one.
     async fn run<'a>(
         &'a self,
         room: &mut SemaphorePermit<'a>,
         cost: &mut Cost,
-    ) -> Result<Finished, Decline> {
+    ) -> Result<(Signed<Order>, Finished), Decline> {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let (order, prompt) = (self.order.body.clone(), self.prompt.clone());
         let is_paused = Arc::<AtomicBool>::default();
@@ -236,11 +241,13 @@ impl Sale {
             logprobs: self.logprobs,
             progress,
             is_paused: is_paused.clone(),
+            early_end: EarlyEnd::new(self.shorter.clone(), &self.stop_strings),
         };
         if !self.shared.config.runner.start(job) {
             return Err(BUSY);
         }
         let (mut streamed, mut ready) = (0, vec![]);
+        let mut fulfilled = self.order.clone();
         let mut pausing = pin!(self.pause_for_defence(&is_paused));
         while tokio::select! {
             biased;
@@ -252,6 +259,7 @@ impl Sale {
                 match report {
                     Progress::Tokens(more) => tokens.extend(more),
                     Progress::Logprobs(more) => logprobs.extend(more),
+                    Progress::Shortened(order) => fulfilled = *order,
                     Progress::Finished(run) => finished = Some(run),
                 }
             }
@@ -271,7 +279,7 @@ impl Sale {
                 self.sender.send_modify(|all| all.push(Delivery::Logprobs(lists.to_vec())));
             }
             if let Some(finished) = finished {
-                return Ok(finished);
+                return Ok((fulfilled, finished));
             }
             let positions = self.order.body.task.prompt_len + streamed;
             let more = self.room_for(positions.saturating_sub(room.num_permits() as u32));
@@ -298,10 +306,10 @@ impl Sale {
         self.shared.room.try_acquire_many(positions).map_err(|_| BUSY)
     }
 
-    fn transcript(&self, receipt: &Receipt, output: Vec<Token>) -> Transcript {
+    fn transcript(&self, receipt: &Receipt, task: Task, output: Vec<Token>) -> Transcript {
         let Receipt { answer, id, root, window_closes_at, .. } = *receipt;
         let Order { server, model, .. } = self.order.body;
-        let (task, prompt) = (self.order.body.task.clone(), self.prompt.to_vec());
+        let prompt = self.prompt.to_vec();
         Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
     }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
 use crate::capacity::FULL_FOR;
+use crate::early_end::ShorterOrder;
 use crate::exposure::Exposures;
 use crate::filing::refile;
 use crate::listing::Confinement;
@@ -87,6 +89,24 @@ pub struct Server(Arc<Shared>);
 /// Everything sent so far for one order.
 type Sent = watch::Receiver<Vec<Delivery>>;
 
+/// What other calls need of a sale under way.
+struct OpenSale {
+    id: AnswerId,
+    order: Order,
+    deliveries: Sent,
+    shorter: ShorterOrder,
+}
+
+impl OpenSale {
+    /// Whether `order` is this sale's with a lower limit. It may expire later, since a user who has sent
+    /// the order again signs that copy anew. Any other change could leave the run unpaid.
+    fn is_shortened_by(&self, order: &Order) -> bool {
+        let expected = self.order.shortened_to(order.task.max_tokens);
+        let expires_at = order.expires_at.max(self.order.expires_at);
+        expected.is_some_and(|expected| *order == Order { expires_at, ..expected })
+    }
+}
+
 /// A purchase at one provider.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SaleKey {
@@ -117,7 +137,7 @@ pub(crate) struct Shared {
     /// The part of that memory which only steering takes, so that the longest run fits beside its own.
     pub spare_room: Semaphore,
     /// The orders under way, so that a repeat can join in.
-    sales: watch::Sender<BTreeMap<SaleKey, (AnswerId, Sent)>>,
+    sales: watch::Sender<BTreeMap<SaleKey, OpenSale>>,
 }
 
 impl Limits {
@@ -236,22 +256,31 @@ impl Server {
     ) -> Result<Sent, Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let PlacedOrder { order, logprobs, .. } = placed;
+        let PlacedOrder { order, logprobs, stop_strings, .. } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
-            if let Some((id_under_way, deliveries)) = sales.get(&key) {
+            if let Some(open) = sales.get(&key) {
                 // Only one of two orders with the same nonce could be claimed.
-                found = if *id_under_way == id { Ok(deliveries.clone()) } else { Err(BUSY) };
+                found = if open.id == id { Ok(open.deliveries.clone()) } else { Err(BUSY) };
             } else if sales.len() < shared.config.limits.sales {
                 let (sender, deliveries) = watch::channel(vec![]);
-                sales.insert(key, (id, deliveries.clone()));
+                let shorter = ShorterOrder::default();
+                let open = OpenSale {
+                    id,
+                    order: order.body.clone(),
+                    deliveries: deliveries.clone(),
+                    shorter: shorter.clone(),
+                };
+                sales.insert(key, open);
                 let sale = Sale {
                     shared: shared.clone(),
                     id,
                     order,
                     prompt: prompt.into(),
                     logprobs,
+                    stop_strings,
+                    shorter,
                     sender,
                 };
                 tokio::spawn(sale.make(funded));
@@ -266,6 +295,11 @@ impl Server {
 impl Seller for Server {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         self.take(order, prompt).deliveries
+    }
+
+    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
+        self.take_shorter(order);
+        ready(()).boxed()
     }
 }
 
@@ -282,6 +316,19 @@ impl OrderTaker for Server {
             Err(decline) => stream::iter([Delivery::Declined(decline)]).boxed(),
         };
         TakenOrder { is_funded: is_funded.map(|sent| sent.is_ok()).boxed(), deliveries }
+    }
+
+    /// Only its user knows an open sale's nonce, so a stranger cannot make this check a signature.
+    fn take_shorter(&self, order: Signed<Order>) {
+        let sales = self.0.sales.borrow();
+        let open = sales.get(&SaleKey::of(&order)).filter(|it| it.is_shortened_by(&order.body));
+        let shorter = open.map(|open| open.shorter.clone());
+        drop(sales);
+        if let Some(shorter) = shorter
+            && order.verify(self.0.config.client.cluster()).is_ok()
+        {
+            shorter.offer(order);
+        }
     }
 }
 

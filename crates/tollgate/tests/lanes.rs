@@ -32,6 +32,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(0),
             audit: false,
+            shortened_by: 0,
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
@@ -41,6 +42,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             logprobs: None,
             progress,
             is_paused: Arc::default(),
+            early_end: Default::default(),
         };
         assert!(batcher.start(job));
         std::iter::from_fn(|| reports.blocking_recv()).any(|it| matches!(it, Progress::Finished(_)))

@@ -6,8 +6,10 @@ mod reach;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
-use tollgate_protocol::{Delivery, PlacedOrder, Token};
+use tollgate_protocol::{Delivery, Order, PlacedOrder, Signed, Token};
 
 pub use self::connections::Connections;
 pub use self::orders::{MAX_CHECKS, OrderTaker, TakenOrder, serve};
@@ -18,6 +20,13 @@ pub trait Seller: Send + Sync {
     /// What the server sends for `order`. The stream ends early if the server cannot be reached or
     /// hangs up, which does not mean that it will not claim.
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery>;
+
+    /// Asks for a sale under way to end at the length limit of `order`. Only the sale's deliveries
+    /// show whether it does: a server is free to ignore this.
+    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
+        drop(order);
+        ready(()).boxed()
+    }
 }
 
 /// The way to any server.

@@ -36,6 +36,8 @@ impl OrderTaker for Doubter {
         self.in_doubt.send_modify(|count| *count += 1);
         TakenOrder { is_funded: pending().boxed(), deliveries: stream::empty().boxed() }
     }
+
+    fn take_shorter(&self, _: tollgate_protocol::Signed<Order>) {}
 }
 
 fn order(user: &Identity) -> PlacedOrder {
@@ -55,6 +57,7 @@ fn order(user: &Identity) -> PlacedOrder {
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
         audit: false,
+        shortened_by: 0,
     };
     user.place(ClusterId([0; 32]), order)
 }

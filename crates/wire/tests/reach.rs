@@ -36,6 +36,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
         audit: false,
+        shortened_by: 0,
     };
     let sale =
         Connections::new(reach).at(endpoint).sell(user.place(ClusterId([0; 32]), order), vec![]);

@@ -88,6 +88,7 @@ impl Arena {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         self.user.sign(self.genesis.cluster, order)
     }

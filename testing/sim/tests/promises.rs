@@ -119,6 +119,16 @@ fn steered_orders_keep_every_promise() {
 }
 
 #[test]
+fn shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral() {
+    let events = [
+        "purchases ended at a stop string",
+        "purchases ended by a hang-up",
+        "tokens signed past a shortened claim",
+    ];
+    assert_holds_through(&conduct(Kind::Shortened, 48, cores()), &events);
+}
+
+#[test]
 fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
     let events = ["overturned by a step", "restarts in a new epoch", "restores"];
     assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
@@ -161,6 +171,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Hangs, 1000),
         (Kind::Reads, 500),
         (Kind::Steered, 1000),
+        (Kind::Shortened, 1000),
         (Kind::Restores, 1000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);

@@ -413,6 +413,7 @@ pub fn piece(server: &Party) -> Transaction {
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
         audit: false,
+        shortened_by: 0,
     };
     let order = server.identity().sign(CLUSTER, order);
     let claim = Claim { order, output_len: 1, output_root: root, cache_root: root, root };

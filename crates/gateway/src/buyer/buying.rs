@@ -11,6 +11,7 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 
+use super::early_end::Shortening;
 use super::evidence::{Evidence, Excerpts, Lookout};
 use super::received::Received;
 use super::unclaimed::{Hold, OrderFile};
@@ -43,6 +44,8 @@ pub struct Buying<'a, R> {
     last_expiry: LogTime,
     /// Whether some server may be running an earlier order still.
     is_in_doubt: bool,
+    /// Whether the last server that was tried went on long after it was asked to stop.
+    has_run_on: bool,
 }
 
 /// How an order to one server ended.
@@ -74,6 +77,7 @@ impl<'a, R: Route> Buying<'a, R> {
             streamed,
             last_expiry,
             is_in_doubt: false,
+            has_run_on: false,
         })
     }
 
@@ -124,7 +128,9 @@ impl<'a, R: Route> Buying<'a, R> {
         loop {
             let mut tried = vec![];
             let mut failures = vec![];
-            while let Some(listing) = self.purchase.servers.next(&tried) {
+            while !self.purchase.early_end.is_abandoned()
+                && let Some(listing) = self.purchase.servers.next(&tried)
+            {
                 tried.push(listing.server);
                 match self.try_server(&listing).await {
                     Err(failure @ (Failure::Declined(_) | Failure::Unserved)) => {
@@ -159,7 +165,10 @@ impl<'a, R: Route> Buying<'a, R> {
         let excerpts_before = self.evidence.count();
         let result = self.order_and_verify(listing).await;
         let has_streamed = self.evidence.count() > excerpts_before;
-        let service = service(&result, has_streamed);
+        let service = match service(&result, has_streamed) {
+            Service::Sold if self.has_run_on => Service::Failed,
+            service => service,
+        };
         self.purchase.servers.ended(listing.server, service, started.elapsed());
 
         let failure = match result {
@@ -181,14 +190,14 @@ impl<'a, R: Route> Buying<'a, R> {
             () = lookout.until_claim_is_stale() => Attempt::Broken,
         };
         Err(match attempt {
-            Attempt::Confirmed(signed, output, logprobs) if output.starts_with(&self.streamed) => {
+            Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
                 // It may be made with a stolen key. And it names no server, so it may be another's.
                 let client = &self.buyer.client;
                 let signer = (0..).zip(client.genesis().replicas).find(|it| it.1 == signed.signer);
                 let word = client.second_word(&receipt, server, signer.map(|it| it.0));
                 let countersigned = self.patiently(word).await?.ok_or(Failure::Unserved)?;
-                self.stream(&output);
+                self.stream(self.wanted(&output)?);
                 return Ok(Bought {
                     server,
                     output,
@@ -199,7 +208,6 @@ impl<'a, R: Route> Buying<'a, R> {
                     audit: None,
                 });
             }
-            Attempt::Confirmed(..) => Failure::Diverged,
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
                 self.spent_on(by).await?
             }
@@ -210,6 +218,13 @@ impl<'a, R: Route> Buying<'a, R> {
             Attempt::Declined(decline) => Failure::Declined(decline),
             Attempt::Broken => Failure::Unserved,
         })
+    }
+
+    /// The part of a claimed `output` that is for the user, if it is an answer to this request.
+    fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
+        let wanted = self.purchase.early_end.wanted(&self.task, output);
+        let wanted = wanted.ok_or(Failure::Spent { by: self.evidence.id })?;
+        if output.starts_with(&self.streamed) { Ok(wanted) } else { Err(Failure::Diverged) }
     }
 
     /// A server's word that the purchase is spent would end it, so the judge must bear that out.
@@ -245,10 +260,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if tokens_root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        if !output.starts_with(&self.streamed) {
-            return Err(Failure::Diverged);
-        }
-        self.stream(&output);
+        self.stream(self.wanted(&output)?);
         let signatures = timeout(SIGNATURES_PATIENCE, self.signatures(&view)).await;
         let (signed, countersigned) = signatures.ok().flatten().unzip();
         Ok(Some(Bought {
@@ -284,16 +296,31 @@ impl<'a, R: Route> Buying<'a, R> {
             self.save().await;
         }
         let placed = self.purchase.user.place(client.cluster(), order.clone());
-        let placed = PlacedOrder { logprobs: self.purchase.logprobs, ..placed };
-        let mut deliveries = sellers.at(&listing.endpoint).sell(placed, self.purchase.input());
+        let Purchase { user, early_end, logprobs, .. } = self.purchase;
+        let stop_strings = early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect();
+        let placed = PlacedOrder { logprobs: *logprobs, stop_strings, ..placed };
+        let seller = sellers.at(&listing.endpoint);
+        let mut deliveries = seller.sell(placed, self.purchase.input());
+        let mut shortening = Shortening::new(early_end, &order.task);
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         let mut waiting = None;
         loop {
+            let was_abandoned = early_end.is_abandoned();
+            let limit =
+                shortening.poll_limit(&received.output, self.streamed.len(), Instant::now());
+            if let Some(shorter) = limit.and_then(|limit| order.shortened_to(limit)) {
+                tokio::spawn(seller.shorten(user.sign(client.cluster(), shorter)));
+            }
+            self.has_run_on = shortening.has_run_on(&received.output);
             // At every token it must keep the pace at which the order's lifetime would just do.
             let due = (received.output.len() as u32 + CHUNK_TOKENS).min(self.task.max_tokens);
             let delivery = match waiting.take() {
                 Some(delivery) => delivery,
-                None => self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))).await?,
+                None => tokio::select! {
+                    biased;
+                    () = early_end.abandoned(), if !was_abandoned => continue,
+                    next = self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))) => next?,
+                },
             };
             match delivery {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
@@ -307,12 +334,13 @@ impl<'a, R: Route> Buying<'a, R> {
                     if !self.lookout.is_clear() {
                         continue;
                     }
+                    let stop = shortening.stop_in(&received.output).unwrap_or(usize::MAX);
                     for place in first..self.evidence.count() {
                         let end = {
                             let excerpt = &self.evidence.excerpts.borrow()[place].body;
                             excerpt.start as usize + excerpt.tokens.len()
                         };
-                        self.stream(&received.output[..end]);
+                        self.stream(&received.output[..end.min(stop)]);
                     }
                 }
                 Some(Delivery::Receipt(receipt)) if received.is_confirmed_by(&receipt) => {
@@ -364,6 +392,7 @@ impl<'a, R: Route> Buying<'a, R> {
             tariff,
             expires_at: self.buyer.client.now().after(self.lifetime_ms(self.task.max_tokens)),
             audit: self.purchase.audit.is_some(),
+            shortened_by: 0,
         }
     }
 
@@ -409,6 +438,10 @@ impl<'a, R: Route> Buying<'a, R> {
     /// honest server retraces an honest forerunner's tokens and then carries on from them.
     fn stream(&mut self, output: &[Token]) {
         let Some(stream) = &self.purchase.stream else { return };
+        // The server may claim any of the limits that were signed since, so no more tokens may count as sent.
+        if self.purchase.early_end.is_abandoned() {
+            return;
+        }
         if let Some(news @ [_, ..]) = output.strip_prefix(&self.streamed[..]) {
             self.streamed.extend(news);
             // The reader may have gone, but the claim must still be checked.

@@ -52,8 +52,8 @@ impl Evidence {
             _ => self.owed_claim().await,
         };
         let Some((view, transcript)) = claim else { return Ok(None) };
-        let output = transcript.ok_or(Failure::Spent { by: self.id })?.output;
-        let found = contradiction(&self.excerpts.borrow(), &view, &output);
+        let transcript = transcript.ok_or(Failure::Spent { by: self.id })?;
+        let found = contradiction(&self.excerpts.borrow(), &view, &transcript);
         match (found, view.status) {
             (None, _) => {}
             // It is paid for, and is the user's unless other tokens have been streamed.
@@ -64,7 +64,7 @@ impl Evidence {
         }
         match view.status {
             Status::Overturned(_) => Err(Failure::Overturned),
-            Status::Pending | Status::Final => Ok(Some((view, output))),
+            Status::Pending | Status::Final => Ok(Some((view, transcript.output))),
         }
     }
 
@@ -126,14 +126,19 @@ impl Evidence {
     }
 }
 
-/// The first of `excerpts` in which the claim's own server signed other tokens than its `output`.
+/// The first of `excerpts` in which the claim's own server signed other tokens than it claimed.
+///
+/// A buyer keeps no token past its own length limit. So if it has some past a claim's limit, that claim is
+/// of a shortened order, and they are no evidence.
 fn contradiction(
     excerpts: &[Signed<SignedTokens>],
     view: &AnswerView,
-    output: &[Token],
+    Transcript { task, output, .. }: &Transcript,
 ) -> Option<Equivocation> {
+    let is_at_limit = output.len() == task.max_tokens as usize;
+    let find = if is_at_limit { Equivocation::find_within } else { Equivocation::find };
     let mut own = excerpts.iter().filter(|excerpt| excerpt.signer == view.server);
-    own.find_map(|excerpt| Equivocation::find(view.receipt.answer, excerpt, output))
+    own.find_map(|excerpt| find(view.receipt.answer, excerpt, output))
 }
 
 /// Looks for a claim beside a purchase, which servers could keep waiting until the window had closed.
@@ -190,7 +195,7 @@ impl Lookout {
         };
         let proof = async {
             if let (Status::Pending, Some(transcript)) = (view.status, &transcript) {
-                self.contradict(&view, &transcript.output).await;
+                self.contradict(&view, transcript).await;
                 leave();
             }
         };
@@ -211,12 +216,12 @@ impl Lookout {
     }
 
     /// Holds each excerpt against the claim as it comes, with no more reads. The purchase then finds out what came of that.
-    async fn contradict(&self, view: &AnswerView, output: &[Token]) {
+    async fn contradict(&self, view: &AnswerView, claimed: &Transcript) {
         let (mut excerpts, mut checked) = (self.evidence.excerpts.subscribe(), 0);
         loop {
             let found = {
                 let all = excerpts.borrow_and_update();
-                contradiction(&all[std::mem::replace(&mut checked, all.len())..], view, output)
+                contradiction(&all[std::mem::replace(&mut checked, all.len())..], view, claimed)
             };
             if let Some(found) = found {
                 return drop(self.evidence.submit(found).await);

@@ -6,6 +6,7 @@
 
 mod audit;
 mod buying;
+mod early_end;
 mod evidence;
 mod probe;
 mod received;
@@ -29,6 +30,7 @@ use tollgate_wire::market::Sellers;
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
+pub use self::early_end::{EarlyEnd, StopScanner, StopStrings};
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;
 
@@ -59,6 +61,8 @@ pub struct Purchase<R = Vec<Listing>> {
     pub stop: Vec<Token>,
     /// The length at which it ends in any case.
     pub max_tokens: u32,
+    /// What may end it sooner. That changes neither its id nor its tokens.
+    pub early_end: EarlyEnd,
     /// What to ask of the server besides the answer.
     pub logprobs: Option<WantedLogprobs>,
     /// The servers to try: a [`Route`].
@@ -114,7 +118,8 @@ pub enum Failure {
     /// One server's tokens were streamed, and then another claimed different ones.
     #[error("the tokens sent so far are not those claimed; discard them and try again, at no cost")]
     Diverged,
-    /// The nonce has bought something else, or bought this so long ago that its tokens are gone.
+    /// The nonce has bought something else, or only a part of this answer, or bought it so long ago that
+    /// its tokens are gone.
     #[error("this purchase was used up by answer {by}")]
     Spent {
         /// The answer that it bought.

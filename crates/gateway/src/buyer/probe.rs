@@ -34,6 +34,7 @@ impl Buyer {
             tariff: listing.tariff,
             expires_at: LogTime(0),
             audit: false,
+            shortened_by: 0,
         };
         let order = Identity::from_secret([0; 32]).place(self.client.cluster(), order);
         let mut deliveries = self.sellers.at(&listing.endpoint).sell(order, prompt);

@@ -12,20 +12,21 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_model_import::{Decoder, TextError, Tokenizer};
+use tollgate_model_import::{Decoder, TextError};
 use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
 use super::error::ApiError;
+use super::hang_up::HangUp;
 use super::logprobs::Echo;
 use super::payment_state::UnderWay;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
-use super::stop::Stops;
+use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
-use crate::buyer::{Bought, Failure, Purchase};
+use crate::buyer::{Bought, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
@@ -56,6 +57,7 @@ pub struct Completion {
     purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
+    hang_up: HangUp,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -120,6 +122,14 @@ impl Completion {
             },
             tokens: prompt.clone(),
         });
+        let (hang_up, is_abandoned) = HangUp::new();
+        let requested =
+            RequestedStops { strings: request.stop.clone(), tokenizer: gateway.tokenizer.clone() };
+        let stops = requested.search();
+        let early_end = EarlyEnd {
+            stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
+            is_abandoned: Some(is_abandoned),
+        };
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
@@ -131,6 +141,7 @@ impl Completion {
             },
             stop: stop_tokens(&gateway, &request),
             max_tokens: lengths.output,
+            early_end,
             logprobs: request.logprobs,
             servers,
             retry_for: RETRY_FOR,
@@ -161,7 +172,8 @@ impl Completion {
             _waiting: waiting,
             include_usage: request.include_usage,
             decoder: Decoder::default(),
-            stops: Stops::new(request.stop, |stop| names_control_token(&gateway.tokenizer, stop)),
+            stops,
+            hang_up,
             has_spoken: false,
             echo,
             gateway,
@@ -197,6 +209,7 @@ impl Completion {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
             let text = self.text(&tokens);
             if is_first || !text.is_empty() {
+                self.hang_up.handle_delivery(&self.dispatch);
                 return Ok((vec![self.heading.chunk(&text, is_first, None)], Some(self)));
             }
         }
@@ -244,15 +257,9 @@ impl Completion {
     }
 
     fn text(&mut self, tokens: &[Token]) -> String {
-        let tokenizer = &self.gateway.tokenizer;
         let mut text = std::mem::take(&mut self.unsent);
         for &token in tokens {
-            text += &match control_name(tokenizer, token) {
-                Some(name) => self.stops.push(name, false),
-                None => {
-                    self.stops.push(&self.decoder.push(tokenizer, token).unwrap_or_default(), true)
-                }
-            };
+            text += &self.stops.push_token(&self.gateway.tokenizer, &mut self.decoder, token);
         }
         text
     }
@@ -376,19 +383,8 @@ fn lengths(
     Ok(Lengths::plain(prompt as u32, output))
 }
 
-/// How a text spells `token` out, if it has no text of its own.
-fn control_name(tokenizer: &Tokenizer, token: Token) -> Option<&str> {
-    tokenizer.literal(token).filter(|_| tokenizer.piece(token).is_ok_and(<[u8]>::is_empty))
-}
-
-fn names_control_token(tokenizer: &Tokenizer, stop: &str) -> bool {
-    let tokens = tokenizer.encode(stop).unwrap_or_default();
-    // Encoding may add a start token.
-    tokens.into_iter().filter_map(|it| control_name(tokenizer, it)).any(|name| stop.contains(name))
-}
-
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
-/// itself ends, and nothing past them is paid for.
+/// ends by itself, and no order need be shortened.
 fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
     let tokenizer = &gateway.tokenizer;
     let single = |stop: &String| {

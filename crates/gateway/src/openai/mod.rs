@@ -6,6 +6,7 @@ mod completion;
 mod concurrency_limit;
 mod dispatch;
 mod error;
+mod hang_up;
 mod idempotency;
 mod logprobs;
 mod payment_state;
@@ -79,7 +80,7 @@ pub struct Config {
 pub struct Gateway {
     client: Client,
     buyer: Buyer,
-    tokenizer: Tokenizer,
+    tokenizer: Arc<Tokenizer>,
     /// By the hash of the API key, so that the time a lookup takes tells nothing about the keys.
     users: BTreeMap<[u8; 32], Identity>,
     directory: Directory,
@@ -112,7 +113,7 @@ impl Gateway {
             is_stopping: AtomicBool::new(false),
             client,
             buyer,
-            tokenizer,
+            tokenizer: tokenizer.into(),
             directory,
             audit_timeout,
             on_purchase,

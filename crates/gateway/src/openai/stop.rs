@@ -1,9 +1,61 @@
 //! Cutting a completion's text at the first of its stop strings.
 //!
-//! A run can stop only at a token, since the judge knows nothing of text. A string that spans
-//! tokens is therefore found here, after the fact, and the run's further tokens are still paid for.
+//! The judge knows only stop tokens. A string that spans tokens is found here: once by the buyer, which
+//! then shortens its order, and once by the completion, which holds back text that may begin one.
 
 use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+
+use tollgate_model_import::{Decoder, Tokenizer};
+use tollgate_protocol::Token;
+
+use crate::buyer::{StopScanner, StopStrings};
+
+/// A request's stop strings, under its model's tokenizer.
+pub struct RequestedStops {
+    pub strings: Vec<String>,
+    pub tokenizer: Arc<Tokenizer>,
+}
+
+impl RequestedStops {
+    /// A search through one output.
+    pub fn search(&self) -> Stops {
+        Stops::new(self.strings.clone(), |stop| names_control_token(&self.tokenizer, stop))
+    }
+}
+
+impl StopStrings for RequestedStops {
+    fn bytes(&self) -> Vec<Vec<u8>> {
+        self.strings.iter().map(|stop| stop.as_bytes().to_vec()).collect()
+    }
+
+    fn scanner(&self) -> StopScanner {
+        let (mut stops, mut decoder) = (self.search(), Decoder::default());
+        let tokenizer = self.tokenizer.clone();
+        Box::new(move |token| {
+            stops.push_token(&tokenizer, &mut decoder, token);
+            stops.has_stopped()
+        })
+    }
+}
+
+impl fmt::Debug for RequestedStops {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.strings.fmt(f)
+    }
+}
+
+/// How a text spells `token` out, if it has no text of its own.
+fn control_name(tokenizer: &Tokenizer, token: Token) -> Option<&str> {
+    tokenizer.literal(token).filter(|_| tokenizer.piece(token).is_ok_and(<[u8]>::is_empty))
+}
+
+fn names_control_token(tokenizer: &Tokenizer, stop: &str) -> bool {
+    let tokens = tokenizer.encode(stop).unwrap_or_default();
+    // Encoding may add a start token.
+    tokens.into_iter().filter_map(|it| control_name(tokenizer, it)).any(|name| stop.contains(name))
+}
 
 /// A control token has no text. So stop strings that name one are looked for with control tokens spelt
 /// out, and the others without them. Both searches take one character at a time, so that the first to end decides.
@@ -24,6 +76,19 @@ impl Stops {
         let (spelt, plain) = stops.into_iter().partition(names_control_token);
         let (is_text, held, passed) = Default::default();
         Self { spelt: Stopper::new(spelt), plain: Stopper::new(plain), is_text, held, passed }
+    }
+
+    /// Takes the output's next token, and gives the text that is now safe to show.
+    pub fn push_token(
+        &mut self,
+        tokenizer: &Tokenizer,
+        decoder: &mut Decoder,
+        token: Token,
+    ) -> String {
+        match control_name(tokenizer, token) {
+            Some(name) => self.push(name, false),
+            None => self.push(&decoder.push(tokenizer, token).unwrap_or_default(), true),
+        }
     }
 
     /// Takes some text, or a control token's name, and gives the text that is now safe to show.
@@ -122,7 +187,7 @@ mod tests {
             prop_assert_eq!(stopper.has_stopped(), expected.is_some());
         }
 
-        /// W38. `#` is a control token's name.
+        /// `#` is a control token's name.
         #[test]
         fn so_it_does_among_control_tokens(whole in "[aé#]{0,12}", stops in vec("[aé#]{1,3}", 0..4)) {
             let text = |spelt: &str| spelt.replace('#', "");

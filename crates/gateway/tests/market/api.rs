@@ -15,14 +15,14 @@ use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF};
 
 #[derive(Debug)]
-struct Reply {
-    status: u16,
+pub struct Reply {
+    pub status: u16,
     retry_after: bool,
     /// The body, or the data of each event.
-    parts: Vec<Value>,
+    pub parts: Vec<Value>,
 }
 
-async fn gateway(square: &Square, user: &Identity) -> Router {
+pub async fn gateway(square: &Square, user: &Identity) -> Router {
     let config = Config {
         buyer: square.buyer.clone(),
         tokenizer: Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap(),
@@ -36,7 +36,7 @@ async fn gateway(square: &Square, user: &Identity) -> Router {
 }
 
 /// Asks for an answer at [`PRICE`], with the `extra` fields.
-async fn post(gateway: Router, idempotency_key: Option<&str>, extra: Value) -> Reply {
+pub async fn post(gateway: Router, idempotency_key: Option<&str>, extra: Value) -> Reply {
     let mut body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7});
     body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
     let mut request = Request::post("/v1/completions").header("authorization", "Bearer sk-test");

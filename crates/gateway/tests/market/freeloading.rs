@@ -114,7 +114,8 @@ async fn an_order_that_is_copied_from_the_log_is_not_held_against_its_user() {
     assert!(matches!(victim.buy(&user, |it| it.nonce = nonce).await, Delivery::Receipt(_)));
 
     let order = victim.square.order(&user, &victim.listing, |it| it.nonce = nonce).order;
-    let copy = PlacedOrder { signature: order.signature, order, logprobs: None };
+    let copy =
+        PlacedOrder { signature: order.signature, order, logprobs: None, stop_strings: vec![] };
     for _ in 0..8 {
         let decline = victim.runs.decline(victim.server.sell(copy.clone(), PROMPT.to_vec())).await;
         assert_eq!(decline, Decline::Refused(Refusal::BadSignature));

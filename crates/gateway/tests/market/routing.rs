@@ -60,6 +60,7 @@ fn routed<R>(purchase: Purchase, servers: R) -> Purchase<R> {
         ..
     } = purchase;
     Purchase {
+        early_end: Default::default(),
         user,
         nonce,
         prompt,

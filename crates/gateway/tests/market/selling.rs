@@ -291,7 +291,16 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     let start_twin = |is_paused| {
         let (progress, reports) = mpsc::unbounded_channel();
         let (order, prompt) = (job.order.clone(), job.prompt.clone());
-        runs.release(Job { id: job.id, order, prompt, logprobs: None, progress, is_paused });
+        let early_end = Default::default();
+        runs.release(Job {
+            id: job.id,
+            order,
+            prompt,
+            logprobs: None,
+            progress,
+            is_paused,
+            early_end,
+        });
         reports
     };
     let paused = start_twin(job.is_paused.clone());

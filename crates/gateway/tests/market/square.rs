@@ -171,6 +171,7 @@ impl Square {
             tariff: listing.tariff,
             expires_at: self.client.now().after(600_000),
             audit: false,
+            shortened_by: 0,
         };
         adapt(&mut order);
         user.place(self.client.cluster(), order)
@@ -253,6 +254,7 @@ pub fn purchase(user: &Identity, servers: &[&Listing]) -> Purchase {
         sampling: task().sampling,
         stop: vec![],
         max_tokens: OUTPUT_LEN,
+        early_end: Default::default(),
         servers: servers.iter().copied().cloned().collect(),
         retry_for: Duration::ZERO,
         stream: None,

@@ -160,6 +160,7 @@ impl Shop {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         let signer = party(SERVERS + random.random_range(0..USERS));
         let order = Signed { body, signer, signature: [0; 64] };

@@ -139,6 +139,7 @@ impl TestMarket {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         let (output_len, output_root) = (output.len() as u32, tokens_root(output));
         let cache_root = made_up(nonce, 0);

@@ -202,6 +202,14 @@ impl Run {
         self.finished
     }
 
+    /// Lowers the length limit to the output so far, which must not be empty, and so finishes the run. It
+    /// is then in the state of a run that had that limit from the start.
+    pub fn end_here(&mut self) {
+        assert!(!self.output().is_empty(), "a length limit is at least 1");
+        self.task.max_tokens = self.output().len() as u32;
+        self.finished = true;
+    }
+
     /// How many positions are done.
     pub fn position(&self) -> usize {
         self.position

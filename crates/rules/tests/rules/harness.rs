@@ -170,6 +170,7 @@ impl<S: Store> Harness<S> {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: self.rules.now().after(200_000),
             audit: false,
+            shortened_by: 0,
         }
     }
 

@@ -459,6 +459,7 @@ impl RandomPlay {
             },
             expires_at: LogTime(self.mostly(expiry)),
             audit: self.rng.random_ratio(1, 3),
+            shortened_by: 0,
         };
         let user = *[USER, USER, server, self.rogue()].choose(&mut self.rng).unwrap();
         let claim =

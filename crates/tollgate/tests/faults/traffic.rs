@@ -182,6 +182,7 @@ impl Parties {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(2) },
             expires_at: self.client.now().after(600_000),
             audit: false,
+            shortened_by: 0,
         };
         let order = self.user.sign(self.client.cluster(), order);
         Claim::new(order, &MANIFEST.image, &OUTPUT, Root::from(random()))

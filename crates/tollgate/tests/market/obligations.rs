@@ -60,6 +60,7 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: client.now().after(600_000),
         audit: false,
+        shortened_by: 0,
     };
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     watcher.stake(Credits(5_000_000)).await.unwrap();

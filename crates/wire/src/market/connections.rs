@@ -6,19 +6,21 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tollgate_protocol::{Delivery, PlacedOrder, Token, encode};
+use tokio::time::timeout;
+use tollgate_protocol::{Delivery, Order, PlacedOrder, Signed, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
 
 use super::{Reach, Seller, Sellers};
 use crate::convert::Convert;
 use crate::proto::seller_client::SellerClient;
-use crate::proto::{self, SellRequest};
+use crate::proto::{self, SellRequest, ShortenRequest};
 
 /// Room for the longest excerpt, and not for a novel passed off as a reason.
 const MAX_DELIVERY_BYTES: usize = 4096;
@@ -117,7 +119,9 @@ impl Seller for Remote {
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
-        let request = SellRequest { order: encode(&order.order).into(), prompt, placing, logprobs };
+        let stop_strings = order.stop_strings.into_iter().map(Into::into).collect();
+        let order = encode(&order.order).into();
+        let request = SellRequest { order, prompt, placing, logprobs, stop_strings };
         let call = async move {
             let response = client?.sell(request).await;
             response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
@@ -126,6 +130,13 @@ impl Seller for Remote {
             stream::unfold(response.map(Response::into_inner), next)
         };
         call.map(deliveries).flatten_stream().boxed()
+    }
+
+    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
+        let client = self.0.clone();
+        let request = ShortenRequest { order: encode(&order).into() };
+        let call = async move { timeout(TIMEOUT, client?.shorten(request)).await.ok() };
+        call.map(drop).boxed()
     }
 }
 

@@ -19,7 +19,7 @@ use tonic::{Request, Response, Status};
 use crate::convert::Convert;
 use crate::footprint::list_bytes;
 use crate::proto::seller_server::{self, SellerServer};
-use crate::proto::{self, SellRequest};
+use crate::proto::{self, Nothing, SellRequest, ShortenRequest};
 
 /// Room for the longest prompt.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -39,6 +39,9 @@ const BUSY: Decline = Decline::Busy { retry_after_ms: 1000 };
 pub trait OrderTaker: Send + Sync {
     /// Starts on `order`.
     fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder;
+
+    /// Hears that a user wants a sale under way to end early. The signature has not been checked.
+    fn take_shorter(&self, order: Signed<Order>);
 }
 
 /// An order that a server has started on.
@@ -76,11 +79,11 @@ impl seller_server::Seller for Edge {
         request: Request<SellRequest>,
     ) -> Result<Response<Self::SellStream>, Status> {
         let tab = Usage::of(request.extensions()).clone();
-        let SellRequest { order, prompt, placing, logprobs } = request.into_inner();
+        let SellRequest { order, prompt, placing, logprobs, stop_strings } = request.into_inner();
         let logprobs =
             logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
-        let order: Signed<Order> = borsh::from_slice(&order)
-            .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
+        let order = decode_order(&order)?;
+        let stop_strings = stop_strings.into_iter().map(Vec::from).collect();
         let signature = placing[..].try_into();
         let signature =
             signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
@@ -90,8 +93,8 @@ impl seller_server::Seller for Edge {
             Err(_) => stream::iter([Delivery::Declined(BUSY)]).boxed(),
             Ok(place) => {
                 let user = Owner::Party(order.signer);
-                let TakenOrder { is_funded, deliveries } =
-                    self.server.take(PlacedOrder { order, signature, logprobs }, prompt);
+                let order = PlacedOrder { order, signature, logprobs, stop_strings };
+                let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt);
                 // The checks go on if the caller hangs up, so they keep their place.
                 tokio::spawn(async move {
                     if is_funded.await {
@@ -104,4 +107,14 @@ impl seller_server::Seller for Edge {
         };
         Ok(Response::new(deliveries.map(|delivery| Ok(delivery.to_proto())).boxed()))
     }
+
+    async fn shorten(&self, request: Request<ShortenRequest>) -> Result<Response<Nothing>, Status> {
+        self.server.take_shorter(decode_order(&request.get_ref().order)?);
+        Ok(Response::new(Nothing {}))
+    }
+}
+
+fn decode_order(bytes: &[u8]) -> Result<Signed<Order>, Status> {
+    borsh::from_slice(bytes)
+        .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))
 }

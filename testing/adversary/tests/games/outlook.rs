@@ -83,6 +83,7 @@ impl Storm {
                 tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
                 expires_at: LogTime(1),
                 audit: false,
+                shortened_by: 0,
             };
             let order = user.sign(CLUSTER, order);
             let claim = Claim::new(order, &manifest.image, &output, Root::from([0; 32]));

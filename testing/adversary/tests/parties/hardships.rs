@@ -295,6 +295,7 @@ fn order(test_market: &TestMarket, user: &Party, tariff: Tariff, input: &[Token]
         tariff,
         expires_at: LogTime(u64::MAX),
         audit: false,
+        shortened_by: 0,
     };
     user.identity().place(test_market.client.cluster(), order)
 }

@@ -84,6 +84,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             tariff: Tariff { prompt_token: Credits(0), output_token: Credits(0) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Claim::new(order, TINY.image(), &run.output, run.cache_root);

@@ -49,6 +49,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             tariff: Tariff { prompt_token: Credits(0), output_token: Credits(0) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Claim::new(order, TINY.image(), &run.output, run.cache_root);

@@ -79,6 +79,7 @@ impl TestMarket {
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(u64::MAX),
             audit: false,
+            shortened_by: 0,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))

@@ -188,6 +188,7 @@ impl Users {
             sampling: wish.task.sampling,
             stop: wish.task.stop.clone(),
             max_tokens: wish.task.max_tokens,
+            early_end: Default::default(),
             servers: self.servers(wish.server),
             retry_for: self.stage.plan.workload.limit_s.0,
             stream: None,

@@ -2,25 +2,28 @@
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tollgate_client::Client;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
-use tollgate_gateway::buyer::{Buyer, Purchase};
-use tollgate_protocol::AuditStatus;
+use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
+use tollgate_protocol::{AuditStatus, Token};
 use tollgate_vm::tokens_root;
 
 use super::{Actor, sleep_ms};
 use crate::checks::require;
+use crate::scenario::Shortening;
 
 impl Actor {
     pub(super) async fn buy(self) {
         let (client, scenario) = (self.connect().0, &self.world.scenario);
-        let buyer = Buyer::new(client, Arc::new(self.interface()), scenario.manifest.clone());
+        let buyer =
+            Buyer::new(client.clone(), Arc::new(self.interface()), scenario.manifest.clone());
         for errand in 0..scenario.errands.len() {
-            tokio::spawn(self.clone().run_errand(buyer.clone(), errand));
+            tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
         }
     }
 
-    async fn run_errand(self, buyer: Buyer, number: usize) {
+    async fn run_errand(self, client: Client, buyer: Buyer, number: usize) {
         let (world, errand) = (&self.world, &self.world.scenario.errands[number]);
         let opened_at_ms = self.milestones.lock().opened_at_ms.expect("the market is open");
         sleep_ms((opened_at_ms + errand.at_ms).saturating_sub(world.now_ms())).await;
@@ -35,6 +38,14 @@ impl Actor {
         let earlier = self.milestones.lock().errands.get(&number).copied();
         self.milestones.lock().errands.entry(number).or_insert(false);
         let result = match earlier {
+            None | Some(false) if errand.shortening == Some(Shortening::Fraud) => {
+                self.freeload(&client, &purchase).await;
+                self.milestones.lock().errands.insert(number, true);
+                return;
+            }
+            None if errand.shortening == Some(Shortening::HangUp) => {
+                self.hang_up_and_retry(&buyer, purchase).await
+            }
             None => buyer.buy(purchase).await,
             Some(false) => buyer.buy_again(purchase).await,
             Some(true) => return,
@@ -53,11 +64,14 @@ impl Actor {
                 history.story.count_many("audited purchases", is_audited.into());
                 let is_steered = !errand.purchase.steering.is_empty();
                 history.story.count_many("steered purchases", is_steered.into());
+                let text = text_of(&errand.purchase, &bought.output);
+                let is_cut = text.is_some() && !is_complete(&errand.purchase, &bought.output);
+                history.story.count_many("purchases ended at a stop string", is_cut.into());
                 let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
                     .contains(&bought.receipt.id)
                     && (is_passed || !is_audited)
                     && bought.receipt.output_root == tokens_root(&bought.output)
-                    && (!is_streamed || tokens == bought.output);
+                    && text.is_some_and(|text| !is_streamed || tokens == text);
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }
             Err(why) => {
@@ -68,5 +82,40 @@ impl Actor {
                 history.story.tell(format_args!("a purchase fails: {why}"));
             }
         }
+    }
+
+    async fn hang_up_and_retry(
+        &self,
+        buyer: &Buyer,
+        purchase: Purchase,
+    ) -> Result<Bought, Failure> {
+        let (stream, mut streamed) = mpsc::unbounded_channel();
+        let (abandon, is_abandoned) = watch::channel(false);
+        let mut first = Purchase { stream: Some(stream), ..purchase.clone() };
+        first.early_end.is_abandoned = Some(is_abandoned);
+        let hang_up = async { abandon.send_replace(streamed.recv().await.is_some()) };
+        if let (Ok(bought), _) = tokio::join!(biased; buyer.buy(first), hang_up) {
+            let is_cut = !is_complete(&purchase, &bought.output);
+            self.world
+                .history
+                .lock()
+                .story
+                .count_many("purchases ended by a hang-up", is_cut.into());
+        }
+        buyer.buy_again(purchase).await
+    }
+}
+
+fn is_complete(purchase: &Purchase, output: &[Token]) -> bool {
+    output.len() == purchase.max_tokens as usize
+        || output.last().is_some_and(|last| purchase.stop.contains(last))
+}
+
+/// `output` up to its first stop string. None if it has none and ends too soon.
+fn text_of<'a>(purchase: &Purchase, output: &'a [Token]) -> Option<&'a [Token]> {
+    let stops = Vec::from_iter(purchase.early_end.stop_strings.iter().flat_map(|it| it.bytes()));
+    match output.iter().position(|&token| stops.contains(&vec![token as u8])) {
+        Some(last) => Some(&output[..=last]),
+        None => is_complete(purchase, output).then_some(output),
     }
 }

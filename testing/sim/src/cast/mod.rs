@@ -3,6 +3,7 @@
 mod auditor;
 mod challengers;
 mod flooders;
+mod freeloader;
 mod gateway;
 mod mirror;
 mod paced;

@@ -118,6 +118,7 @@ impl Schemer {
             tariff: TARIFF,
             expires_at: self.client.ready().await.after(60_000),
             audit: false,
+            shortened_by: 0,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let claim = Claim::new(order, &manifest.image, &output, self.made_up_root());

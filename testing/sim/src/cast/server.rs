@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use tollgate_adversary::{Assignment, Forger, Forgery};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{PlayerRuntime, Speeds, Workers};
-use tollgate_protocol::{Identity, Side};
-use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
+use tollgate_protocol::{Identity, Side, Task};
+use tollgate_server::{Config, Finished, Job, Limits, Next, Progress, Provider, Runner, Server};
 
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
@@ -63,16 +64,30 @@ impl Actor {
 struct Dripper(Arc<World>);
 
 impl Runner for Dripper {
-    fn start(&self, Job { order, prompt, progress, .. }: Job) -> bool {
+    fn start(&self, Job { mut order, prompt, progress, mut early_end, .. }: Job) -> bool {
         let token_ms = self.0.rng.choose(&[0, 20, 100]);
         tokio::spawn(async move {
             let engine = &Engine::single_threaded(MODEL.clone());
-            let assignment = Assignment { engine, task: &order.task, prompt: &prompt };
-            let Forgery { output, cache_root, trace, .. } = assignment.truth();
-            for &token in &output {
-                sleep_ms(token_ms).await;
-                let _ = progress.send(Progress::Tokens(vec![token]));
+            let truth = |task: &Task| Assignment { engine, task, prompt: &prompt }.truth();
+            let mut run = truth(&order.task);
+            let mut made = 0;
+            while made < run.output.len() {
+                let spellings = MODEL.weights().spellings();
+                match early_end.next(spellings, &run.output[..made], Instant::now()) {
+                    Next::Run => {
+                        sleep_ms(token_ms).await;
+                        let _ = progress.send(Progress::Tokens(vec![run.output[made]]));
+                        made += 1;
+                    }
+                    Next::Wait => sleep_ms(10).await,
+                    Next::End(shorter) => {
+                        order = shorter.body.clone();
+                        run = truth(&order.task);
+                        let _ = progress.send(Progress::Shortened(shorter));
+                    }
+                }
             }
+            let Forgery { output, cache_root, trace, .. } = run;
             let trace = Box::new(trace);
             let _ = progress.send(Progress::Finished(Finished { output, cache_root, trace }));
         });

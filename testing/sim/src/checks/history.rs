@@ -4,14 +4,14 @@
 //! read must show whatever had been learned when it began, and nothing may contradict what was
 //! learned at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tollgate_model::Engine;
 use tollgate_player::Trace;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Interval, LogTime, Outcome, PartyKey,
-    Query, Receipt, Refusal, Reply, Root, SequenceNo, Status, Transaction,
+    Query, Receipt, Refusal, Reply, Root, SequenceNo, Status, Task, Transaction,
 };
 use tollgate_wire::EventBatch;
 
@@ -35,8 +35,8 @@ pub struct History {
     pub(super) unanswered: BTreeMap<(Moment, u64), (u64, [Node; 2])>,
     pub(super) answers: BTreeMap<AnswerNo, Answer>,
     pub(super) hosts: BTreeMap<PartyKey, Node>,
-    /// The root of each ordered run, done right.
-    truths: BTreeMap<AnswerId, Root>,
+    /// The root of each ordered run, done right, at every length limit that its user may sign.
+    truths: BTreeSet<(AnswerId, Root)>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
     /// By index alone, so that two logs which differ there are compared.
     times: BTreeMap<u64, LogTime>,
@@ -83,9 +83,12 @@ impl History {
             let (ids, task) = scenario.orders(&errand.purchase);
             let prompt = &steered_prompt(&errand.purchase);
             let engine = &Engine::single_threaded(MODEL.clone());
-            let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
-            let root = assignment.truth().trace.root();
-            ids.into_iter().map(move |id| (id, root))
+            let least = if errand.shortening.is_some() { 1 } else { task.max_tokens };
+            let roots = (least..=task.max_tokens).map(|max_tokens| {
+                let task = &Task { max_tokens, ..task.clone() };
+                tollgate_adversary::Assignment { engine, task, prompt }.truth().trace.root()
+            });
+            Vec::from_iter(roots.flat_map(|root| ids.iter().map(move |&id| (id, root))))
         });
         Self {
             story: RunRecord::default(),
@@ -144,7 +147,7 @@ impl History {
     }
 
     pub(super) fn is_right(&self, receipt: &Receipt) -> bool {
-        self.truths.get(&receipt.id) == Some(&receipt.root)
+        self.truths.contains(&(receipt.id, receipt.root))
     }
 
     /// How many claims anyone knows of.

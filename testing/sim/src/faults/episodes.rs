@@ -74,7 +74,9 @@ impl Nemesis {
             Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
-            Kind::Faults | Kind::Audits | Kind::Steered => (&EPISODES[..], [1500, 3000, 6000]),
+            Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {
+                (&EPISODES[..], [1500, 3000, 6000])
+            }
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }

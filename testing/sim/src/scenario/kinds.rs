@@ -52,6 +52,9 @@ pub enum Kind {
     Reads,
     /// Most orders of a run of another kind are steered. Only when asked for.
     Steered,
+    /// In a market under faults, purchases end at stop strings or are abandoned, and some users shorten
+    /// their orders to cheat their server. Only when asked for.
+    Shortened,
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
     /// Only when asked for.
     Restores,
@@ -87,7 +90,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -98,6 +101,7 @@ impl Kind {
         Self::Hangs,
         Self::Reads,
         Self::Steered,
+        Self::Shortened,
         Self::Restores,
     ];
 
@@ -127,7 +131,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, steered and restores",
+             reads, steered, shortened and restores",
         )
     }
 }

@@ -4,6 +4,7 @@ mod auditing;
 mod flood;
 mod kinds;
 mod scheme;
+mod shortening;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -23,6 +24,7 @@ use self::auditing::BUYERS_PATIENCE;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine, SLOWEST_READ_MS, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
+pub use self::shortening::Shortening;
 use crate::rng::SharedRng;
 use crate::world::Node;
 
@@ -47,7 +49,7 @@ pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
 
 pub struct Scenario {
     pub seed: u64,
-    /// Never [`Kind::Audits`] or [`Kind::Steered`], which are laid over another.
+    /// Never [`Kind::Audits`], [`Kind::Steered`] or [`Kind::Shortened`], which are laid over another.
     pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
@@ -87,6 +89,7 @@ pub enum Attack {
 pub struct Errand {
     pub at_ms: u64,
     pub purchase: Purchase,
+    pub shortening: Option<Shortening>,
 }
 
 impl Scenario {
@@ -99,6 +102,11 @@ impl Scenario {
         if kind == Kind::Steered {
             let mut scenario = Self::draw(seed, Auditing::base(seed));
             scenario.steer_orders(&SharedRng::new(seed, "steering"));
+            return scenario;
+        }
+        if kind == Kind::Shortened {
+            let mut scenario = Self::draw(seed, Kind::Faults);
+            scenario.shorten_orders(&SharedRng::new(seed, "shortening"));
             return scenario;
         }
         let rng = SharedRng::new(seed, "scenario");
@@ -147,7 +155,7 @@ impl Scenario {
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
         match kind {
-            Kind::Faults | Kind::Audits | Kind::Steered => {}
+            Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {}
             Kind::Links | Kind::Hangs | Kind::Restores => {}
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
@@ -290,12 +298,13 @@ impl Scenario {
             sampling,
             stop: tokens(rng.within(0..=3)),
             max_tokens: rng.within(1..=LONGEST.output.into()) as u32,
+            early_end: Default::default(),
             servers: sellers.map(listing).into(),
             retry_for: Duration::from_millis(rng.choose(&[0, 3000])),
             stream: None,
             audit: None,
         };
-        Errand { at_ms: rng.within(0..=TROUBLE_MS * 3 / 4), purchase }
+        Errand { at_ms: rng.within(0..=TROUBLE_MS * 3 / 4), purchase, shortening: None }
     }
 }
 

@@ -10,7 +10,9 @@ use futures::{FutureExt, StreamExt};
 use prost::Message;
 use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::{Replica, Request, Response};
-use tollgate_protocol::{Delivery, Identity, PartyKey, PlacedOrder, Query, Reply, Token, Topics};
+use tollgate_protocol::{
+    Delivery, Identity, Order, PartyKey, PlacedOrder, Query, Reply, Signed, Token, Topics,
+};
 use tollgate_server::Server;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{
@@ -218,5 +220,10 @@ impl Sellers for Interface {
 impl Seller for Line {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         self.ask(|server: &Server| server.sell(order, prompt))
+    }
+
+    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
+        let replies = self.ask(|server: &Server| server.shorten(order).into_stream().boxed());
+        only(replies).map(drop).boxed()
     }
 }

@@ -1,0 +1,55 @@
+//! Ending a purchase when its client hangs up in mid-stream.
+//!
+//! SDKs retry a request that has had no response, and a client with an `Idempotency-Key` may retry
+//! anything. Both must find the whole answer. So only a stream with no key is abandoned, and only once it
+//! has delivered tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::dispatch::Dispatch;
+
+/// How long an abandoned purchase may keep the same request waiting.
+const SETTLING: Duration = Duration::from_secs(5);
+
+/// Abandons a purchase that is still under way when this is dropped, if its stream has begun.
+pub struct HangUp {
+    is_abandoned: watch::Sender<bool>,
+    /// Set once the purchase may be abandoned.
+    dispatch: Option<Arc<Dispatch>>,
+}
+
+impl HangUp {
+    /// Also gives the purchase's end of the signal, which it must drop when it ends.
+    pub fn new() -> (Self, watch::Receiver<bool>) {
+        let (is_abandoned, signal) = watch::channel(false);
+        (Self { is_abandoned, dispatch: None }, signal)
+    }
+
+    /// Tokens are being sent to the client.
+    pub fn handle_delivery(&mut self, dispatch: &Arc<Dispatch>) {
+        if self.dispatch.is_none() && dispatch.ticket.is_keyless() {
+            self.dispatch = Some(dispatch.clone());
+        }
+    }
+}
+
+impl Drop for HangUp {
+    /// The answer may turn out whole after all, and a retry should then get it without paying again. So the
+    /// request keeps its purchase until that is known. A retry passes over an answer that was cut short.
+    fn drop(&mut self) {
+        if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
+            && self.is_abandoned.send(true).is_ok()
+        {
+            let purchase = self.is_abandoned.clone();
+            runtime.spawn(async move {
+                let _ = timeout(SETTLING, purchase.closed()).await;
+                drop(dispatch);
+            });
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The bill ends where the text does: at a stop string, and when a stream is abandoned.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, BodyDataStream};
+use axum::http::Request;
+use futures::StreamExt;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+use tollgate_gateway::buyer::{
+    EarlyEnd, Listing, Purchase, Route, Service, StopScanner, StopStrings,
+};
+use tollgate_model::{Replay, seeded_spelling};
+use tollgate_protocol::{
+    AnswerRef, Credits, Delivery, Lengths, LogTime, Order, PartyKey, Status, Task, Token,
+};
+use tollgate_server::{Finished, Job, Next, Progress};
+use tower::ServiceExt;
+
+use crate::api::{gateway, post};
+use crate::selling::Runs;
+use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase, run};
+
+const LONG: u32 = 200;
+
+fn price(output: usize) -> Credits {
+    TARIFF.price(Lengths::plain(PROMPT.len() as u32, output as u32))
+}
+
+/// A request for a long answer in letters.
+fn letters(extra: Value) -> Value {
+    let bias = Value::from_iter((b'a'..=b'z').map(|letter| (letter.to_string(), 100)));
+    let mut body = json!({"max_tokens": LONG, "logit_bias": bias});
+    body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
+    body
+}
+
+/// The whole answer's tokens, and a stop string that spans its third to its fifth.
+async fn answer_and_stop(gateway: &Router) -> (Vec<Token>, String) {
+    let whole = post(gateway.clone(), None, letters(json!({}))).await.parts.remove(0);
+    let tokens: Vec<Token> = serde_json::from_value(whole["receipt"]["tokens"].clone()).unwrap();
+    assert_eq!(tokens.len(), LONG as usize);
+    let stop = [2, 3, 4].map(|at| seeded_spelling(tokens[at])).concat();
+    (tokens, String::from_utf8(stop).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_token_past_a_stop_string_is_paid_for_and_the_shorter_claim_is_right() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let (tokens, stop) = answer_and_stop(&gateway).await;
+
+    for stream in [false, true] {
+        let reply = post(gateway.clone(), None, letters(json!({"stop": stop, "stream": stream})));
+        let parts = reply.await.parts;
+        let text =
+            String::from_iter(parts.iter().filter_map(|it| it["choices"][0]["text"].as_str()));
+        assert_eq!(text.as_bytes(), [0, 1].map(|at| seeded_spelling(tokens[at])).concat());
+        let last = parts.iter().find(|it| it["receipt"].is_object()).unwrap();
+        assert_eq!(last["choices"][0]["finish_reason"], "stop");
+        assert_eq!(last["receipt"]["tokens"], json!(tokens[..5]));
+
+        let id = last["id"].as_str().unwrap().parse().unwrap();
+        let receipt = square.client.answer(AnswerRef::Id(id)).await.unwrap().receipt;
+        let claimed = square.client.transcripts_of(vec![receipt.answer]).await.remove(0);
+        let (engine, alone) = run(&square.model, &claimed.task, &claimed.prompt);
+        assert_eq!((receipt.output_len, receipt.root), (5, engine.commit(&alone).root));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_ended_at_a_stop_string_is_given_again_only_to_a_request_with_that_string() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let user = square.party(PLENTY).await;
+    let gateway = gateway(&square, &user).await;
+    let (_, stop) = answer_and_stop(&gateway).await;
+    let ask = |extra| post(gateway.clone(), Some("key"), letters(extra));
+
+    let first = ask(json!({"stop": stop})).await.parts.remove(0);
+    assert_eq!(first["usage"]["completion_tokens"], 5);
+    let balance = square.funds(&user).await.balance;
+    let again = ask(json!({"stop": stop})).await.parts.remove(0);
+    assert_eq!((&again["id"], &again["choices"]), (&first["id"], &first["choices"]));
+    for other in [json!({}), json!({"stop": "12"}), json!({"stream": true})] {
+        assert_eq!(ask(other).await.status, 422);
+    }
+    assert_eq!(square.funds(&user).await.balance, balance);
+}
+
+/// A run that makes a token only when the test says so.
+struct Stepped<'a> {
+    square: &'a Square,
+    job: Job,
+    truth: Vec<Token>,
+    made: usize,
+}
+
+impl<'a> Stepped<'a> {
+    fn new(square: &'a Square, job: Job) -> Self {
+        let truth = run(&square.model, &job.order.task, &job.prompt).1.output().to_vec();
+        Self { square, job, truth, made: 0 }
+    }
+
+    fn send(&self, from: usize) {
+        self.job
+            .progress
+            .send(Progress::Tokens(self.truth[from..self.made].to_vec()))
+            .ok()
+            .unwrap();
+    }
+
+    /// Time stands still for it, so no wait runs out.
+    fn next(&mut self, now: Instant) -> Next {
+        let spellings = self.square.model.weights().spellings();
+        self.job.early_end.next(spellings, &self.truth[..self.made], now)
+    }
+
+    async fn until_not(&mut self, next: Next, now: Instant) -> Next {
+        eventually("the order is shortened", async || self.next(now) != next).await;
+        self.next(now)
+    }
+
+    fn finish(&self, task: &Task) {
+        let (engine, run) = run(&self.square.model, task, &self.job.prompt);
+        let (output, cache_root) = (run.output().to_vec(), engine.commit(&run).cache_root);
+        let trace = Box::new(Replay::of_run(&engine, run));
+        let finished = Progress::Finished(Finished { output, cache_root, trace });
+        self.job.progress.send(finished).ok().unwrap();
+    }
+}
+
+/// Reads the first event of a stream whose run has sent three tokens.
+async fn begin_stream<'a>(
+    square: &'a Square,
+    gateway: &Router,
+    runs: &mut Runs,
+    key: &str,
+) -> (Stepped<'a>, BodyDataStream) {
+    let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7,
+        "stream": true});
+    let request = Request::post("/v1/completions").header("authorization", "Bearer sk-test");
+    let request = request.header("idempotency-key", key).body(Body::from(body.to_string()));
+    let response = tokio::spawn(gateway.clone().oneshot(request.unwrap()));
+    let mut run = Stepped::new(square, runs.next().await);
+    run.made = 3;
+    run.send(0);
+    let mut events = response.await.unwrap().unwrap().into_body().into_data_stream();
+    events.next().await.unwrap().unwrap();
+    (run, events)
+}
+
+async fn market() -> (Square, tollgate_protocol::Identity, Router, Runs) {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let gateway = gateway(&square, &user).await;
+    (square, user, gateway, runs.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_hangs_up_pays_for_the_tokens_made_by_then_and_never_gets_that_answer_again()
+{
+    let (square, user, gateway, mut runs) = market().await;
+    let (mut run, events) = begin_stream(&square, &gateway, &mut runs, "").await;
+    run.made = 5;
+    drop(events);
+
+    let now = Instant::now();
+    assert_eq!(run.until_not(Next::Run, now).await, Next::Wait);
+    run.send(3);
+    let Next::End(order) = run.until_not(Next::Wait, now).await else { panic!("it runs on") };
+    let task = order.body.task.clone();
+    run.job.progress.send(Progress::Shortened(order)).ok().unwrap();
+    run.finish(&task);
+    let id = run.job.id;
+    eventually("the claim", async || square.status(id).await == Some(Status::Pending)).await;
+    assert_eq!(square.funds(&user).await.balance, PLENTY - price(5));
+
+    let again = tokio::spawn(post(gateway, None, json!({"stream": true})));
+    let job = runs.next().await;
+    runs.release(job);
+    let parts = again.await.unwrap().parts;
+    let last = parts.iter().find(|it| it["receipt"].is_object()).unwrap();
+    assert_ne!(last["id"], id.to_string());
+    assert_eq!(last["receipt"]["tokens"], json!(run.truth));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_with_an_idempotency_key_is_finished_for_its_retry() {
+    let (square, user, gateway, mut runs) = market().await;
+    let (mut run, events) = begin_stream(&square, &gateway, &mut runs, "key").await;
+    drop(events);
+    let retry = tokio::spawn(post(gateway, Some("key"), json!({"stream": true})));
+    square.client.overview().await;
+    run.made = run.truth.len();
+    run.send(3);
+    run.finish(&run.job.order.task);
+
+    let parts = retry.await.unwrap().parts;
+    let last = parts.iter().find(|it| it["receipt"].is_object()).unwrap();
+    assert_eq!(last["receipt"]["tokens"], json!(run.truth));
+    assert_eq!(run.next(Instant::now()), Next::Run, "the order was shortened");
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_takes_no_shorter_order_that_would_leave_its_run_unpaid() {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let (seller, cluster) = (square.seller(&server), square.client.cluster());
+    let placed = square.order(&user, &server, |_| {});
+    let _sale = seller.sell(placed.clone(), PROMPT.to_vec());
+    let mut run = Stepped::new(&square, runs.unwrap().next().await);
+    run.made = 3;
+
+    let short = placed.order.body.shortened_to(3).unwrap();
+    let free = tollgate_protocol::Tariff { output_token: Credits::ZERO, ..TARIFF };
+    let other_task = Task { stop: vec![1], ..short.task.clone() };
+    for order in [
+        Order { expires_at: LogTime(1), ..short.clone() },
+        Order { tariff: free, ..short.clone() },
+        Order { audit: true, ..short.clone() },
+        Order { task: other_task, ..short.clone() },
+        Order { shortened_by: 0, ..short.clone() },
+    ] {
+        seller.shorten(user.sign(cluster, order)).await;
+    }
+    seller.shorten(tollgate_protocol::Signed { body: short.clone(), ..placed.order }).await;
+    assert_eq!(run.next(Instant::now()), Next::Run);
+
+    let short = user.sign(cluster, short);
+    seller.shorten(short.clone()).await;
+    assert_eq!(run.next(Instant::now()), Next::End(short.into()));
+}
+
+/// Fires at the first token.
+#[derive(Debug)]
+struct AtOnce;
+
+impl StopStrings for AtOnce {
+    fn bytes(&self) -> Vec<Vec<u8>> {
+        (0..16).map(|byte| vec![byte]).collect()
+    }
+
+    fn scanner(&self) -> StopScanner {
+        Box::new(|_| true)
+    }
+}
+
+struct Rated(Listing, Arc<Mutex<Vec<Service>>>);
+
+impl Route for Rated {
+    fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
+        tried.is_empty().then(|| self.0.clone())
+    }
+
+    fn shun(&mut self, _: PartyKey) -> bool {
+        false
+    }
+
+    fn ended(&self, _: PartyKey, service: Service, _: Duration) {
+        self.1.lock().unwrap().push(service);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
+    let square = Square::open().await;
+    let server = square.rogue("deaf", async |deal| {
+        vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+    });
+    let (server, user, ratings) = (server.await, square.party(PLENTY).await, Arc::default());
+    for max_tokens in [OUTPUT_LEN, LONG] {
+        let Purchase { user, nonce, prompt, steering, sampling, stop, .. } = purchase(&user, &[]);
+        let purchase = Purchase {
+            early_end: EarlyEnd { stop_strings: Some(Arc::new(AtOnce)), is_abandoned: None },
+            servers: Rated(server.clone(), Arc::clone(&ratings)),
+            retry_for: Duration::ZERO,
+            logprobs: None,
+            stream: None,
+            audit: None,
+            user,
+            nonce,
+            prompt,
+            steering,
+            sampling,
+            stop,
+            max_tokens,
+        };
+        square.buyer.buy(purchase).await.unwrap();
+    }
+    assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed]);
+}
