@@ -119,9 +119,9 @@ def cheaters(args):
 def load(args, name, *flags):
     with tempfile.TemporaryDirectory() as directory:
         report, history = Path(directory, "report.json"), Path(directory, "history.jsonl")
-        command = [args.tollgate, "load", ROOT / "workloads" / name, "--shipped", "--watcher-threads", "1", *flags]
+        command = [args.tollgate, "load", ROOT / "testing/workloads" / name, "--shipped", "--watcher-threads", "1", *flags]
         subprocess.run([*command, "--report", report, "--history", history], stdout=sys.stderr)
-        return json.loads(report.read_text()), json.loads((ROOT / "workloads" / name).read_text())
+        return json.loads(report.read_text()), json.loads((ROOT / "testing/workloads" / name).read_text())
 
 
 def flood(args):

@@ -66,7 +66,7 @@ class Load:
     suits_baseline: bool = True
 
     def run(self, binary, seed, is_short):
-        workload = json.loads((ROOT / f"workloads/{self.workload}.json").read_text())
+        workload = json.loads((ROOT / f"testing/workloads/{self.workload}.json").read_text())
         workload["seed"] = seed
         self.change(workload)
         if is_short:

@@ -117,10 +117,9 @@ fn addresses(mapping: &str) -> Option<Range<u64>> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use super::*;
+    use tollgate_allocator as _;
 
-    #[global_allocator]
-    static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+    use super::*;
 
     fn faults() -> usize {
         let status = fs::read_to_string("/proc/thread-self/stat").unwrap();

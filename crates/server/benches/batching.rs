@@ -8,15 +8,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::sync::mpsc;
+use tollgate_allocator as _;
 use tollgate_model::Engine;
 use tollgate_model_import::Catalog;
 use tollgate_protocol::{
     AnswerId, Credits, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task,
 };
 use tollgate_server::{Batcher, Job, Progress, Runner};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TRIAL: Duration = Duration::from_secs(2);
 

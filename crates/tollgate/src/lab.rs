@@ -42,8 +42,8 @@ impl Rigs for Forwarded {
         let error = Command::new(&lab).arg0("tollgate").args(std::env::args_os().skip(1)).exec();
         if error.kind() == ErrorKind::NotFound {
             bail!(
-                "this command is in `{LAB}`, which is not installed; run `cargo install --locked \
-                 --path testing/lab` in a checkout, or `cargo install --locked --git URL {LAB}`"
+                "this command is in `{LAB}`, which is not installed; in a checkout of Tollgate, run \
+                 `cargo install --locked --path testing/lab`"
             );
         }
         Err(error).with_context(|| format!("cannot run {}", lab.display()))

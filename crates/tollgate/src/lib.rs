@@ -33,6 +33,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use tollgate_allocator as _;
 
 use tollgate_party::{
     NoHooks, account, device, link, obligations, patience, raise, soundness, startup as party,
@@ -41,12 +42,6 @@ use tollgate_watcher::role as watcher;
 
 pub use crate::lab::Forwarded;
 use crate::output::Output;
-
-// Every role frees on one thread what another allocated, which the system allocator does under a
-// lock. And no call to this one walks the heap or gives memory back to the system, either of which
-// would take a replica's check over its budget.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// The commands that test Tollgate itself.
 pub trait Rigs: Subcommand {

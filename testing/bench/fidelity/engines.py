@@ -9,7 +9,7 @@ import gguf
 import llama_cpp
 import numpy as np
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[3]
 LOGITS = os.environ.get("LOGITS", ROOT / "target/debug/examples/logits")
 STRETCH = 256
 ACTIVATION_BITS = 14

@@ -47,9 +47,7 @@ use tollgate_client::{Client, Party};
 
 use crate::replicas::Replicas;
 use crate::test_market::{OUTPUT, PROMPT, TestMarket};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+use tollgate_allocator as _;
 
 const SERVERS: u32 = 400;
 

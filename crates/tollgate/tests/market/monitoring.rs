@@ -1,9 +1,10 @@
-//! The metrics and the alerts, as Prometheus sees them.
+//! The metrics, the alerts and the dashboard, as Prometheus sees them.
 
 use std::fs::{self, File};
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 use tollgate_devnet::Ports;
 
 use crate::by_hand::Hand;
@@ -28,13 +29,25 @@ fn metrics(local: &Local, node: &str) -> String {
     get(&format!("{}/metrics", local.node(node).http)).unwrap().1
 }
 
+/// Each query of the dashboard as a recording rule, which `promtool` can check.
+fn dashboard_as_rules() -> String {
+    let dashboard = fs::read(source("deploy/dashboard.json")).unwrap();
+    let dashboard: Value = serde_json::from_slice(&dashboard).unwrap();
+    let charts = dashboard["panels"].as_array().unwrap().iter().filter(|it| it["type"] != "row");
+    let rules = Vec::from_iter(charts.map(|chart| {
+        json!({"record": format!("panel_{}", chart["id"]), "expr": chart["targets"][0]["expr"]})
+    }));
+    assert!(!rules.is_empty());
+    json!({"groups": [{"name": "dashboard", "rules": rules}]}).to_string()
+}
+
 pub fn level(local: &Local, node: &str, name: &str) -> f64 {
     let (metrics, start) = (metrics(local, node), format!("tollgate_{name} "));
     metrics.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
 }
 
 #[test]
-fn promtool_accepts_every_roles_metrics_and_the_alerts_use_no_others() {
+fn promtool_accepts_every_roles_metrics_and_the_alerts_and_the_dashboard_use_no_others() {
     if promtool("--version").output().is_err() {
         return crate::skip("promtool is missing; it is in Debian's package prometheus");
     }
@@ -54,8 +67,11 @@ fn promtool_accepts_every_roles_metrics_and_the_alerts_use_no_others() {
         assert_passes(promtool("check metrics").stdin(File::open(&scrape).unwrap()));
         all += &metrics;
     }
-    let alerts = fs::read_to_string(source("deploy/alerts.yml")).unwrap();
-    let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
+    let queries = dir.path().join("dashboard.yml");
+    fs::write(&queries, dashboard_as_rules()).unwrap();
+    assert_passes(promtool("check rules").arg(&queries));
+    let used = fs::read_to_string(source("deploy/alerts.yml")).unwrap() + &dashboard_as_rules();
+    let words = used.split(|c: char| !c.is_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("tollgate_")) {
         assert!(all.contains(&format!("# TYPE {name} ")), "no role publishes {name}");
     }
