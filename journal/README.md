@@ -1,7 +1,10 @@
 # The journal
 
 One file for each decision: what the problem was and how we knew, what was tried and with what numbers, what failed, and which
-guesses were wrong. A figure is of the code of its day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+guesses were wrong. A figure is of the code of its day; [the manual](../docs/performance.md) has the current ones.
+
+Older entries use older names for the code; [renames](renames.md) has the table. [benchmarks](benchmarks.md), [machines](machines.md), [capacity](capacity.md) and
+[known-issues](known-issues.md) were pages of the manual, and are kept here as they stood.
 
 Someone with half an hour should read [shared dissections](shared-dissections.md), [deadlines](deadlines.md), [log time](log-time.md)
 and [rejoining](rejoining.md).
@@ -135,7 +138,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 |---|---|---|
 | [L1](bug-L1-same-name.md) | A replica that was replaced under the same host name was never shut out | No |
 | [L2](bug-L2-move-taken-back.md) | Taking a move back let the old process vote with its old log | No |
-| [L3](bug-L3-advice-that-loses-data.md) | The tools' own advice rolled back acknowledged writes | [Yes](../README.md#known-issues) |
+| [L3](bug-L3-advice-that-loses-data.md) | The tools' own advice rolled back acknowledged writes | [Yes](known-issues.md) |
 | [L4](bug-L4-journal-rot.md) | One flipped bit in the state's journal gave other verdicts and balances | No |
 | [L5](bug-L5-list-of-files.md) | A damaged list of files, or a missing file, made a replica deny acknowledged claims | No |
 | [L6](bug-L6-undone-entries.md) | A replica whose applied entries were undone went on serving them | No |
@@ -149,21 +152,21 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L14](bug-L14-backup-of-another-release.md) | `restore` confirmed a backup that no replica could run | No |
 | [L15](bug-L15-two-restores.md) | A stalled restore erased a later one, and the judge served an empty ledger | No |
 | [L16](bug-L16-two-replacements.md) | Of two `replace` commands at once, one was confirmed and lost | No |
-| [L17](bug-L17-epoch-from-one-clock.md) | One host's clock could take the epoch back | [Yes](../README.md#known-issues) |
+| [L17](bug-L17-epoch-from-one-clock.md) | One host's clock could take the epoch back | [Yes](known-issues.md) |
 | [L18](bug-L18-older-snapshot-wins.md) | After a kill, an older snapshot could take a newer one's place | No |
 | [L19](bug-L19-outvoted-by-given-up-disks.md) | Three disks that a salvage gave up could condemn right replicas | No |
 | [L20](bug-L20-whole-before-installed.md) | An empty disk was marked whole before its snapshot was installed | No |
 | [L21](bug-L21-stalled-backup.md) | A stalled backup replaced a later one | No |
 | [L22](bug-L22-vouch-for-a-restore.md) | A `vouch` for restored disks took the epoch back | No |
-| [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](../README.md#known-issues) |
+| [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](known-issues.md) |
 | [L24](bug-L24-amended-twice.md) | A paused `operator audits` amended twice, and undid a later command | No |
 | [L25](bug-L25-backup-over-a-key.md) | A backup replaced a key file | No |
-| [L26](bug-L26-three-that-wake.md) | Three replicas that were given up woke, and confirmed a write | [Yes](../README.md#known-issues) |
+| [L26](bug-L26-three-that-wake.md) | Three replicas that were given up woke, and confirmed a write | [Yes](known-issues.md) |
 | [L27](bug-L27-backup-of-an-accident.md) | A judge that was founded by accident replaced the lost one's backup | No |
 | [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [L29](bug-L29-outdated-source.md) | The source of a restore was whole again after another disk had stood in for it | No |
-| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | [Yes](../README.md#known-issues) |
-| [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
+| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | [Yes](known-issues.md) |
+| [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](known-issues.md) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
 | [W4](bug-W4-slow-reads.md) | A query was given up after 10 s, and asked again at the back of the line | No |
@@ -176,7 +179,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W11](bug-W11-buyer-kept-out.md) | Strangers kept a buyer from challenging while log time ran | No |
 | [W11](bug-W11-forgotten-tokens.md) | A gateway that restarted forgot the tokens that a server had signed | No |
 | [W12](bug-W12-crowd-starves-a-party.md) | Sixty bonded keys held an honest party under its guaranteed rate | No |
-| [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](../README.md#known-issues) |
+| [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](known-issues.md) |
 | [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | No |
 | [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | No |
 | [W16](bug-W16-open-seats.md) | Open seats pass audited lies under the default terms | No |
@@ -185,27 +188,27 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W19](bug-W19-late-claims.md) | Three ways to lose an answer or its price, found by reasoning | No |
 | [W20](bug-W20-wrong-tokenizer.md) | A gateway sold nonsense under another model's tokenizer | No |
 | [W21](bug-W21-false-auditor.md) | A false auditor made a buyer pay for twelve answers | No |
-| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](../README.md#known-issues) |
+| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](known-issues.md) |
 | [W23](bug-W23-small-wrong-answers.md) | Answers that did not fit, settings that were ignored, and a wrong server's name | No |
 | [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
-| [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | [Yes](../README.md#known-issues) |
+| [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | [Yes](known-issues.md) |
 | [W26](bug-W26-buried-audits.md) | A flood of audits buries a drawn lie | No |
 | [W27](bug-W27-two-audits.md) | An audited purchase pays for two audits | No |
-| [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | [Yes](../README.md#known-issues) |
+| [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | [Yes](known-issues.md) |
 | [W29](bug-W29-swamped-by-games.md) | A flood of caught lies buries a drawn one | No |
 | [W30](bug-W30-bookmark-after-lost-entries.md) | A watcher kept its bookmark when the judge lost entries in the same epoch | No |
 | [W31](bug-W31-spelt-out-control-tokens.md) | A message could pose as another turn | No |
 | [W32](bug-W32-evidence-waits-in-line.md) | A contradiction waited behind other purchases' reads | No |
-| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | [Yes](../README.md#known-issues) |
+| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | [Yes](known-issues.md) |
 | [W34](bug-W34-retry-overtakes.md) | A retry with no key could overtake its client's close, and pay again | No |
 | [W35](bug-W35-retry-took-an-unpaid-purchase.md) | A retry with no key took an unpaid purchase while a paid one waited | No |
 | [W36](bug-W36-stop-at-a-byte.md) | The stop string U+FFFD cut sound text | No |
 | [W37](bug-W37-lost-with-their-replica.md) | The clock ran when parties were lost together with their replicas | No |
 | [W38](bug-W38-stop-with-a-control-token.md) | A stop string with a control token and other text was ignored | No |
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
-| [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](../README.md#known-issues) |
+| [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](known-issues.md) |
 | [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
-| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](../README.md#known-issues) |
+| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](known-issues.md) |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
 | [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | No |
@@ -216,23 +219,23 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
 | [W51](bug-W51-late-move-frees-the-lie.md) | A move that was refused as late took a lie off the watcher's bookmark | No |
 | [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
-| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | [Yes](../README.md#known-issues) |
+| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | [Yes](known-issues.md) |
 | [W54](bug-W54-start-on-a-slow-link.md) | On a slow link a watcher with a bookmark never finished its start | No |
-| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [Yes](../README.md#known-issues) |
+| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [Yes](known-issues.md) |
 | [W56](bug-W56-standby-stopped-too-soon.md) | The guide had a standby stopped before it was needed | No |
 | [W57](bug-W57-refund-behind-a-retry.md) | A retry that could afford nothing ended a purchase that another gateway went on with | No |
 | [W58](bug-W58-edited-genesis.md) | One wrong digit in a cluster file made a lie final, or lost a right answer | No |
 | [W59](bug-W59-audit-taken-at-its-end.md) | A lie was dropped if its audit was taken away just as it ended | No |
 | [W60](bug-W60-moves-after-the-fall.md) | A watcher's moves on fallen answers held up its other moves | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
-| [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
+| [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](known-issues.md) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
 | [C4](bug-C4-narrow-leader.md) | Large packets were lost, and the judge stopped or ran on; with the judge's side of W2 | No |
 | [C5](bug-C5-journals-pile-up.md) | The state's journals piled up after the last dispute | No |
 | [C5](bug-C5-hung-follower-holds-the-log.md) | One hung follower stopped every leader from purging its log | No |
 | [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | No |
 | [C7](bug-C7-refused-acts.md) | A key with no account filled the log | No |
-| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](../README.md#known-issues) |
+| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](known-issues.md) |
 | [C9](bug-C9-lying-upstream.md) | A lying upstream took a mirror's or a watcher's memory, or filled a mirror's disk | No |
 | [C10](bug-C10-hostile-model-files.md) | A model file aborted any role that opened it | No |
 | [C11](bug-C11-unreadable-row.md) | A replica panicked on an unreadable row | No |
@@ -259,29 +262,29 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X5](bug-X5-documents-disagree.md) | The documents disagreed with each other, and with the code | No |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels had never run on a GPU | No |
 | [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | No |
-| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../README.md#known-issues) |
+| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](known-issues.md) |
 | [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | No |
-| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../README.md#known-issues) |
+| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](known-issues.md) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../README.md#known-issues) |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](known-issues.md) |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
 | [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
-| [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](../README.md#known-issues) |
+| [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](known-issues.md) |
 | [X20](bug-X20-archive-without-its-warning.md) | A stopped mirror's new archive said that nothing was wrong | No |
 | [X21](bug-X21-pause-gives-400.md) | A gateway that was paused refused valid requests for good | No |
 | [X22](bug-X22-keyless-422.md) | After a restart, a request with no key got 422 | No |
 | [X23](bug-X23-error-names-the-lie.md) | The 503 of an audited purchase named the wrong answer | No |
 | [X24](bug-X24-no-auditor-called-unsound.md) | A server that saw no auditor was said to have made an unsound claim | No |
 | [X25](bug-X25-no-ruling-after-a-gap.md) | After a gap, the explorer could have a step proof and show no ruling | No |
-| [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](../README.md#known-issues) |
+| [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](known-issues.md) |
 | [X27](bug-X27-killed-init.md) | A killed `init` left keys on which the next failed | No |
 | [X28](bug-X28-signatures-that-never-come.md) | A mirror waited two minutes for signatures that nobody could give | No |
-| [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | [Yes](../README.md#known-issues) |
-| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](../README.md#known-issues) |
+| [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | [Yes](known-issues.md) |
+| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](known-issues.md) |
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |
 | [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | No |
@@ -291,12 +294,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X37](bug-X37-stopped-as-it-starts.md) | A watcher that was stopped as it started kept its seat | No |
 | [X38](bug-X38-staked-again.md) | A watcher's restart staked again what had been unstaked | No |
 | [X39](bug-X39-no-data-directory.md) | A watcher that could not make its data directory did not start | No |
-| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
+| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |
-| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](../README.md#known-issues) |
-| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../README.md#known-issues) |
+| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](known-issues.md) |
+| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](known-issues.md) |
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
 | [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |

@@ -2,7 +2,7 @@
 
 A reader who wrote none of this went through the rules, the honest parties and the mirror, looking for something to be paid for. No wrong verdict, stopped judge or created credit was found.
 Six holes were shown by a failing test and closed. Two more were shown and stay open. Everything marked *reasoned* was only read, and nothing here was timed.
-[security.md](../docs/security.md#not-covered) has the prices.
+[security.md](../testing/attacks.md#not-covered) has the prices.
 
 ## Shown, and closed
 

@@ -55,7 +55,7 @@ judge `a_watcher_that_parties_in_disputes_keep_out_is_waited_for`, `of_too_many_
 | The same with 3, 511 or 600 accomplices, and the watcher paused or wiped for 9 s of its 10 s allowance, through the call | The lie fell within 0.8 s of its return. As the 601st it had a game of its own |
 | 600 false challengers of a right answer, 100 at the greatest speed, whose picks race with the call; acts that name an answer twice, or the last number 256 times | Final after 18 s. Nothing stayed locked or owed, and no replica stopped |
 
-Read and not run: the sums in `clock` and `unwinding` for overflow, a challenge past the cap, refunds by a challenger who loses, and the finder's share. The amounts in [security.md](../docs/security.md) agree with `tollgate quote`.
+Read and not run: the sums in `clock` and `unwinding` for overflow, a challenge past the cap, refunds by a challenger who loses, and the finder's share. The amounts in [security.md](../testing/attacks.md) agree with `tollgate quote`.
 
 The schedule's argument leaves out one thing. A move on an answer that has spent *s* of its allowance can make a worker drop another's replay, again and again. That ends once its deadlines pass the other's,
 so the server falls behind by no more than *s*, which the other answer still has (reasoned).

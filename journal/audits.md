@@ -99,4 +99,4 @@ Of 32 mutants of the audit rules, made by hand, 11 survived the first tests. One
 
 ## Left open
 
-See attacks 34 to 37 and *Not covered* in [security.md](../docs/security.md). Above all, a server can tell its auditor the children, and nothing shows whether the leader's entropy was fair.
+See attacks 34 to 37 and *Not covered* in [security.md](../testing/attacks.md). Above all, a server can tell its auditor the children, and nothing shows whether the leader's entropy was fair.

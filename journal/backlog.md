@@ -19,7 +19,7 @@ Every figure here is *measured*, one run each, on AMD EPYC virtual machines: a r
 | Claims a second, at first and from 7 to 13 million | 20,700, then 16,000 | 20,700, then 19,700 | 19,600, then 18,900 |
 | Refill | 105 s | 72, 69, 77 s | 76, 71, 67 s |
 
-[Capacity](../docs/capacity.md) has the rest of the last column.
+[Capacity](capacity.md) has the rest of the last column.
 
 ## Where the memory went
 

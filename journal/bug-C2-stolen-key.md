@@ -25,7 +25,7 @@ A new key for each replacement was the other way to make a retired disk harmless
 
 ## What is left
 
-[security.md](../docs/security.md#a-stolen-key) has the list. A thief who also holds the replica's address is a member, and can fork the log or send a false snapshot.
+[security.md](../testing/attacks.md#a-stolen-key) has the list. A thief who also holds the replica's address is a member, and can fork the log or send a false snapshot.
 
 Making a leader show signed votes was considered and not built: a member can win them, by lying about its log. Nor can followers settle what is committed by asking each other, since two
 quorums of three may share only the thief. Quorums of four would do, and would give up surviving two crashes.
@@ -167,7 +167,7 @@ An epoch is part of a term. An incarnation is signed by its own replica, so a th
 
 **Tests.** `a_member_cannot_use_up_the_terms`, and six in `paused::counters`. Each fails with the checks switched off, where a test of several attacks stops at its first. The one with a clock that is behind also fails if the peers are not asked.
 
-**What it cost.** A few comparisons for each message. Nothing changes on the wire or on disk. A thief can still begin an epoch, and [security.md](../docs/security.md#a-stolen-key) says what follows from that.
+**What it cost.** A few comparisons for each message. Nothing changes on the wire or on disk. A thief can still begin an epoch, and [security.md](../testing/attacks.md#a-stolen-key) says what follows from that.
 
 ## Signed tickets
 
@@ -193,7 +193,7 @@ The replica that bears a receipt out now signs it in the same read. A completion
 **What it cost.** Those reads are made twice, and need two replicas within reach. A purchase that goes well makes no more reads, and costs the judge one more signature. A receipt that was saved before has one signature, and `verify` refuses it.
 `AnswerView` has a new field. A program that decodes `signed` must allow for the second receipt.
 
-**What is left.** Servers and watchers believe the replica that they are connected to, about their acts and their feed. [security.md](../docs/security.md#one-replicas-word) has the list, and `a_party_gives_up_no_act_on_one_replicas_acknowledgement` is an expected failure.
+**What is left.** Servers and watchers believe the replica that they are connected to, about their acts and their feed. [security.md](../testing/attacks.md#one-replicas-word) has the list, and `a_party_gives_up_no_act_on_one_replicas_acknowledgement` is an expected failure.
 No cure in a party would stop a thief who leads from leaving the act out. For a thief who does not lead, one was [tried, and undone](#lines-to-two-replicas).
 
 ## Lines to two replicas

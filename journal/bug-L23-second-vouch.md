@@ -25,6 +25,6 @@ The tester's script still stalled, since each `vouch` adds at least 2, and four 
 
 ## What is left
 
-A plain `vouch` is the operator's word that no disk is an image, and the operator is [trusted for that](../docs/security.md). It takes the very next epoch, which is how parties know that they may go on.
+A plain `vouch` is the operator's word that no disk is an image, and the operator is [trusted for that](../testing/attacks.md). It takes the very next epoch, which is how parties know that they may go on.
 If the word is false, and the missing replicas have been in a later epoch, the old fault is still there. No disk that answers knows of that epoch, so only a clock could outdo it, and that is `--accept-loss`.
 `a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of` is expected to fail.

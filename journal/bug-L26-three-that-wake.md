@@ -65,7 +65,7 @@ Three old replicas that hear nothing from the rest go on after those 3 s. What t
 If successors take over their very addresses with no `replace`, gossip tells them nothing, and they go on once they have missed the others for 3 s. The last two cases are from a reading.
 
 No design can remove the cut. Three replicas and a party behind it see just what they would if the other two had died, and then they must serve.
-A lease that the operator waits out does not help, since any three must be able to renew it. So the old processes must be kept from running, and `salvage` and [the guide](../docs/guides/operator.md#three-or-four-disks-are-lost) say so.
+A lease that the operator waits out does not help, since any three must be able to renew it. So the old processes must be kept from running, and `salvage` and [the guide](../docs/operate.md) say so.
 `three_replicas_that_were_given_up_confirm_nothing_behind_a_cut` is expected to fail.
 
 A last tester ran 17 steps of replacing, moving, old files, power cuts and a restore. The serial in each call refused no sound replica. That run found [X35](bug-X35-old-file-on-an-empty-disk.md), which is older.

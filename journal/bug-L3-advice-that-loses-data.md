@@ -94,7 +94,7 @@ A watcher that missed it passed over the answers whose numbers it had already ch
 
 **Held.** Five real replicas were killed six times around their first start, and twice more with a remount and a change of owner and mode between. That was on ext4, tmpfs, an overlay, and ramfs, which keeps no time of birth.
 None needed the operator. The only directory taken for a copy was one that `mv` had to move on the overlay. With all five copied, the judge waited, and `salvage` kept the balance. The shipped systemd unit filters no system call.
-By reading, no ordinary election can make a party start again. A lying replica can, as it can [tell a party anything](../docs/security.md). The argument above holds for images.
+By reading, no ordinary election can make a party start again. A lying replica can, as it can [tell a party anything](../testing/attacks.md). The argument above holds for images.
 
 **Broke, and fixed.** Each test failed without its fix.
 
@@ -167,7 +167,7 @@ client `a_client_goes_on_only_in_a_log_that_has_all_that_it_was_told` was seen t
 
 **False alarms.** By reading, no sound replica causes one. Reads are linearizable, a pruned answer keeps its receipt, a mirror's claims count only once the judge's hash has confirmed them, and a snapshot brings the log's hash.
 The new test also holds a client through three power cuts and a checkpoint with no loss. A lying replica can cause one, by a false claim, denial or seal, as it could before by a pulse.
-To ask a second replica would not stop that: a claim that one replica told of and four deny is what a true loss looks like too. It is listed under [one replica's word](../docs/security.md#one-replicas-word).
+To ask a second replica would not stop that: a claim that one replica told of and four deny is what a true loss looks like too. It is listed under [one replica's word](../testing/attacks.md#one-replicas-word).
 
 **Changed tests.** The cursors in the feed's tests, the client's stage and the wait for a bookmark are as strict as before.
 

@@ -29,7 +29,7 @@ On a host that stops about once in each 5 s of checks, and in a run with 17 s of
 
 ## The rule now
 
-[`load` and `check`](../docs/load.md#the-clock) fail every run that the first rule failed. They also keep what the replacement added:
+[`load` and `check`](../testing/load/README.md#the-clock) fail every run that the first rule failed. They also keep what the replacement added:
 
 - One check that is slow in four processes fails any run. A spin of 1.5 ms in one check of `smoke.json` did: "check 0 of entry 150 was slow in 5 processes".
 - p99.99 is also taken over all processes together, and `check` pools a set of runs.
@@ -96,5 +96,5 @@ It is the judge's first `unsafe` code.
 
 - Several short stops in one check, or a stop with a page fault or a change of core, still count. So does every stop on a machine that is not Linux on x86-64. The expected failure stands for those.
 - A host that delivers a timer late while the core runs on would hide a stall of ours. None of the planted ones met that.
-- The slow checks of `storm.json` [on a quiet machine](../docs/benchmarks.md) are not traced. Six runs had 44, against 2 of the control's in two sevenths of the time, which chance gives about once in a thousand.
+- The slow checks of `storm.json` [on a quiet machine](benchmarks.md) are not traced. Six runs had 44, against 2 of the control's in two sevenths of the time, which chance gives about once in a thousand.
   So something meets checks more than the control. It may be interrupts, since the control prefers an idle thread, or page faults. The discount takes out the first and keeps the second, so the next such run will tell.

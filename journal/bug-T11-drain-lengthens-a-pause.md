@@ -1,6 +1,6 @@
 # T11: the outside check kept a party away for too long, and excused too many second payments
 
-Fixed. Both were faults of [the check](../promise-check/README.md), and neither of the system.
+Fixed. Both were faults of [the check](../testing/blackbox/README.md), and neither of the system.
 
 **Found by** a tester of the promises, who traced a broken run of `chaos` with seed 252484.
 

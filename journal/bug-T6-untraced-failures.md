@@ -13,7 +13,7 @@ Open. [Three kinds were repeated and traced](#more-repeats). These are the old f
 | [The clock moved once](bonded-parties-first.md) in the test of too many parties | Unknown. Two causes were closed at the time. If it was real, deadlines ran against a party that was kept out | judge `of_too_many_parties`, many times on a starved machine |
 | [17 purchases were rejected](replays-on-all-cores.md) in `7b-storm.json` | It needs no bug. Every contested answer there is a lie, and a purchase counts as rejected if its answer falls before delivery. `load` fails a run in which a right one is rejected, and that run failed only on the clock's readings | That workload on `smollm2`, with `--cache-mib 360` |
 | Starved runs that [missed their limits](mirrors.md) with purchases unfinished | No bug is known. They ran at load averages near 100, and were cut off while the judge still took claims. A purchase that hangs was not ruled out | `market.json` on a busy host, with a longer `limit_s` |
-| After a power cut at full rate, some of the fleet [kept losing their replica](../docs/benchmarks.md) | Perhaps [W4](bug-W4-slow-reads.md), in which a client gave up slow work and asked again. That is a guess, since the run was never checked | `fleet.json` on separate machines, with `--history` |
+| After a power cut at full rate, some of the fleet [kept losing their replica](benchmarks.md) | Perhaps [W4](bug-W4-slow-reads.md), in which a client gave up slow work and asked again. That is a guess, since the run was never checked | `fleet.json` on separate machines, with `--history` |
 | [Elections with no fault](open-disputes.md), three times | No. They came under overload, and an election costs only time | `cargo bench -p tollgate-judge -- games 120000` |
 
 ## One repeat
@@ -48,7 +48,7 @@ A shipped gateway has 1,024 places for requests, or with many users one each and
 
 **The 14 forfeits were of the process with 50 keys.** Two keys each lost the same seven games, and those lies fell to the other keys. In the game that was followed, the process had the pick 42 s before those two sent it, since one key played it then.
 The other 49 owed it too, among thousands. The process sent about 2,000 picks a second in all, or 40 for each key, where a key is guaranteed 800. The judge answered those batches within 1.4 s.
-The keys sent that pick one after another over 11 s, and the last two were late. So the judge was right, and the run was [outside the promise](../docs/security.md), which is for at most 16 keys in a process that has the speed for each.
+The keys sent that pick one after another over 11 s, and the last two were late. So the judge was right, and the run was [outside the promise](../testing/attacks.md), which is for at most 16 keys in a process that has the speed for each.
 
 ## Newer failures
 

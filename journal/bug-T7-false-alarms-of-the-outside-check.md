@@ -1,6 +1,6 @@
 # T7: the outside check raised false alarms
 
-Fixed, but for [one that was found later](#what-is-left). All were the faults of [the check](../promise-check/README.md), and none of the system. [The ninth check](ninth-check.md#the-last-runs) has the runs.
+Fixed, but for [one that was found later](#what-is-left). All were the faults of [the check](../testing/blackbox/README.md), and none of the system. [The ninth check](ninth-check.md#the-last-runs) has the runs.
 
 **Found by** the outside check's own runs, when their alarms were traced.
 

@@ -27,7 +27,7 @@ Only a new silence begins such a hold. At first a departure could too: one line 
 | Hold while any party is absent | Every silent cheater could stop the clock |
 | Read TCP's own acknowledgements, and send no pings | A proxy acknowledges for a party that is gone |
 
-A crowd that falls silent looks exactly like an outage that spares a few cheaters. So these holds draw on a reserve, which [the security notes](../docs/security.md#not-covered) give.
+A crowd that falls silent looks exactly like an outage that spares a few cheaters. So these holds draw on a reserve, which [the security notes](../testing/attacks.md#not-covered) give.
 
 ## Tests
 
@@ -106,7 +106,7 @@ So a design can only choose *B* for each thing that it may see, and whatever it 
 Holding the clock adds the reserve to it, but stops everybody else's games and payments too. So that is kept for when most keys are out.
 Were it done for any one key, or for half, every cheater that loses by silence would stop the market, and would drain the reserve before a real outage came. To give those cases longer, raise the allowance.
 
-The brief asks that a server that is cut off during a storm not forfeit. It does not, for as long as its allowance lasts ([promise 17](../docs/promises.md)). No judge can promise that for a cut of any length.
+The brief asks that a server that is cut off during a storm not forfeit. It does not, for as long as its allowance lasts ([promise 17](../testing/promises.md)). No judge can promise that for a cut of any length.
 `the_clock_waits_for_honest_parties_that_are_cut_off_while_as_many_cheaters_get_in` stays as an expected failure that marks this limit.
 
 ## A third independent review

@@ -20,7 +20,7 @@ Test fixtures and the simulator now ask for the 64 open seats that they had by d
 ## Cost
 
 A watcher that joins a local cluster by hand needs `tollgate operator permit` for a seat, as on any other cluster. A cluster file that was written earlier keeps the ration that it names.
-An operator who opens seats, or permits an accomplice, still gets what [security.md](../docs/security.md#not-covered) describes.
+An operator who opens seats, or permits an accomplice, still gets what [security.md](../testing/attacks.md#not-covered) describes.
 
 ## An independent review
 

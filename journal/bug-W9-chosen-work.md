@@ -47,7 +47,7 @@ A server that names a standby and declares its GPU's speed has two machines that
 To forfeit, it must lose both, have more answers challenged than its processor can defend in time, and stay so for its whole allowance, which is four hours by default. `DeviceFailed` fires at the start of that, and the server stops selling.
 
 Take that server, and a cheater who says that its own GPU and standby have failed, and moves at the same pace. The judge hears the same from both. If it gave them more time, the cheater would outlast the horizon, which bounds every deadline.
-So this is [an absence for longer than the allowance](../docs/security.md#limits-that-no-design-can-remove).
+So this is [an absence for longer than the allowance](../testing/attacks.md#limits-that-no-design-can-remove).
 
 Nor would it help for the server to check on its standby. Both can fail after the sale, and a declared speed cannot be taken back while answers are pending.
 The only safe course is to sell no more than the processor could defend. A server with no standby does that, so an operator who will not rely on a second machine names none.

@@ -150,4 +150,4 @@ It does not count towards three that agree, since an empty disk names the first 
   It refuses its upstream's base, which is of the old epoch, and a snapshot of the new one needs the word of three. It goes on once it reaches three, unless the next point applies by then. It shows no wrong state.
   A cure would hold the base aside until the entries after it had led to a head of the new epoch. That was not built. `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` is expected to fail.
 - **A sound mirror still stops as `restored`** if the entries are gone and no three replicas can say where the epoch began. A replica forgets that at a restart, once its checkpoint is in the new epoch.
-  It also stops if the old epoch went on into a later term than the mirror's, or if it has missed two epochs. The [guide](../docs/guides/mirror.md#when-it-finds-a-deviation) says so. That stop shows no wrong state.
+  It also stops if the old epoch went on into a later term than the mirror's, or if it has missed two epochs. The [guide](../docs/operate.md#mirrors) says so. That stop shows no wrong state.

@@ -18,7 +18,7 @@ One that signs a later snapshot, and not this one, has forgotten it.
 
 **Tests.** mirror `a_snapshot_that_three_replicas_have_forgotten_is_left_for_a_later_one` fails without the fix. `a_snapshot_that_three_replicas_are_slow_to_hash_is_kept` and `a_snapshot_is_passed_over_only_if_a_later_one_has_the_better_chance` guard the other side.
 
-The tester's case is now `mirror-waits` in [the outside check](../promise-check/README.md). With seeds 527570, 21895 and 243280 the mirror caught up 119, 113 and 112 s after the last fault. It now takes 10, 11 and 10 s.
+The tester's case is now `mirror-waits` in [the outside check](../testing/blackbox/README.md). With seeds 527570, 21895 and 243280 the mirror caught up 119, 113 and 112 s after the last fault. It now takes 10, 11 and 10 s.
 These later runs kept their files in memory. Four before them, one without the fix, were on a disk that many builds shared, at a load of 800. They were ended unfinished: a restarted replica was not ready in 90 s, and the two whose logs were read kept beginning their snapshots again.
 One of those was seen waiting for a flush, and the scenario keeps only 1 MiB of log. That was not traced further.
 

@@ -5,7 +5,7 @@ Where the code could keep a promise, the promise stands. Four rows led to [new b
 
 **Found by** the first survey's reading of the project's own records.
 
-Numbers after # are those of [promises.md](../docs/promises.md). *A limit* is one of [those that no design can remove](../docs/security.md#limits-that-no-design-can-remove), where its argument is.
+Numbers after # are those of [promises.md](../testing/promises.md). *A limit* is one of [those that no design can remove](../testing/attacks.md#limits-that-no-design-can-remove), where its argument is.
 
 | | What disagreed | Outcome | Why, or how |
 |---|---|---|---|

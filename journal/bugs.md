@@ -6,7 +6,7 @@ Each bug that was found after its code was first written: what it did, why, and 
 
 One reading of `merkle`, `vm`'s step and proof, `protocol`, `rules`, `player` and `advocate` found no way to a wrong
 verdict, to a forfeit of an honest party in a game, or to another's credits. It found these. The first two were seen to
-fail before they were fixed; the others were reasoned. What was left open is in [docs/security.md](../docs/security.md).
+fail before they were fixed; the others were reasoned. What was left open is in [docs/security.md](../testing/attacks.md).
 
 **Winning disarmed a watcher.** Fees are burned from the stake, and the reward was paid to the balance. So every win
 left less stake, and a watcher that had staked the minimum was no longer bonded after its first. A cheater could throw
@@ -26,7 +26,7 @@ were waited for then. [No proof waits for another now](overload.md), so the test
 
 **One page of duties could scan every game 2,000 times.** A server's moves are found among all of a dispute's deadlines,
 a page was charged only for those found, and a query may name one answer again and again. It is now charged for those
-passed over too. Test: rules `a_page_of_a_servers_duties_ends_early_if_it_has_to_look_through_a_crowd`.
+passed over too. Test: rules `a_page_of_a_servers_pending_moves_ends_early_if_it_has_to_look_through_a_crowd`.
 
 Fuzzing found nothing more. Each target ran for 290 s on one core of a busy machine, with overflow checks on and no
 sanitizer, the last 200 s with a dictionary and value profiles. That is a short campaign, above all for model files.
@@ -118,7 +118,7 @@ has answered one that was sent a window later. Test: client `nothing_is_sent_twi
 response window. Under `surge.json` a claim took 3 to 5 s and the window was 2 s, so a server with one claim left gave up on
 each follower in turn, just before it answered: 43 receipts for it were thrown away over 104 s, until the surge was over. No
 promise was broken, and only the report's longest receipt showed it. A line now waits at least twice as long as its last
-answer took, even if that one came too late to be used. Test: client `a_lone_act_gets_its_outcome_from_replicas`.
+answer took, even if that one came too late to be used. Test: client `a_lone_transaction_gets_its_outcome_from_replicas`.
 
 **The checker's own mistakes.** It charged users for too little, not knowing that they buy the backlog and are rewarded
 for a contradiction; reads now say whose answer it is. And it took time in proportion to timeouts times moves, minutes
@@ -166,7 +166,7 @@ No test but the benchmark, since they cost only time and memory.
 
 ## Found on separate machines
 
-[docs/machines.md](../docs/machines.md) has the runs. None of these was in the rules or the replica.
+[docs/machines.md](machines.md) has the runs. None of these was in the rules or the replica.
 
 **The history showed replies before their requests.** `status-forward` and `log-order` each failed at least five times, by a few
 milliseconds or one tick. A share set its clock by the driver's once, and vouched for it to 0.4 ms; but a watcher's step proof

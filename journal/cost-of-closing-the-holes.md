@@ -9,7 +9,7 @@ missed in both runs, and in one of the old build's two.
 
 Each table is of release builds that took turns on a 32-core virtual AMD EPYC with no other work, a fresh machine each time. Every run is here,
 and none broke a promise. Compare only within a table: `81b9cd0` alone is a tenth slower in the first than in the second. Its full storm
-is also slower here than the 1.0 s of the [benchmarks](../docs/benchmarks.md), which are of an earlier commit on another machine.
+is also slower here than the 1.0 s of the [benchmarks](benchmarks.md), which are of an earlier commit on another machine.
 
 ## Later: `81b9cd0` and `b3ad081`
 

@@ -3,7 +3,7 @@
 **Decision.** The GPU gets the present format, as planes of bytes on the tensor cores. Its kernels are one C++ source over a dozen primitives, of which there are three
 versions: for Hopper, for any GPU since Ampere, and for an emulator. The emulator is a `libcuda.so`, so the shipped binary runs on it unchanged. PTX is committed and embedded.
 
-On an H200 it met [every goal](../docs/benchmarks.md#on-a-gpu). That GPU was to be had only once, when the work was done. So the choices below were made on paper, nothing has been tuned, and only
+On an H200 it met [every goal](benchmarks.md#on-a-gpu). That GPU was to be had only once, when the work was done. So the choices below were made on paper, nothing has been tuned, and only
 [a few variants](#on-an-h200) were timed.
 
 The kernels for [other architectures](architectures.md#not-done) came later. They have [passed their tests on an H200](bug-X6-kernels-on-no-gpu.md), and were not timed.

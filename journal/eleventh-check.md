@@ -36,7 +36,7 @@ None had an honest forfeit or a wrong verdict.
 
 - `flood` had 30 checks over 1 ms in 31 s of checking, and the control 9 in 24 s. They were of every kind, and some were billed far more than their wall time: 2.5 ms in 9 us.
 - `audit-rush` is the workload that first showed T3, and is not in the repository. One replica's p99.99 was 1,100 us. Slow checks came at 6.7 a second of checking, and the control's at 6.3.
-  Both failures have the marks of T1, which is [a known issue](../README.md#known-issues).
+  Both failures have the marks of T1, which is [a known issue](known-issues.md).
 - `audit-rush` asks for up to 24,000 purchases a second, and 12 cores made some 2,500. All were bought in the end. The late ones came in waves about a window apart, probably as servers got room under their horizon.
 - `siege` is made for 32 cores. On four, its slowest answer took 258 s to clear.
 
@@ -49,7 +49,7 @@ There was no time on free cores for `siege-capped`, `siege-lost`, `flood-transfe
 
 ## The combined attack
 
-`combined-attack` is a new scenario of [the outside check](../promise-check/README.md). Twenty attackers run at once, beside trade, a storm of 1,200 lies and a siege:
+`combined-attack` is a new scenario of [the outside check](../testing/blackbox/README.md). Twenty attackers run at once, beside trade, a storm of 1,200 lies and a siege:
 
 | Target | Attack |
 |---|---|

@@ -7,7 +7,7 @@ The code is `judge::takeover` and `judge::pings`.
 
 Receipts stopped for 0.7 to 0.8 s when the leader was killed or paused. The goal is 0.4 s, with no needless election under a flood or between distant sites.
 All but some 20 ms of the outage was `openraft`'s timer: a lease of 400 ms, and then 200 to 400 ms at random. With 80 ms between sites the random
-part was too narrow as well, and [three elections in three](../docs/machines.md) took two terms.
+part was too narrow as well, and [three elections in three](machines.md) took two terms.
 
 ## Options
 

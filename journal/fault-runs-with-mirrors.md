@@ -36,7 +36,7 @@ To repeat that, the watchers' process was held to a part of one core by signals.
 
 In the runs with forfeits that were looked into, the thread that keeps the docket was starved. Its queue reached 3,000 messages, and it heard the feed up to 40 s late.
 Some thirty threads were ready at once, and each ran for 3% of the time at most. That is about half the floor speed (*calculated*).
-So those runs were [outside the promise](../docs/security.md) twice: it needs the floor speed on each thread, and one key for each challenger's process. The first run had 50 keys too. Its cause is inferred, not shown.
+So those runs were [outside the promise](../testing/attacks.md) twice: it needs the floor speed on each thread, and one key for each challenger's process. The first run had 50 keys too. Its cause is inferred, not shown.
 
 Two cures were tried in those 30 runs, and dropped, since the collapse came with each: merging bulletins that wait, and one review at a time for each key.
 

@@ -5,7 +5,7 @@ virtual machines (AMD EPYC) that had run nothing before, with its history checke
 
 - **With real processes, nothing acknowledged was lost, no verdict was wrong, and no honest party forfeited.**
 - **The simulator [found a bug](#a-read-that-keeps-asking-the-wrong-replicas)** in one of 10,000 runs from seed 752,000,000: a wrong answer became final.
-- **[The 1 ms](#the-1-ms) failed** in 2 of 23 runs on one machine, and in 2 of 6 [on separate machines](../docs/machines.md). Nothing else did.
+- **[The 1 ms](#the-1-ms) failed** in 2 of 23 runs on one machine, and in 2 of 6 [on separate machines](machines.md). Nothing else did.
 - **[The repeat](#the-repeat)**, after that bug was fixed, failed only the 1 ms, in the same 2 of 6.
 
 ## The workloads
@@ -90,7 +90,7 @@ Everything was run once more at `7f46a5f`, which has [the fix](bugs.md), on new 
 | Runs | Passed | Failed |
 |---|---|---|
 | On one machine: the 23 above, and two new workloads | 25 | |
-| [On separate machines](../docs/machines.md) | 4 | 2: `check-readings`, in both runs of `storm` |
+| [On separate machines](machines.md) | 4 | 2: `check-readings`, in both runs of `storm` |
 | Simulated, from seed 863,000,000 | 10,000 | |
 
 In those two, the replicas' longest readings were 9,459; 6,338; 7,973; 11,617; 9,474 us with the leader paused, and 10,769; 9,384; 9,134; 8,323; 14,749 with the power cut.

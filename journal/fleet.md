@@ -21,7 +21,7 @@ The gateway needs none, since a user sees all that matters in the response. That
 ## What the runs showed
 
 All figures are measured, on virtual machines whose traffic goes through tunnels on their own cores. Each of the first four is one run.
-[The final figures](../docs/benchmarks.md#4000-servers-on-separate-machines) are in the benchmarks.
+[The final figures](benchmarks.md#4000-servers-on-separate-machines) are in the benchmarks.
 
 | Run | Result | Cause | Change |
 |---|---|---|---|
@@ -59,7 +59,7 @@ The changes of the third row were made together, so their shares of the gain are
 ## Run again, with audiences
 
 At `857e098`, three runs of `fleet.json` all ended within their limit and kept every promise. The storm's p99 fell from 85 to 112 s to 23 to 35, and the storm with nothing shared from about 6.6 s to 3.6.
-The machines were newer too, so not all of that is ours. In turns on the same machines, the latter storm takes 0.61 of `81b9cd0`'s time. [The benchmarks](../docs/benchmarks.md#4000-servers-on-separate-machines) have the figures.
+The machines were newer too, so not all of that is ours. In turns on the same machines, the latter storm takes 0.61 of `81b9cd0`'s time. [The benchmarks](benchmarks.md#4000-servers-on-separate-machines) have the figures.
 
 - **The claims' tokens are now the feed's bytes.** Before the storm began, a follower was already sending about 42 MB/s, in one sample of 5 s. That is what it could send at most in the earlier runs. By arithmetic it is every claim going to each of its 50 watchers.
   So the storm finds no room. Its games then stand still and become public (reasoned), and the earlier costs return.

@@ -3,7 +3,7 @@
 Done by someone who wrote none of the system, but for the fix below. Everything was run at `8bbf667`, with its history checked, and
 again after that fix. All figures are *measured*, on shared virtual machines (AMD EPYC), one run each. No limit, check, workload or seed was changed.
 
-- **Nothing acknowledged was lost, and the judge never ruled wrongly.** [docs/machines.md](../docs/machines.md) has the faults on separate machines.
+- **Nothing acknowledged was lost, and the judge never ruled wrongly.** [docs/machines.md](machines.md) has the faults on separate machines.
 - `surge` [all but stopped log time](#surge-stopped-log-time), and missed its limit. That is fixed.
 - Still failing: [`surge-faults`](#watchers-that-are-outrun), [`flood`](#flood-and-answered) in some runs, and [the 1 ms](#the-1-ms) in many. In [the fifth check](fifth-check.md) only the last was left.
 - The simulator had no violation in 10,000 runs from seed 741,000,000, nor after the fix in 10,000 from 743,000,000.

@@ -56,7 +56,7 @@ One run each, with two million answers filed beforehand.
 Lag is in log time, sampled five times a second. That `market.json` run missed its limit, with 5,168 purchases unfinished, so the mirror was fed 1,760 claims a second and not 2,300.
 A second run, at a load of 100 to 118, missed it by 111,600. The mirror then took 71 s of CPU, and was at most 5.5 s behind.
 
-On a quiet machine it [kept up with 2,300 claims a second](../docs/benchmarks.md#what-audits-the-signed-log-and-a-mirror-cost) for 25 s, on under half a core.
+On a quiet machine it [kept up with 2,300 claims a second](benchmarks.md#what-audits-the-signed-log-and-a-mirror-cost) for 25 s, on under half a core.
 
 **It cannot keep up with the judge's top speed.** The backlog is filed at about 16,000 claims a second, and the replicas share those signatures. In a first run of `storm.json` that left the mirror
 61 s behind, and it had caught up before the run did. `load` now waits for it before time 0. Fourteen million answers have not been run with a mirror.

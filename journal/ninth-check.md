@@ -1,6 +1,6 @@
 # The ninth check
 
-[The outside check](../promise-check/README.md), run while the bugs of `b373414` were being fixed, by someone who wrote none of the system. All runs are listed.
+[The outside check](../testing/blackbox/README.md), run while the bugs of `b373414` were being fixed, by someone who wrote none of the system. All runs are listed.
 They had cores of their own on a shared 32-core machine. *Load* is that machine's load average as a scenario's faults ended. `b373414` was a release build, and the others optimised debug builds.
 
 **The 28 scenarios that the check had before all held. Ten new ones each break `b373414`. After the fixes eight of those held, one broke a check through what is probably the recorder's fault, and one shows that a flood still delays a party's restart.
@@ -84,7 +84,7 @@ and it had read none since the stall. The record cannot settle it, and the check
 
 ## The list
 
-A second reading of the brief and the documents at `b373414` added [numbers 50 to 65](../promise-check/promises.md). Some had been only a part of number 49. The new scenarios also check parts of 37, 38, 41 and 42.
+A second reading of the brief and the documents at `b373414` added [numbers 50 to 65](../testing/blackbox/promises.md). Some had been only a part of number 49. The new scenarios also check parts of 37, 38, 41 and 42.
 
 ## Later runs
 

@@ -95,7 +95,7 @@ Two others are caught only late, in runs 701 and 702 of 1,000: `picks-in-the-ord
 
 ## The clock readings
 
-[The rule on clock readings](../docs/load.md#the-1-ms) failed 4 of 59 runs of the floods, the sieges, the surge, the stalling storm and `every-fault.json`. No slow check was found behind that, and the rule is unchanged.
+[The rule on clock readings](../testing/load/README.md#the-1-ms) failed 4 of 59 runs of the floods, the sieges, the surge, the stalling storm and `every-fault.json`. No slow check was found behind that, and the rule is unchanged.
 
 | Over the 59 runs | Processor time, s | Readings over 1 ms | For each second | In a batch with a page fault |
 |---|--:|--:|--:|--:|

@@ -47,7 +47,7 @@ request's own future holds it.
 
 Without a key, two gaps remain: another gateway knows nothing of the purchase ([one that restarts now does](bug-W22-refused-and-charged.md)), and a response that is lost after
 the gateway has sent it looks delivered. The gateway cannot close them, since two requests that are the
-same may well be meant as two, and the SDKs are not ours. So [the docs](../docs/gateway.md#paying-once) show how to
+same may well be meant as two, and the SDKs are not ours. So [the docs](../docs/buy.md#paying-once) show how to
 give each call a key, and both SDKs are tested with a response that is lost on its way. The 503's text used to
 say that a retry "cannot make you pay twice", and now says when that holds.
 

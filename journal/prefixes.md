@@ -24,7 +24,7 @@ The store is a sorted map, so the longest match is one of a prompt's two neighbo
 
 A model as small as `tiny` keeps none unless it is asked to. It would hold gigabytes to save a millisecond, and each of its games would start with a copy.
 
-Only finished runs go in, so two prompts that are read at the same time share nothing. That also bounds [what a buyer can learn](../docs/security.md#not-covered) from timing.
+Only finished runs go in, so two prompts that are read at the same time share nothing. That also bounds [what a buyer can learn](../testing/attacks.md#not-covered) from timing.
 
 ## Results
 

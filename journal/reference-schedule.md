@@ -76,7 +76,7 @@ Release builds, each run on a quiet virtual machine of 8 cores that the five rep
 | | `bd11b85` | 124.0, 126.6, 126.0 | | |
 
 `siege.json` cleared in 55.6 and 48.4 s, and `siege-capped.json` in 58.9 and 41.6. No run of these, or of `two-faced.json`, had a forfeit or a wrong verdict.
-Two of the stalling runs and one of `siege-capped.json` failed on [the clock's readings of checks](../docs/load.md#the-1-ms).
+Two of the stalling runs and one of `siege-capped.json` failed on [the clock's readings of checks](../testing/load/README.md#the-1-ms).
 
 ### Ten thousand sieges
 

@@ -62,7 +62,7 @@ A `tiny` game takes both sides 417 to 437 us in the best four of 24 runs, agains
 
 ## The full storm
 
-[At 7B](../docs/benchmarks.md#a-storm-at-7b), with 8 cores a side and no AMX, verdict p99 was 143, 178 and 254 s, where `81b9cd0` took 240, 252 and 362. That is 0.60 to 0.71 of it, and the goal was a half.
+[At 7B](benchmarks.md#a-storm-at-7b), with 8 cores a side and no AMX, verdict p99 was 143, 178 and 254 s, where `81b9cd0` took 240, 252 and 362. That is 0.60 to 0.71 of it, and the goal was a half.
 
 On those processors the two builds read a 150-token prompt at 49 and 48 tokens a second, on two threads. So all of the gain is from doing less. The watchers used 4,000 to 4,740 processor seconds in all, against 5,410 to 6,420.
 Both sides' cores were busy when looked at in mid-storm, so lending has nothing to lend. What is left is the refill of about 0.4 replays an answer on each side. More cache or faster kernels would shorten that (reasoned).

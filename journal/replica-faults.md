@@ -80,4 +80,4 @@ stopped with a message 44 times. The other 118 times it carried on, and its stat
 
 A killed process keeps what it had handed to the kernel, so these tests cannot see a missing `fsync`.
 A full disk is played by a limit on file size. There are no partitions, other than by pausing. [The simulator](simulator.md) and the runs
-[on separate machines](../docs/machines.md) have partitions and power cuts.
+[on separate machines](machines.md) have partitions and power cuts.

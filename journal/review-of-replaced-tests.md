@@ -46,7 +46,7 @@ Three things that no test shows:
 
 ## The measure of the 1 ms
 
-`load` and `check` apply the rule as [it is written](../docs/load.md#the-1-ms), and `sim` its first two parts. Every act and every step of a tick has a reading and a price.
+`load` and `check` apply the rule as [it is written](../testing/load/README.md#the-1-ms), and `sim` its first two parts. Every act and every step of a tick has a reading and a price.
 No reading is replaced, and the code that retimed, profiled and excused is gone. Every read of the store goes through one counter, so none can come unseen after a check has begun.
 The control runs on the same threads, is read in the same way, and gets time that does not depend on any reading. The old causes were [planted by the meter's author](work-meter.md#the-old-causes-planted-again), and not again here.
 
@@ -130,7 +130,7 @@ A third reader went through every test and rule that was changed from `857e098` 
 | The audiences; `refunds.rs` | As strict. One test takes another step, and the other waits for the mirror |
 | The explorer's budget of lookups | Gone with its lookups |
 | Golden roots and transcripts | The cache and the model's root changed. The engine is still held to the reference and to the VM. `one-wrong-value` now happens to end on a `halt` |
-| The watcher's lot | Gone on purpose. **With an audit share of 0, which is `up`'s default, the end of a flood is safe for a new cheater.** [security.md](../docs/security.md#not-covered) now says so |
+| The watcher's lot | Gone on purpose. **With an audit share of 0, which is `up`'s default, the end of a flood is safe for a new cheater.** [security.md](../testing/attacks.md#not-covered) now says so |
 | Workloads and benchmark limits | None that existed was loosened |
 
 ### Two keys on one core

@@ -11,11 +11,11 @@ Until that section, the figures are those of `9b1ad2b`.
 | Runs | Passed | Failed |
 |---|--:|--:|
 | On one machine | 20 | 5 |
-| [On separate machines](../docs/machines.md) | 3 | 5 |
+| [On separate machines](machines.md) | 3 | 5 |
 | Simulated, from seed 1,096,000,000 | 30,000 | |
 | Added: the short tenfold storm, with and without faults | | 2, on the 1 ms alone |
 | Added: parties that are short of memory | 3 | |
-| Added: [14 million pending](../docs/capacity.md#14m-answers-pending), which keeps no history | 1 | |
+| Added: [14 million pending](capacity.md#14m-answers-pending), which keeps no history | 1 | |
 
 ## The failures
 
@@ -103,7 +103,7 @@ No replica came near 1 GiB but in the tenfold storm. Several runs take more than
 
 ## The changes, read
 
-Nothing in a test, check or workload has been loosened since `d127815`. [The promises](../docs/promises.md) lacked number 91, which had its tests. By reading, and not run: the parties' budgets heed a container's
+Nothing in a test, check or workload has been loosened since `d127815`. [The promises](../testing/promises.md) lacked number 91, which had its tests. By reading, and not run: the parties' budgets heed a container's
 limit on memory, but not one on their own service alone.
 
 As before, some faults strike with no game open: one of three in `storm-faults`, three of four in `long-answers`, 10 of 14 in `every-fault`, the last in `accomplices` and in `cold-crowd`, and the one each in `smoke` and `smollm2`.

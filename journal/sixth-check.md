@@ -8,7 +8,7 @@ run nothing before, with its history checked. No limit, workload, fault or workl
 | Runs | Passed | Failed |
 |---|--:|---|
 | On one machine: the same 25 | 23 | `siege`, `peak-faults` |
-| [On separate machines](../docs/machines.md): the same six | 3 | The first run of `long-storm`, and both of `storm` |
+| [On separate machines](machines.md): the same six | 3 | The first run of `long-storm`, and both of `storm` |
 | Those two of `storm` again, with each replica held to two cores of four | 2 | |
 | Simulated, from seed 974,000,000 | 30,000 | |
 
@@ -45,7 +45,7 @@ and both ranged from 16,000 to about 200,000. So no slowing by the build shows, 
 ## The tests, after their tidying
 
 The changes to `load`, `check`, `sim` and the tests since `7f46a5f` were read for anything loosened. No check, limit, timing, workload or seed was, and no test was lost. One test is narrower,
-with the code that it tests: the judge's buffer no longer scans over unsaved writes, and asserts that there are none. [The promises](../docs/promises.md) lacked one, that defence comes before sales, which had a test.
+with the code that it tests: the judge's buffer no longer scans over unsaved writes, and asserts that there are none. [The promises](../testing/promises.md) lacked one, that defence comes before sales, which had a test.
 
 As before, some faults strike with no game open: two of three in `storm-faults`, three of four in `long-answers`, 7 of 14 in `every-fault`, and the one in `smollm2`. Each in `peak-faults` struck with 155,000 to 291,000
 open, each in `long-siege` with 960 to 1,145, and each in `every-fault-in-play` with at least 20. No replica on one machine passed 539 MiB.

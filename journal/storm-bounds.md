@@ -1,7 +1,7 @@
 # What bounds the storm
 
 Unless it says otherwise, a figure here is one run of `storm.json` without its backlog, on an otherwise idle 32-core AMD
-EPYC (AVX2). Repeated runs are in [benchmarks](../docs/benchmarks.md). This is the first pass, and the code has
+EPYC (AVX2). Repeated runs are in [benchmarks](benchmarks.md). This is the first pass, and the code has
 moved on: see [the second](storm-second-pass.md).
 
 ## At 400,000 games: the leader

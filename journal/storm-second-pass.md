@@ -2,7 +2,7 @@
 
 [The first pass](storm-bounds.md) ended with the leader's two cores as the bound, and no one cause. This is the second. Times are verdict
 p99 in `storm.json` without its backlog, *measured* on a 32-core AMD EPYC virtual machine, where variants took turns. That machine's host
-was sometimes contended, so figures from different tables do not compare. [The benchmarks](../docs/benchmarks.md) have the full runs:
+was sometimes contended, so figures from different tables do not compare. [The benchmarks](benchmarks.md) have the full runs:
 with the backlog it is 1.06, 1.11 and 1.21 s on that machine, against 1.60, 1.62 and 1.79 for the baseline.
 
 ## Where the leader's time went

@@ -28,7 +28,7 @@ at once, an append can still wait for one read of 256 KiB.
 
 ## Five slow disks
 
-On [separate machines](../docs/machines.md), with every disk at about 450 ms a flush, receipts stopped for 12 s. I took it for a
+On [separate machines](machines.md), with every disk at about 450 ms a flush, receipts stopped for 12 s. I took it for a
 slow leader that should have handed over, but all five were as slow. With that flush time in the machine made of memory, receipts came every
 450 ms for as long as the leader lasted. Without it, **no leader was ever elected**: 133 terms in 120 s. A vote takes two flushes and
 an election is given 200 to 400 ms, so each was cut short by the next. What unseated the leader on those machines was not recorded;
@@ -44,7 +44,7 @@ It took four changes, each found by the last one's not being enough:
 4. A checkpoint is put off while the last is being written, until memory asks for it.
 
 *Measured* on the paused clock, from the loss of the leader to the next receipt: 2.5, 4.3 and 8.7 s at 0.45, 0.9 and 2 s a flush, so 0.7 s and four
-flushes. A few of some 300 elections took over twice that, presumably for a split vote. On [real disks](../docs/machines.md#faults-under-a-storm) the gap is now under a second, and the leader stays.
+flushes. A few of some 300 elections took over twice that, presumably for a split vote. On [real disks](machines.md#faults-under-a-storm) the gap is now under a second, and the leader stays.
 
 **One slow leader** that is never stuck for 2 s on end now hands over. It proposes only a few milliseconds' work ahead of its rules, so
 if it keeps taking 250 ms to apply what is committed, the fault is its own. It asks first whether a peer has got further, so five slow
@@ -86,4 +86,4 @@ a shorter queue for timed batches, which would let ticks through sooner. The fir
 On those machines, half of the claims waited about 3 s after two followers came back. A follower passes claims on over a connection
 to the leader, which fell idle when it lost its leader, and an idle connection was not pinged. So it was still in use after 8 s, with TCP
 backing off: retransmissions fall at about 6 and 13 s, and a ping gives up after 4. That fits, but is reasoned; what the test shows is that such a
-connection was never given up. Idle ones are now pinged too, and [the wait is gone](../docs/machines.md#faults-under-a-storm).
+connection was never given up. Idle ones are now pinged too, and [the wait is gone](machines.md#faults-under-a-storm).

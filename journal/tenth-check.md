@@ -1,6 +1,6 @@
 # The tenth check
 
-[The outside check](../promise-check/README.md), run on a release build of `f3b3316` by someone who wrote none of the system. All runs are listed.
+[The outside check](../testing/blackbox/README.md), run on a release build of `f3b3316` by someone who wrote none of the system. All runs are listed.
 They had cores of their own on a shared 32-core machine. *Load* is that machine's load average as a scenario's faults ended.
 
 **The 28 scenarios that the check had at `b373414` all held. Two new ones broke, each on a bug that was known to be open.**

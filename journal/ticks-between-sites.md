@@ -4,7 +4,7 @@
 
 ## The problem
 
-One tick was in flight at a time, and added at most 40 ms. With 80 ms between sites, log time [ran at a third to a half of real time](../docs/machines.md).
+One tick was in flight at a time, and added at most 40 ms. With 80 ms between sites, log time [ran at a third to a half of real time](machines.md).
 The remedy was a longer tick, which had to be chosen when the cluster was founded, and which lowers the rate that a bonded party is guaranteed.
 
 ## Options

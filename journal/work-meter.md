@@ -6,7 +6,7 @@ The [old measure](slow-checks.md#the-measure-in-a-run) was wrong in both directi
 every reading over 500 us with a second try or with the peers' readings, so the published slowest checks of 440 to 500 us were only that threshold.
 Ticks were not timed at all.
 
-No one measure is both deaf to the host and sure of our own stalls. So there are [three](../docs/load.md#the-1-ms). Figures are *measured* unless
+No one measure is both deaf to the host and sure of our own stalls. So there are [three](../testing/load/README.md#the-1-ms). Figures are *measured* unless
 marked, in development builds on a virtual machine of 32 cores at load averages of 30 to 180.
 
 ## The work meter

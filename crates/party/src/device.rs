@@ -42,7 +42,7 @@ impl FromStr for Device {
 #[derive(clap::Args)]
 pub struct DeviceArg {
     // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With
-    // older kernels, that replayed a typical 7B answer in 31 ms (docs/benchmarks.md), where a
+    // older kernels, that replayed a typical 7B answer in 31 ms (journal/benchmarks.md), where a
     // processor takes tens of core-seconds. Turn it on for a large model, once `testing/bench/gpu.sh` has
     // passed on that GPU. See journal/cuda.md and journal/bug-X6-kernels-on-no-gpu.md.
     /// What runs the model: cpu, cuda, or cuda:N for GPU number N. No result depends on it

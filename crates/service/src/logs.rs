@@ -10,7 +10,7 @@ use tracing_subscriber::fmt::MakeWriter;
 const FILTER: &str = "TOLLGATE_LOG";
 // JSON lines suit a collector; there is no gain to measure. They are off by default, since text is
 // for people. Turn them on for a service, as deploy/tollgate@.service does. No journal entry covers
-// this; see docs/guides/services.md.
+// this; see docs/operate.md.
 const FORMAT: &str = "TOLLGATE_LOG_FORMAT";
 
 /// Sends logs to stderr, filtered by `$TOLLGATE_LOG` or else by `default`. With

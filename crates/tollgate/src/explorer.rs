@@ -20,7 +20,7 @@ pub struct Args {
     mirror: PathBuf,
     // Shows tokens as text, and runs overturned answers again; that gain was not measured. It is
     // off by default because it needs the model's file. Name each model that this machine has. No
-    // journal entry covers this flag; see docs/explorer.md.
+    // journal entry covers this flag; see docs/operate.md.
     /// A model whose tokens to show as text, and whose overturned answers to run again; may be repeated
     #[arg(long)]
     model: Vec<ModelName>,

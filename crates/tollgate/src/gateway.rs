@@ -52,7 +52,7 @@ pub struct Args {
     // Lets the gateway buy from servers on a private network; there is no gain to measure. It is
     // off by default because any server could otherwise have the gateway dial into the buyer's
     // network. Name only the networks where your servers are. The nearest journal entry is
-    // journal/routing.md; the reason is attack 25 in docs/security.md.
+    // journal/routing.md; the reason is attack 25 in testing/attacks.md.
     /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
     /// or loopback if all the replicas are there]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]

@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 pub mod auditing;
 pub mod fields;
 #[path = "../../../crates/rules/tests/rules/harness.rs"]
+#[expect(clippy::new_without_default, reason = "it is public only here")]
 pub mod harness;
 #[path = "../../../crates/judge/tests/judge/memory.rs"]
 pub mod memory;

@@ -1,5 +1,5 @@
 //! What replicas send each other, into five that run in memory. A member can fork the log or stop it,
-//! as docs/security.md says, so all that is asked here is that none panics, spins or hoards memory.
+//! as testing/attacks.md says, so all that is asked here is that none panics, spins or hoards memory.
 //!
 //! A message begins with its sender and its receiver. It is a request, or takes the place of the sender's
 //! next response of the same kind.

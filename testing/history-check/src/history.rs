@@ -21,7 +21,7 @@ pub enum Unreadable {
     #[error(transparent)]
     Io(#[from] io::Error),
     /// A line is not of the format.
-    #[error("line {0} is not as docs/history.md has it: {1}")]
+    #[error("line {0} is not as testing/history-check/README.md has it: {1}")]
     Line(u64, serde_json::Error),
     /// It does not say what was run.
     #[error("it has no `run` line of version 1; make one with `tollgate load --history`")]

@@ -1,6 +1,6 @@
 //! Holds a history of what clients sent and got back against each promise.
 //!
-//! It is written from `docs/promises.md` and `docs/history.md`, and links to no other part of
+//! It is written from `testing/promises.md` and `testing/history-check/README.md`, and links to no other part of
 //! Tollgate. It never replays the rules: each check looks for observations that cannot all be true
 //! of a judge that keeps its word, so a violation is a proof, and comes with its witnesses.
 

@@ -27,7 +27,7 @@ pub struct Report {
 /// The outcome of one check.
 #[derive(Clone, Debug, Serialize)]
 pub struct Finding {
-    /// Its name in `docs/promises.md`.
+    /// Its name in `testing/promises.md`.
     pub name: &'static str,
     /// How many times the history put it to the test. If none, passing it shows nothing.
     pub cases: u64,

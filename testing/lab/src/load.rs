@@ -91,7 +91,7 @@ pub struct Args {
     cache_mib: Option<u32>,
     // Shows a replica's memory with all of a storm's games open at once: 259 to 265 MiB. It is off
     // by default, since the servers' wait would be in the verdict times. Turn it on to measure that
-    // memory. No journal entry covers this flag; see docs/load.md and docs/benchmarks.md.
+    // memory. No journal entry covers this flag; see testing/load/README.md and journal/benchmarks.md.
     /// Have a storm's servers make no move until all its games are open
     #[arg(long)]
     hold_back: bool,
@@ -104,7 +104,7 @@ pub struct Args {
     // Lets a workload span machines, as the fleet of 4,000 servers did; it gains no speed of its
     // own. It is off by default because it needs a running judge and its operator's key. Turn it on
     // when one machine is too small, and only on a trusted network. See journal/fleet.md and
-    // docs/load.md.
+    // testing/load/README.md.
     /// Use the running judge of this cluster file, and wait for `tollgate load-share` to call in
     #[arg(long, value_name = "FILE", requires_all = ["operator", "listen"])]
     cluster: Option<PathBuf>,

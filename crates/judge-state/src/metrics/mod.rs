@@ -82,7 +82,7 @@ macro_rules! meters {
 meters! {
     batches, true, "Batches that parties have sent to this replica";
     moot_acts, true, "Acts that came too late to matter, and were answered without the log";
-    transactions, true, "Acts applied";
+    acts, true, "Acts applied";
     refused_entries, true, "Entries that this replica proposed as it was losing the lead";
     log_bytes, true, "Bytes of log applied";
     checkpoints, true, "Checkpoints written";

@@ -369,7 +369,7 @@ impl Machine {
                 let largest_bytes = runs().flatten().map(encoded_len).max().unwrap_or(0);
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
                 self.meters
-                    .transactions
+                    .acts
                     .add(runs().flatten().map(|transaction| transaction.checks() as u64).sum());
                 let mut effects = Vec::with_capacity(batch.body.transactions.len());
                 let mut stopwatch = self.stopwatch("an act");

@@ -1,5 +1,5 @@
 //! The rules, played against with a model small enough to think about. Tests whose comments name an
-//! attack follow the numbering of `docs/security.md`.
+//! attack follow the numbering of `testing/attacks.md`.
 
 mod amounts;
 mod audit_attacks;

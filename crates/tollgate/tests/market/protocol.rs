@@ -27,20 +27,21 @@ fn the_documents_test_vectors_are_what_the_code_makes() {
 }
 
 #[test]
-fn every_test_that_the_list_of_bugs_names_exists() {
-    let (mut code, mut paths) = (String::new(), vec![source("crates")]);
+fn every_test_that_the_lists_of_bugs_promises_and_attacks_name_exists() {
+    let (mut code, mut paths) = (String::new(), vec![source("crates"), source("testing")]);
     while let Some(path) = paths.pop() {
-        if path.is_dir() {
+        if path.is_dir() && !path.ends_with("target") {
             paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
         } else if path.extension().is_some_and(|extension| extension == "rs") {
             code += &std::fs::read_to_string(path).unwrap();
         }
     }
-    let bugs = std::fs::read_to_string(source("journal/bugs.md")).unwrap();
+    let lists = ["journal/bugs.md", "testing/promises.md", "testing/attacks.md"];
+    let lists = lists.map(|list| std::fs::read_to_string(source(list)).unwrap());
     let is_test = |name: &&str| {
         name.matches('_').count() > 3 && name.chars().all(|it| it == '_' || it.is_alphanumeric())
     };
-    let named = bugs.split('`').skip(1).step_by(2).filter(is_test);
+    let named = lists.iter().flat_map(|it| it.split('`').skip(1).step_by(2)).filter(is_test);
     let missing = Vec::from_iter(named.filter(|name| !code.contains(name)));
     assert!(missing.is_empty(), "these tests do not exist: {missing:?}");
 }

@@ -1,4 +1,4 @@
-//! The checks, under the names by which `docs/promises.md` knows them.
+//! The checks, under the names by which `testing/promises.md` knows them.
 
 mod audits;
 mod clock;

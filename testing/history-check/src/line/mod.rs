@@ -1,4 +1,4 @@
-//! The lines of a history, as `docs/history.md` gives them. Fields that no check needs are left out.
+//! The lines of a history, as `testing/history-check/README.md` gives them. Fields that no check needs are left out.
 
 mod driver;
 mod reads;

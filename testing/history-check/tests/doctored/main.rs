@@ -39,7 +39,7 @@ fn a_real_history_passes_in_any_order_and_puts_the_checks_to_the_test() {
 
 #[test]
 fn every_check_is_in_the_list_of_promises() {
-    let promises = include_str!("../../../../docs/promises.md");
+    let promises = include_str!("../../../promises.md");
     for finding in History::real().report().checks {
         assert!(promises.contains(&format!("`{}`", finding.name)), "{}", finding.name);
     }

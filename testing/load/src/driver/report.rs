@@ -1,4 +1,4 @@
-//! What a run comes to. `docs/load.md` says what each figure means.
+//! What a run comes to. `testing/load/README.md` says what each figure means.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,4 @@
-//! The record of what clients sent and got back. `docs/history.md` describes its format.
+//! The record of what clients sent and got back. `testing/history-check/README.md` describes its format.
 
 pub mod describe;
 mod flight;

@@ -1,7 +1,7 @@
 # On separate machines
 
 What was run on a network of virtual machines, by someone who wrote none of the system, and what came of it.
-[load.md](load.md#on-several-machines) says how to start such a run. Each figure is from one run.
+[load.md](load.md) says how to start such a run. Each figure is from one run.
 
 The machines were AMD EPYC, two cores for each replica, with round trips of 1 to 2 ms. Their traffic goes
 through tunnels on their own cores, and their hosts are shared, so times are slower than real machines would give.
@@ -15,7 +15,7 @@ Eight runs were made at `7370351`, for [the repeat of the seventh check](../jour
 and the driver a fourth. The faults were made from outside, so the checker excuses nobody for them. *Open* is the games that the history
 shows open as the fault struck, and *gap* the longest time without a receipt. In brackets is the figure from the check before, at `9b1ad2b`.
 
-[`long-storm.json`](../workloads/long-storm.json) keeps games open for four minutes: 821,800 of them, on 16,200 wrong
+[`long-storm.json`](../testing/workloads/long-storm.json) keeps games open for four minutes: 821,800 of them, on 16,200 wrong
 answers and 2,200 right ones, beside 230 purchases a second. Its 45 s windows close all the while. With `--retention 5s`,
 tokens were pruned under the faults too.
 
@@ -48,7 +48,7 @@ In the 5 s after each of the four partitions between replicas healed, **no claim
 | Leader killed | 10,700 | 1.52 (1.16) | Two terms again |
 | Fourth run, with the default tick: leader paused for 10 s | 10,900 | 1.80 (1.44) | And again |
 
-[`storm.json`](../workloads/storm.json) is over in about a second, so here the fault was set off by the replicas' own count of acts.
+[`storm.json`](../testing/workloads/storm.json) is over in about a second, so here the fault was set off by the replicas' own count of acts.
 
 | With two million answers pending | Open | Gap, s | Verdict p99, s |
 |---|--:|---|---|
@@ -111,7 +111,7 @@ run, getting the 400,000 challenges in took about that long, the election most o
 
 ## The operator's guide
 
-[The guide](guides/operator.md) was followed on fresh machines at `d2de3dd`, with `tiny`, and gave a working judge. Under
+[The guide](../docs/operate.md) was followed on fresh machines at `d2de3dd`, with `tiny`, and gave a working judge. Under
 `long-storm.json` there were three hand-overs, a restart of each replica in turn (three of them leading at the time), a
 backup, and the stop of one replica. **The longest gap between receipts was 0.13 s**, and their p99 31 ms. A hand-over took
 0.06 s, and `operator wait` at most 0.43 s after a restart. Afterwards that replica was moved to a new host, and all five were

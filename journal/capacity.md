@@ -101,7 +101,7 @@ With a challenge window of 1 hour, a horizon of 2 and an allowance of 4, the las
 makes every move at the last moment, and after 27.2 if it stalls as well as we know how ([on the real rules, in simulated time](../journal/reference-schedule.md)). The default horizon is twice the challenge window, which lets a server
 sell all the time. So a window of a week gives bounds of two weeks and of five months.
 
-**Prices.** Fees and the default tariff follow from each model's cost. `tollgate quote` works them out, and [security.md](security.md#the-amounts) has a table.
+**Prices.** Fees and the default tariff follow from each model's cost. `tollgate quote` works them out, and [security.md](../testing/attacks.md#the-amounts) has a table.
 
 ## Where one log stops being enough
 

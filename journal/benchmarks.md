@@ -336,7 +336,7 @@ Runs that broke a promise:
     tollgate load testing/workloads/fleet.json --shipped --user-shares 4 --checked-share 0.01 --history history.jsonl \
         --cluster cluster.toml --operator operator.key --listen 0.0.0.0:7400
 
-Every server and watcher is [a process of the shipped role](load.md#the-shipped-roles), and users buy through four gateways. The runs were on 24 virtual AMD EPYC machines (family 26) with fresh seeds.
+Every server and watcher is [a process of the shipped role](load.md), and users buy through four gateways. The runs were on 24 virtual AMD EPYC machines (family 26) with fresh seeds.
 Replicas had two cores, of which the network's tunnels and the kernel took about half under load. [machines.md](machines.md#the-fleet) has the layout, and [the journal](../journal/fleet.md) the causes. `81b9cd0` cannot run these.
 
 These are of `857e098`, with the `pays-once` check and a fix to how challengers restart. That is before audits, mirrors and the signed log. **Every run ended within its limit and kept every promise.**
@@ -387,7 +387,7 @@ dev profile, and the workloads at `4d6b11b`. A time is a median within its run, 
 In the storm the cheater and the one watcher share the GPU. The watcher has checked every answer before the challenges fall due, so the verdict time has the games and
 their replays, and not that check. In all it ran 2.1 to 2.2 replays an answer, and the cheater 0.55 besides its forging. Neither has room for most of the caches.
 
-The parties of a workload declare their GPU's speed. Of the shipped roles, [only a server with a standby does](guides/gpu.md#when-it-goes-wrong), and the others have a processor's deadlines and cap.
+The parties of a workload declare their GPU's speed. Of the shipped roles, [only a server with a standby does](../docs/sell-and-watch.md#gpus), and the others have a processor's deadlines and cap.
 
 ## Storms
 
@@ -443,7 +443,7 @@ whose traces are cached. The second comes on top when they are not.
 The cheater forges its 64 answers for a quarter of an hour or more, and the challenges come at half an hour. It is meant for 32 cores and 128 GiB, of which it should use about 70, and needs 7 GB of disk.
 Read `verdict_s.p99`. A side's replays an answer are its share's `replayed_positions` over 73,472.
 
-It has been run [on several machines](load.md#on-several-machines), with `--cache-mib 8192`. The cheater and the four watchers' one process each had 8 cores of a virtual AMD EPYC (family 26; AVX-512 with VNNI, no AMX) and 32 GiB.
+It has been run [on several machines](load.md), with `--cache-mib 8192`. The cheater and the four watchers' one process each had 8 cores of a virtual AMD EPYC (family 26; AVX-512 with VNNI, no AMX) and 32 GiB.
 Forging is slow on 8 cores, so both builds bought over 2,000 s and challenged at 2,460 s. All six runs were made at once, each on its own two machines. Every answer was overturned, and `load` found no promise broken; no history was kept.
 
 | Seed | `857e098`: verdict p99, s | `81b9cd0` | Ratio, against a goal of 0.5 | Replays an answer, against 1.5: the server | The watchers, checks included |
