@@ -4,6 +4,8 @@
 //! connections. It bears all the risk until the judge holds the claim, so it starts no run that it
 //! might not be paid for. From the receipt on it keeps nothing that it needs: the judge has the
 //! transcript, from which a player runtime can re-execute any state.
+//!
+//! [`role`] is the whole process of `tollgate server`, and [`standby`] that of `tollgate standby`.
 
 mod batcher;
 mod capacity;
@@ -14,9 +16,11 @@ mod filing;
 mod listing;
 mod outbox;
 mod provider;
+pub mod role;
 mod runner;
 mod sale;
 mod server;
+pub mod standby;
 
 pub use batcher::Batcher;
 pub use capacity::Full;

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use tollgate_adversary::{Cheat, Forger, Lie, Play, Plot};
 use tollgate_client::Client;
 use tollgate_model::Engine;
-
-use crate::hooks::{Conduct, Hooks};
-use crate::server;
+use tollgate_server::role::{self as server, Conduct, Hooks};
 
 #[derive(clap::Args)]
 pub struct Args {

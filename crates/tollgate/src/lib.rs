@@ -12,7 +12,6 @@ mod explorer;
 #[path = "../../party/src/far_judge.rs"]
 mod far_judge;
 mod gateway;
-pub mod hooks;
 mod judge;
 mod key;
 mod lab;
@@ -22,9 +21,7 @@ pub mod output;
 mod perplexity;
 mod quote;
 mod run;
-pub mod server;
 mod settings;
-pub mod standby;
 mod steering;
 mod up;
 
@@ -35,9 +32,8 @@ use std::sync::Arc;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tollgate_allocator as _;
 
-use tollgate_party::{
-    NoHooks, account, device, link, obligations, patience, raise, soundness, startup as party,
-};
+use tollgate_party::{NoHooks, account, device, link, patience, raise, startup as party};
+use tollgate_server::{role as server, standby};
 use tollgate_watcher::role as watcher;
 
 pub use crate::lab::Forwarded;

@@ -8,10 +8,9 @@ use anyhow::ensure;
 use serde::Serialize;
 use tollgate_model::Shape;
 use tollgate_model_import::{Catalog, ModelName};
-use tollgate_protocol::{
-    Credits, Economics, GameParams, Lengths, Manifest, Refusal, Speed, Tariff,
-};
-use tollgate_rules::{Outlook, Quote, audit_price, default_tariff, least_tariff, seat_bond};
+use tollgate_protocol::{Credits, Economics, GameParams, Lengths, Manifest, Refusal, Speed};
+use tollgate_rules::{Outlook, Quote, audit_price, least_tariff, seat_bond};
+use tollgate_server::role::Prices;
 
 use crate::operator::{USUAL_SHARE, parse_share};
 use crate::output::{Output, rough_span};
@@ -43,20 +42,6 @@ pub struct Args {
     prices: Prices,
 }
 
-// What a server asks.
-#[derive(clap::Args)]
-pub struct Prices {
-    /// The price of a token of the prompt [default: twice the operator's price of replaying it]
-    #[arg(long, value_name = "CREDITS")]
-    prompt_price: Option<u64>,
-    /// The price of a token of the output [default: likewise]
-    #[arg(long, value_name = "CREDITS")]
-    output_price: Option<u64>,
-    /// Multiplies the defaults.
-    #[arg(skip = 1u64)]
-    pub markup: u64,
-}
-
 #[derive(Serialize)]
 struct Report {
     price: Credits,
@@ -71,18 +56,6 @@ struct Report {
     silent_verdict_s: f64,
     stalling_verdict_s: f64,
     through_standby_verdict_s: f64,
-}
-
-impl Prices {
-    pub fn tariff(&self, terms: Economics, manifest: &Manifest) -> Tariff {
-        let usual = default_tariff(terms, manifest);
-        let price =
-            |asked: Option<u64>, usual: Credits| asked.map_or(usual.times(self.markup), Credits);
-        Tariff {
-            prompt_token: price(self.prompt_price, usual.prompt_token),
-            output_token: price(self.output_price, usual.output_token),
-        }
-    }
 }
 
 pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {

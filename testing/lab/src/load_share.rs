@@ -11,14 +11,13 @@ use tollgate_client::Client;
 use tollgate_load::{Replayed, Share, ShareOptions, Solo};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup};
-use tollgate_server::Filing;
+use tollgate_server::role::{self as server, Conduct, Hooks};
+use tollgate_server::{Filing, standby};
 use tollgate_service::Probes;
 use tollgate_watcher::{Config, role as watcher};
 use tollgate_wire::Directory;
 
 use crate::load::or_temporary;
-use tollgate::hooks::{Conduct, Hooks};
-use tollgate::{server, standby};
 
 /// The counters in which the roles publish the runs that they have made again.
 const REPLAY_COUNTERS: [&str; 3] = ["replays", "watcher_replays", "watcher_checked"];

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::{Config, Confinement, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -18,15 +19,14 @@ use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
 use tollgate_protocol::{Manifest, Side};
-use tollgate_server::{Config, Confinement, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tollgate_service::{Probes, Stop, in_bulkhead};
 
-use crate::account::Account;
-use crate::device;
-use crate::hooks::Hooks;
-use crate::obligations::Obligations;
-use crate::party::RETRY;
-use crate::soundness::Soundness;
+use super::hooks::Hooks;
+use tollgate_party::account::Account;
+use tollgate_party::device;
+use tollgate_party::obligations::Obligations;
+use tollgate_party::soundness::Soundness;
+use tollgate_party::startup::RETRY;
 
 /// Taking orders may keep one core in so many busy, and no more.
 const CORES_A_THREAD: usize = 4;

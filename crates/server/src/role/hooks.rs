@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use crate::{Filing, Runner};
 use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_party::NoHooks;
 use tollgate_player_runtime::{Setup, Speeds};
-use tollgate_server::{Filing, Runner};
 
 /// How a server runs orders and plays its games.
 pub struct Conduct {

@@ -1,5 +1,7 @@
 //! `tollgate server`: sell answers, and defend them.
 
+mod hooks;
+mod prices;
 mod sales;
 
 use std::future::pending;
@@ -7,6 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::{Batcher, Confinement, Provider};
 use anyhow::Context;
 use futures::FutureExt;
 use futures::future::try_join;
@@ -17,19 +20,18 @@ use tollgate_model_import::ModelName;
 use tollgate_player::GameTracker;
 use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Side, Status};
-use tollgate_server::{Batcher, Confinement, Provider};
 use tollgate_service::Probes;
 use tollgate_wire::read_key;
 
+pub use self::hooks::{Conduct, Hooks};
+pub use self::prices::Prices;
 use self::sales::{Meters, Sales, withdraw_offer};
-use crate::account::{self, Account};
-use crate::device::Hardware;
-use crate::hooks::{Conduct, Hooks};
-use crate::link;
-use crate::obligations::Obligations;
-use crate::party::{RETRY, load};
-use crate::quote::Prices;
-use crate::soundness::Soundness;
+use tollgate_party::account::{self, Account};
+use tollgate_party::device::Hardware;
+use tollgate_party::link;
+use tollgate_party::obligations::Obligations;
+use tollgate_party::soundness::Soundness;
+use tollgate_party::startup::{RETRY, load};
 
 /// A server's settings.
 #[derive(clap::Args)]
@@ -63,7 +65,8 @@ pub struct Args {
     #[arg(long, value_name = "CREDITS")]
     stake: u64,
     #[command(flatten)]
-    pub(crate) prices: Prices,
+    #[expect(missing_docs, reason = "clap would show it as the command's description")]
+    pub prices: Prices,
     #[command(flatten)]
     hardware: Hardware,
     // A standby saves a lost server's right answers: all 330 became final in one run of

@@ -18,13 +18,13 @@ use tollgate_service::{Probes, Stop};
 use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
-use crate::account::Account;
-use crate::device::Hardware;
-use crate::link;
-use crate::obligations::Obligations;
-use crate::party::{fitness, load, stake};
-use crate::server::{log, publish_defence};
-use crate::soundness::Soundness;
+use crate::role::{log, publish_defence};
+use tollgate_party::account::Account;
+use tollgate_party::device::Hardware;
+use tollgate_party::link;
+use tollgate_party::obligations::Obligations;
+use tollgate_party::soundness::Soundness;
+use tollgate_party::startup::{fitness, load, stake};
 
 /// A standby's settings.
 #[derive(clap::Args)]
