@@ -71,6 +71,11 @@ impl Supervisor {
         self.logs.join(format!("{name}.log"))
     }
 
+    /// The last line of a node's output, and where the rest is.
+    pub fn last_words(&self, name: &str) -> String {
+        last_line(&self.log(name))
+    }
+
     /// Runs a node's `argv`, and fills in its `pid`. It replaces any node of the same name.
     pub fn start(&mut self, node: Node) -> anyhow::Result<()> {
         let name = node.name.clone();

@@ -46,6 +46,7 @@ pub use metrics::Reading;
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use recovery::backup::{begin_restore, keep_backup, restore, restore_onto};
+pub use recovery::upgrade::install_upgrade;
 pub use recovery::{epoch_from, needs_salvage, refusal_to_salvage};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;

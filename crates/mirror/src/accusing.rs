@@ -183,10 +183,11 @@ fn signers<T: Signable>(parts: &Parts, signatures: &[Signed<T>]) -> BTreeSet<usi
 /// A charge of wrong results or rows rests on the mirror's own state, and its evidence on the base.
 async fn check_own_disk(parts: &Parts, base: &Base) -> io::Result<()> {
     let (state, folder, base) = (parts.host.state.clone(), parts.folder.clone(), base.clone());
+    let genesis = parts.genesis.clone();
     let check = move || {
         // An export ends in an error unless its rows are those that were written.
         state.export()?.rows.try_for_each(|row| row.map(drop))?;
-        base.check_rows(&*folder)
+        base.check_rows(&genesis, &*folder)
     };
     parts.on_disk(check).await
 }
@@ -259,8 +260,11 @@ fn write_evidence(
     (log, mut after): (&Log, u64),
 ) -> io::Result<()> {
     write_header(file, charge)?;
-    if charge.base().is_some_and(|signatures| !signatures.is_empty()) {
-        io::copy(&mut base.rows(folder)?.expect("it is not the genesis"), file)?;
+    if charge.base().is_some() {
+        match base.rows(folder)? {
+            Some(mut rows) => _ = io::copy(&mut rows, file)?,
+            None => frames::write_rows(file, &[])?,
+        }
     }
     let Some(last) = charge.last_entry() else { return Ok(()) };
     loop {

@@ -1,4 +1,5 @@
-//! The *base*: the latest state that three replicas have signed, or else the genesis.
+//! The *base*: the latest state that three replicas have signed, or else the one with which the hash
+//! chain begins: the genesis, or what an upgrade has made.
 //!
 //! To show a stranger that a result is wrong, a mirror must hand over a state that the stranger can
 //! believe, and every entry since. So it keeps that state in a file, and all of the log that follows.
@@ -9,7 +10,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_judge_state::Stopped;
-use tollgate_judge_state::host::{Staged, StateDisk};
+use tollgate_judge_state::host::{Rows, Staged, StateDisk};
 use tollgate_protocol::{Genesis, Head, Root, RowHasher, Signed, Snapshot, encode};
 use tollgate_rules::FORMAT;
 
@@ -22,8 +23,11 @@ const ROW_FILES: [&str; 2] = ["base-0.rows", "base-1.rows"];
 /// Its methods may block.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Base {
-    /// None for the genesis.
+    /// None where the chain begins.
     pub signatures: Vec<Signed<Snapshot>>,
+    /// The chain's start, while the base is an upgrade's state. That is a hash of the rows, and every signed
+    /// head covers it, so it needs no signature of its own.
+    pub upgrade: Option<Head>,
     /// See [`Status::skipped`](crate::Status::skipped).
     pub skipped: u64,
     is_in_second_file: bool,
@@ -44,22 +48,27 @@ impl Base {
     }
 
     /// An error unless its rows are those that were signed. Reads them all.
-    pub fn check_rows(&self, folder: &dyn Folder) -> io::Result<()> {
+    pub fn check_rows(&self, genesis: &Genesis, folder: &dyn Folder) -> io::Result<()> {
         let Some(mut file) = self.rows(folder)? else { return Ok(()) };
-        match frames::hash_rows(&mut file) {
-            Ok(hash) if hash == self.signatures[0].body.rows => Ok(()),
+        let are_whole = match self.signatures.first() {
+            Some(signed) => frames::hash_rows(&mut file).map(|hash| hash == signed.body.rows),
+            None => frames::chain_start(genesis, &mut file).map(|head| head == self.upgrade),
+        };
+        match are_whole {
+            Ok(true) => Ok(()),
             Err(error) if error.raw_os_error().is_some() => Err(error),
             _ => Err(damaged(ROW_FILES[usize::from(self.is_in_second_file)])),
         }
     }
 
     pub fn head(&self, genesis: &Genesis) -> Head {
-        self.signatures.first().map_or_else(|| Head::first(genesis, FORMAT), |it| it.body.head)
+        let signed = self.signatures.first().map(|it| it.body.head);
+        signed.or(self.upgrade).unwrap_or_else(|| Head::first(genesis, FORMAT))
     }
 
     /// Its rows, in frames. The genesis has none.
     pub fn rows(&self, folder: &dyn Folder) -> io::Result<Option<Box<dyn Read + Send>>> {
-        if self.signatures.is_empty() {
+        if self.signatures.is_empty() && self.upgrade.is_none() {
             return Ok(None);
         }
         let name = ROW_FILES[usize::from(self.is_in_second_file)];
@@ -86,10 +95,30 @@ impl Base {
         frames::write_rows(&mut rows, &[])?;
         rows.commit()?;
         let is_in_second_file = !self.is_in_second_file;
-        let next = Self { signatures, skipped: self.skipped + skipped, is_in_second_file };
-        folder.write(FILE, &encode(&(&next, next.checksum())))?;
+        let skipped = self.skipped + skipped;
+        let next = Self { signatures, upgrade: None, skipped, is_in_second_file };
+        next.save(folder)?;
         next.discard_next(folder).map(|()| next)
     }
+
+    fn save(&self, folder: &dyn Folder) -> io::Result<()> {
+        folder.write(FILE, &encode(&(self, self.checksum())))
+    }
+}
+
+/// Gives an empty `folder` the `rows` of an upgrade, whose chain starts at `head`, as its base. The mirror
+/// has not run `skipped` of the entries up to there.
+pub fn install_upgrade(
+    folder: &dyn Folder,
+    head: Head,
+    skipped: u64,
+    mut rows: Rows,
+) -> io::Result<()> {
+    let mut file = folder.create(ROW_FILES[0])?;
+    while frames::copy_rows(&mut rows, &mut file)? {}
+    frames::write_rows(&mut file, &[])?;
+    file.commit()?;
+    Base { upgrade: Some(head), skipped, ..Base::default() }.save(folder)
 }
 
 /// The error for a part of the mirror's own disk that is not as it was written.

@@ -3,7 +3,11 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Root, RowHasher, encode};
+use itertools::Itertools;
+use tollgate_judge_state::host::Rows;
+use tollgate_judge_state::state::ChainStart;
+use tollgate_protocol::{Genesis, Head, Root, RowHasher, encode};
+use tollgate_rules::FORMAT;
 use tollgate_wire::{Record, Row};
 
 /// A frame ends with the row or the entry that takes it past this.
@@ -33,6 +37,19 @@ pub fn write_rows(file: &mut dyn Write, rows: &[Row]) -> io::Result<()> {
     write(file, &Vec::from_iter(rows.iter().map(|row| (row.table, &row.key[..], &row.value[..]))))
 }
 
+/// Writes the next frame of `rows`, and says whether there were any left.
+pub fn copy_rows(rows: &mut Rows, file: &mut dyn Write) -> io::Result<bool> {
+    let mut frame = vec![];
+    let mut bytes = 0;
+    while bytes < FRAME_BYTES
+        && let Some(row) = rows.next().transpose()?
+    {
+        bytes += row.key.len() + row.value.len();
+        frame.push(row);
+    }
+    if frame.is_empty() { Ok(false) } else { write_rows(file, &frame).map(|()| true) }
+}
+
 pub fn read_rows(file: &mut dyn Read) -> io::Result<Option<Vec<Row>>> {
     let rows: Vec<(u8, Vec<u8>, Vec<u8>)> = read(file)?;
     let row = |(table, key, value): (u8, Vec<u8>, Vec<u8>)| Row {
@@ -49,6 +66,13 @@ pub fn hash_rows(file: &mut dyn Read) -> io::Result<Root> {
         rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
     }
     Ok(hasher.finish())
+}
+
+/// The head with which the chain starts, if the rows are none, or are just as an upgrade has made them.
+pub fn chain_start(genesis: &Genesis, file: &mut dyn Read) -> io::Result<Option<Head>> {
+    let Some(first) = read_rows(file)? else { return Ok(Some(Head::first(genesis, FORMAT))) };
+    let frames = [Ok(first)].into_iter().chain(std::iter::from_fn(|| read_rows(file).transpose()));
+    Ok(ChainStart::of(frames.flatten_ok())?.map(|start| start.head))
 }
 
 /// An empty frame ends the entries.

@@ -44,6 +44,7 @@ use tollgate_judge_state::LocalHost;
 use tollgate_protocol::{Genesis, REPLICAS};
 use tollgate_wire::{Dial, Judge};
 
+pub use crate::base::install_upgrade;
 pub use crate::evidence::{Finding, Kind, MAGIC, Rejection, verify};
 pub use crate::folder::{Directory, Draft, Folder};
 pub use crate::history::History;

@@ -56,7 +56,7 @@ impl Parts {
                 if log.purged() > base.head(&genesis).index {
                     return Err(base::damaged("base"));
                 }
-                base.check_rows(&*folder)?;
+                base.check_rows(&genesis, &*folder)?;
                 base.discard_next(&*folder)?;
                 folder.remove(stretch::FILE)?;
                 Ok((base, Status::read(&*folder)?, log.signed_up_to(u64::MAX)?))

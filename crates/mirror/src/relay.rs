@@ -138,7 +138,7 @@ impl Relay {
         each_base.flatten().map(|signed| LogPart::Snapshot(signed.into()))
     }
 
-    /// None while the base is the genesis, since the whole log is then here.
+    /// None until a base has been signed. The log since the start of the chain is then here.
     async fn base(self) -> Option<impl Stream<Item = LogPart>> {
         let place = self.downloads.clone().try_acquire_owned().ok()?;
         // A reader that waited for the lock could be left holding it.

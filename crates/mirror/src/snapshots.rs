@@ -17,7 +17,7 @@ use crate::base::Base;
 use crate::evidence::is_fork;
 use crate::fetching::ask_for_epoch;
 use crate::folder::Draft;
-use crate::frames::{self, FRAME_BYTES};
+use crate::frames;
 use crate::parts::Parts;
 use crate::sources::{Patience, Source, Sources};
 
@@ -80,23 +80,13 @@ async fn rebase(
     let mut has_more = true;
     // A frame at a time, so that checkpoints get their turns.
     while has_more {
-        let copy = move || copy_frame(&mut export, &mut *draft).map(|more| (export, draft, more));
+        let copy = move || {
+            frames::copy_rows(&mut export.rows, &mut draft).map(|more| (export, draft, more))
+        };
         (export, draft, has_more) = parts.on_disk(copy).await?;
     }
     replace(parts, &mut base, draft, signatures, 0).await?;
     parts.log.trim(index)
-}
-
-/// Says whether there were any rows left.
-fn copy_frame(export: &mut Export, file: &mut dyn Draft) -> io::Result<bool> {
-    let (mut rows, mut bytes) = (vec![], 0);
-    while bytes < FRAME_BYTES
-        && let Some(row) = export.rows.next().transpose()?
-    {
-        bytes += row.key.len() + row.value.len();
-        rows.push(row);
-    }
-    if rows.is_empty() { Ok(false) } else { frames::write_rows(file, &rows).map(|()| true) }
 }
 
 /// Takes a snapshot from the first source that has a good one, if any does.

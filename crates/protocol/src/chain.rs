@@ -43,6 +43,12 @@ impl Head {
         Self { number: 0, term: 0, index: 0, now: LogTime(0), log: start, results: start }
     }
 
+    /// The start of the chain that follows this one after an upgrade. `rows` is the hash of the converted state.
+    pub fn after_upgrade(self, rules_format: u32, rows: Root) -> Self {
+        let start = hash("tollgate 1 upgrade", &(rules_format, self, rows)).into();
+        Self { log: start, results: start, ..self }
+    }
+
     /// The hash of the log that is `log` and then one more entry. Every link names the version of the
     /// rules, so a reader with another version can follow no part of the log, and accuses nobody.
     pub fn link(rules_format: u32, log: Root, term: u64, index: u64, commands: &[u8]) -> Root {

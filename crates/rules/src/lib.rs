@@ -62,7 +62,7 @@ use tollgate_protocol::{
 pub use crate::outlook::Outlook;
 use crate::paging::DisputeCache;
 pub use crate::paging::{
-    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, MemoryStore, Observer, PREFETCHED_CHECKS,
+    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, GRACE, MemoryStore, Observer, PREFETCHED_CHECKS,
     ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
 };
 pub use crate::quote::{Quote, audit_price, seat_bond};
@@ -129,8 +129,8 @@ impl Entry {
 pub enum ForeignStore {
     /// Its rows are in this format, which is not [`FORMAT`].
     #[error(
-        "another release wrote it (version {0} of the rules, not {FORMAT}); use that release, \
-         since nothing converts it"
+        "another release wrote it (version {0} of the rules, not {FORMAT}); `tollgate upgrade` \
+         converts the data of an earlier one"
     )]
     Format(u32),
     /// Its cluster, its keys or its settings differ.
@@ -275,6 +275,11 @@ impl<S: Store> Rules<S> {
     /// round all the accounts.
     pub fn ledger_page(&self, turn: u64) -> impl BorshSerialize + use<S> {
         self.state.ledger.page(turn)
+    }
+
+    /// For how much longer log time stands still, so that parties can come back after an upgrade.
+    pub fn grace_ms(&self) -> u64 {
+        self.state.grace_ms
     }
 
     /// Log time.

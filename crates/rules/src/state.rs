@@ -21,6 +21,8 @@ pub(crate) struct State {
     pub rows: Resident,
     pub genesis: Genesis,
     pub head: Head,
+    /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
+    pub grace_ms: u64,
     pub ledger: Ledger,
     pub drafts: Drafts,
     /// When each dispute next needs attention. It mirrors their alarms.

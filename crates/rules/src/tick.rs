@@ -88,7 +88,10 @@ impl<S: Store> Rules<S> {
 
     /// As [`tick`](Self::tick), and tells `observer` where each step begins and ends.
     pub fn tick_observed(&mut self, step_ms: u64, observer: &mut impl Observer) {
-        let now = self.now().after(step_ms.min(self.state.genesis.settings.max_tick_ms));
+        let step_ms = step_ms.min(self.state.genesis.settings.max_tick_ms);
+        let graced_ms = step_ms.min(self.state.grace_ms);
+        self.state.grace_ms -= graced_ms;
+        let now = self.now().after(step_ms - graced_ms);
         let undrawn = self.state.head.undrawn.first_key_value();
         let now = undrawn.map_or(now, |(_, it)| now.min(LogTime(it.window_closes_at.0 - 1)));
         self.state.head.now = now;

@@ -24,6 +24,7 @@ mod run;
 mod settings;
 mod steering;
 mod up;
+mod upgrade;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -101,6 +102,8 @@ enum Command<R: Rigs> {
     Judge(judge::Args),
     /// Found a cluster of five judge replicas, and look after it
     Operator(operator::Args),
+    /// Carry a stopped market, replica or mirror over from an earlier release
+    Upgrade(upgrade::Args),
     /// Answer a prompt on this machine, and print the root that a server would claim
     Run(run::Args),
     /// Play one whole game between a liar and an honest party, and tell it round by round
@@ -158,6 +161,7 @@ impl<R: Rigs> Command<R> {
             Self::Explorer(args) => explorer::execute(args),
             Self::Judge(args) => judge::execute(args),
             Self::Operator(args) => operator::execute(args, output),
+            Self::Upgrade(args) => upgrade::execute(args, output),
             Self::Run(args) => run::execute(args, output),
             Self::Duel(args) => duel::execute(args, output),
             Self::Perplexity(args) => perplexity::execute(args, output),

@@ -25,12 +25,13 @@ pub const STRETCH_BYTES: u64 = 4 << 20;
 /// Over two hours of them. A later head vouches for all the entries before it, but only these tell
 /// a reader that is catching up at which second something went wrong.
 const KEPT_HEADS: u64 = 8192;
-const CHAIN_ROW: &[u8] = b"chain";
+/// The key in [`Table::Singles`] of the chain's end. The keys of its latest heads begin with it.
+pub const CHAIN_ROW: &[u8] = b"chain";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
     /// As of the last entry, with the number of the last head.
-    end: Head,
+    pub(super) end: Head,
     /// How much log has come since that head.
     stretch_bytes: u64,
     /// The index of the last entry's term's first entry.

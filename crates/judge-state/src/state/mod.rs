@@ -11,6 +11,7 @@ mod checkpoint;
 mod command;
 mod hashing;
 mod hints;
+mod origin;
 mod replay;
 mod schedule;
 
@@ -30,7 +31,8 @@ use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 use self::anchoring::Anchoring;
 pub use self::buffer::Buffer;
-pub use self::chain::STRETCH_BYTES;
+pub use self::chain::{CHAIN_ROW, STRETCH_BYTES};
+pub use self::origin::{ChainStart, ORIGIN_ROW};
 use tollgate_wire::History;
 
 use self::chain::{Chain, Heads};
@@ -300,6 +302,8 @@ impl Machine {
         let (mut effects, mut hash) = (vec![], false);
         let mut is_common = false;
         let mut time = Duration::ZERO;
+        let grace_periods = |rules: &Rules<Buffer>| rules.grace_ms() / HEAD_PERIOD_MS;
+        let grace_before = grace_periods(&self.rules());
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
             match command?.borrow() {
@@ -314,7 +318,9 @@ impl Machine {
         let mut rules = self.rules();
         let (events, insiders) = rules.news();
         self.halt.check().and_then(|()| witness(&effects, &events, &mut rules))?;
-        let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
+        // Mirrors need heads during a grace too, when log time makes none.
+        let is_wanted = hash || grace_periods(&rules) < grace_before;
+        let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, is_wanted);
         let hashed = head.filter(|_| hash);
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hashed, is_common));
         let progress = Progress::of(&rules, entry.position);

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-/// Changes with the layout of the directory, and with the encoding of the log or of its commands.
-pub const FORMAT: u32 = 5;
+/// Changes with the layout of the directory, with the encoding of the log or of its commands, and in every
+/// release that has new rules. `tollgate upgrade` converts a directory that has a lower number.
+pub const FORMAT: u32 = 6;
 const PREFIX: &str = "format-";
 
 /// Marks `data` as being in this release's format, unless it is marked as being in another.
@@ -17,7 +18,12 @@ pub fn claim_directory(data: &Path) -> io::Result<()> {
     for entry in fs::read_dir(data)? {
         let name = entry?.file_name();
         if let Some(name) = name.to_str().filter(|name| name.starts_with(PREFIX) && *name != ours) {
-            let why = format!("it is in {name}, not {ours}; run the release that wrote it");
+            let advice = match name[PREFIX.len()..].parse::<u32>() {
+                Ok(format) if format > FORMAT => "run the release that wrote it",
+                Ok(_) => "an earlier release wrote it, so run `tollgate upgrade` first",
+                Err(_) => "its upgrade was cut short, so run `tollgate upgrade` again",
+            };
+            let why = format!("it is in {name}, not {ours}; {advice}");
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
     }

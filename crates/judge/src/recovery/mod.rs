@@ -9,6 +9,7 @@ mod model;
 mod restores;
 pub(crate) mod stall_guard;
 pub(crate) mod undone_entries;
+pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -24,7 +24,7 @@ pub fn is_fork(a: &Head, b: &Head) -> bool {
     }
 }
 
-/// A `base` with no signatures is the genesis.
+/// A `base` with no signatures is where the chain starts: the genesis, or the state that an upgrade has made.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Charge {
     /// The two sides have signed different logs.

@@ -7,7 +7,7 @@
 //! | wrong results or rows | a signed head or snapshot, a signed base, and the entries between | running them |
 //!
 //! A file is [`MAGIC`], the version of the rules, and then frames: the charge, the base's rows if it has
-//! any, and the entries if it needs any.
+//! a base, and the entries if it needs any.
 
 mod charge;
 mod verify;
@@ -30,7 +30,9 @@ pub enum Rejection {
     #[error("it cannot be read: {0}")]
     Unreadable(#[from] io::Error),
     /// Another version of the rules would come to other results.
-    #[error("it is for version {0} of the rules, and this release has {FORMAT}; use the judge's")]
+    #[error(
+        "it is for version {0} of the rules, and this release has {FORMAT}; use the release that wrote it"
+    )]
     OtherRules(u32),
     /// A signature is false, or of another cluster.
     #[error("it holds a signature that is not that of a replica of this cluster")]
@@ -55,8 +57,11 @@ fn read_header(file: &mut dyn Read) -> Result<Charge, Rejection> {
     if magic != MAGIC {
         return Err(Rejection::Unsound("it is not a mirror's evidence"));
     }
-    match frames::read(file)? {
-        FORMAT => Ok(frames::read(file)?),
-        other => Err(Rejection::OtherRules(other)),
+    let format = frames::read(file)?;
+    match frames::read::<Charge>(file) {
+        charge if format == FORMAT => Ok(charge?),
+        // A fork is shown by signatures alone, under any rules.
+        Ok(charge) if format < FORMAT && charge.end().is_none() => Ok(charge),
+        _ => Err(Rejection::OtherRules(format)),
     }
 }

@@ -6,7 +6,7 @@
 use std::io::{self, Read};
 
 use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
-use tollgate_protocol::{Genesis, Head};
+use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 use tollgate_rules::FORMAT;
 
 use super::{Charge, Finding, Rejection, read_header};
@@ -22,7 +22,11 @@ pub async fn verify<R: Read>(
     let mut file = open()?;
     let charge = read_header(&mut file)?;
     let finding = charge.finding(genesis)?;
-    check_hashes(genesis, &charge, &mut file)?;
+    let start = match charge.base() {
+        Some(signatures) => check_base(genesis, signatures, &mut file)?,
+        None => Head::first(genesis, FORMAT),
+    };
+    check_entries(&charge, start, &mut file)?;
     if file.read(&mut [0])? > 0 {
         return Err(Rejection::Unsound("something follows its end"));
     }
@@ -32,11 +36,11 @@ pub async fn verify<R: Read>(
         Charge::Fork { .. } | Charge::ForkFromSnapshot { .. } => true,
         Charge::Forgery { .. } => has_forgery(genesis, &mut file)?,
         Charge::Results { heads, .. } => {
-            let log_replayer = replay(genesis, &charge, &mut file, scratch).await?;
+            let log_replayer = replay(genesis, start, &mut file, scratch).await?;
             heads.iter().all(|it| log_replayer.head(it.body.number) != Some(it.body))
         }
         Charge::Rows { base, snapshots } => {
-            let log_replayer = replay(genesis, &charge, &mut file, scratch).await?;
+            let log_replayer = replay(genesis, start, &mut file, scratch).await?;
             let index = snapshots[0].body.head.index;
             let own = match base.first().filter(|base| base.body.head.index == index) {
                 Some(base) => Some(base.body),
@@ -48,14 +52,22 @@ pub async fn verify<R: Read>(
     if holds { Ok(finding) } else { Err(Rejection::Innocent) }
 }
 
-fn check_hashes(genesis: &Genesis, charge: &Charge, file: &mut dyn Read) -> Result<(), Rejection> {
-    let Some(end) = charge.end() else { return Ok(()) };
-    let mut log = match (charge, charge.base().and_then(<[_]>::first)) {
-        (Charge::Forgery { log, .. }, _) => *log,
-        (_, None) => Head::first(genesis, FORMAT).log,
-        (_, Some(base)) if frames::hash_rows(file)? == base.body.rows => base.body.head.log,
-        (_, Some(_)) => return Err(Rejection::Unsound("its rows are not those that were signed")),
+/// Reads the base's rows, and gives the head that they are the state at.
+fn check_base(
+    genesis: &Genesis,
+    signatures: &[Signed<Snapshot>],
+    file: &mut dyn Read,
+) -> Result<Head, Rejection> {
+    let head = match signatures.first() {
+        Some(signed) => (frames::hash_rows(file)? == signed.body.rows).then_some(signed.body.head),
+        None => frames::chain_start(genesis, file)?,
     };
+    head.ok_or(Rejection::Unsound("its rows are not those that were signed"))
+}
+
+fn check_entries(charge: &Charge, base: Head, file: &mut dyn Read) -> Result<(), Rejection> {
+    let Some(end) = charge.end() else { return Ok(()) };
+    let mut log = if let Charge::Forgery { log, .. } = charge { *log } else { base.log };
     while let Some(records) = frames::read_records(file)? {
         log = records
             .iter()
@@ -78,13 +90,14 @@ fn has_forgery(genesis: &Genesis, file: &mut dyn Read) -> io::Result<bool> {
 
 async fn replay(
     genesis: &Genesis,
-    charge: &Charge,
+    base: Head,
     file: &mut dyn Read,
     scratch: LocalHost,
 ) -> Result<LogReplayer, Rejection> {
     let log_replayer = LogReplayer::open(genesis.clone(), scratch.clone(), None).await?;
-    if let Some(base) = charge.base().and_then(<[_]>::first) {
-        log_replayer.install(base::stage(file, &*scratch.state)?, base.body.head).await?;
+    let staged = base::stage(file, &*scratch.state)?;
+    if base.index > 0 {
+        log_replayer.install(staged, base).await?;
     }
     while let Some(records) = frames::read_records(file)? {
         let entries = records.into_iter().map(|record| CheckedEntry::new(genesis, record));

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tollgate_protocol::TERMS_PER_EPOCH;
+use tollgate_protocol::{TERMS_PER_EPOCH, encode};
 
-use super::Running;
 use super::judge::{Scripted, forged_issue, issue};
-use crate::Kind;
+use super::{Running, check};
+use crate::{Directory, Kind, Rejection, install_upgrade};
 
 fn set(replicas: Range<usize>) -> BTreeSet<usize> {
     replicas.collect()
@@ -43,6 +43,31 @@ async fn a_quorum_that_creates_credits_stops_the_mirror_for_good() {
     let status = mirror.until(|status| status.stopped).await;
     assert_eq!(status.verified, verified);
     mirror.task.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deviation_just_after_an_upgrade_is_proved_from_the_unsigned_rows_and_from_no_others() {
+    let mut judge = Scripted::after(3).await;
+    let (head, rows) = judge.upgrade().await;
+    let data = tempfile::tempdir().unwrap();
+    let folder = Directory(data.path().to_owned());
+    install_upgrade(&folder, head, 0, Box::new(rows.clone().into_iter().map(Ok))).unwrap();
+    let mirror = Running::start_in(data, &judge, None).await;
+    judge.second(issue(4)).await;
+    mirror.until_level_with(&judge).await;
+    let mirror = mirror.restart(&judge).await;
+    judge.deviants = 0..5;
+    create_credits(&mut judge).await;
+    let (finding, file) = mirror.evidence().await;
+    assert_eq!((finding.kind, finding.at_fault), (Kind::WrongResult, set(0..5)));
+
+    for row in rows {
+        let stored = encode(&(row.table, &row.key[..], &row.value[..]));
+        let start = file.windows(stored.len()).position(|it| it == stored).unwrap();
+        let mut altered = file.clone();
+        altered[start + stored.len() - 1] ^= 1;
+        assert!(matches!(check(&judge.genesis, &altered).await, Err(Rejection::Unsound(_))));
+    }
 }
 
 #[tokio::test]

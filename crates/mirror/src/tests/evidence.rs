@@ -20,8 +20,11 @@ fn signed<T: Signable + Copy>(replicas: Range<usize>, body: T) -> Vec<Signed<T>>
 fn file(charge: &Charge, rows: &[Row], records: &[Record]) -> Vec<u8> {
     let mut file = vec![];
     write_header(&mut file, charge).unwrap();
-    for rows in [rows, &[]].into_iter().filter(|_| !rows.is_empty()) {
+    if !rows.is_empty() {
         frames::write_rows(&mut file, rows).unwrap();
+    }
+    if charge.base().is_some() {
+        frames::write_rows(&mut file, &[]).unwrap();
     }
     for records in [records, &[]].into_iter().filter(|_| !records.is_empty()) {
         frames::write_records(&mut file, records).unwrap();

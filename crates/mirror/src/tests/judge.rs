@@ -8,6 +8,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tempfile::TempDir;
 use tokio::sync::watch;
+use tollgate_judge_state::host::StateDisk;
+use tollgate_judge_state::state::{CHAIN_ROW, ChainStart, ORIGIN_ROW};
 use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::*;
 use tollgate_rules::{Entry, FORMAT};
@@ -103,6 +105,7 @@ pub struct Script {
 
 struct Machine {
     log_replayer: LogReplayer,
+    state: Arc<dyn StateDisk>,
     _files: (Box<dyn Send + Sync>, TempDir),
 }
 
@@ -128,8 +131,13 @@ impl Scripted {
         let machine = async || {
             let data = tempfile::tempdir().unwrap();
             let (host, threads) = LocalHost::open(data.path()).unwrap();
+            let state = host.state.clone();
             let log_replayer = LogReplayer::open(genesis.clone(), host, None).await.unwrap();
-            Machine { log_replayer, _files: (Box::new(parking_lot::Mutex::new(threads)), data) }
+            Machine {
+                log_replayer,
+                state,
+                _files: (Box::new(parking_lot::Mutex::new(threads)), data),
+            }
         };
         let (machines, log) =
             ([machine().await, machine().await], Head::first(&genesis, FORMAT).log);
@@ -190,6 +198,33 @@ impl Scripted {
             }
         });
         snapshot
+    }
+
+    /// Begins a new chain, as an upgrade does. Returns its start, and the rows there.
+    pub async fn upgrade(&mut self) -> (Head, Vec<Row>) {
+        self.snapshot().await;
+        let (_, mut rows) = self.script.borrow().snapshot.clone().unwrap();
+        let is_of_chain = |row: &mut Row| row.table == 0 && row.key.starts_with(CHAIN_ROW);
+        let old_chain = Vec::from_iter(rows.extract_if(.., is_of_chain)).remove(0);
+        let add = |rows: &mut Vec<Row>, key: &'static [u8], value: Vec<u8>| {
+            rows.push(Row { table: 0, key: key.into(), value: value.into() });
+            rows.sort_by_key(|row| (row.table, row.key.clone()));
+        };
+        add(&mut rows, ORIGIN_ROW, [&encode(&(FORMAT - 1))[..], &old_chain.value].concat());
+        let start = ChainStart::of(rows.iter().cloned().map(Ok)).unwrap().unwrap();
+        add(&mut rows, CHAIN_ROW, start.chain_row);
+        for machine in &self.machines {
+            let mut staged = machine.state.stage().unwrap();
+            staged.extend(rows.clone()).unwrap();
+            machine.log_replayer.install(staged, start.head).await.unwrap();
+        }
+        self.log = start.head.log;
+        self.edit(|script| {
+            script.signed = <_>::default();
+            script.snapshot = None;
+            script.compacted = start.head.index;
+        });
+        (start.head, rows)
     }
 
     pub async fn commit(&mut self, logged: Vec<u8>, run: [Vec<u8>; 2]) {

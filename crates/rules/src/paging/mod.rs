@@ -26,7 +26,7 @@ pub(crate) use self::dissections::Dissections;
 pub(crate) use self::paged_list::{Item, PagedList};
 pub use self::prefetch::PREFETCHED_CHECKS;
 pub(crate) use self::resident::Resident;
-pub use self::saving::{FORMAT, GENESIS, check_genesis};
+pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
 pub use self::store::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 use crate::Rules;
 use crate::dispute::Dispute;

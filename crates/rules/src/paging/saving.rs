@@ -12,12 +12,16 @@ use crate::ledger::Ledger;
 use crate::state::{Head, State};
 use crate::{ForeignStore, Rules};
 
-/// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 35;
+/// Changes in every release in which rows, or what an entry does, have changed. `tollgate-upgrade` must
+/// convert the rows of each earlier release.
+pub const FORMAT: u32 = 36;
 
 /// The key in [`Table::Singles`] of the row that names the format and the genesis. Every release
 /// must keep it, with the format first, so that any other can tell whose the rows are.
 pub const GENESIS: &[u8] = b"genesis";
+
+/// The key in [`Table::Singles`] of the row that holds [`Rules::grace_ms`]. Only an upgrade raises it.
+pub const GRACE: &[u8] = b"grace";
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
@@ -48,6 +52,7 @@ impl<S: Store> Rules<S> {
             rows: Resident::default(),
             genesis: genesis.clone(),
             head: store.read(Table::Singles, b"head").unwrap_or_else(first),
+            grace_ms: store.read(Table::Singles, GRACE).unwrap_or_default(),
             rosters: Rosters::new(&ledger),
             open_audits: OpenAudits::default(),
             ledger,
@@ -63,10 +68,11 @@ impl<S: Store> Rules<S> {
     /// same on every replica that has applied the same entries, whenever else it saved.
     pub fn save(&mut self) {
         self.save_ahead(0);
-        let State { head, drafts, ledger, .. } = &self.state;
+        let State { head, grace_ms, drafts, ledger, .. } = &self.state;
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
+        self.store.write(Table::Singles, GRACE, grace_ms);
         self.store.write(Table::Singles, b"drafts", drafts);
         self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
     }

@@ -30,6 +30,7 @@ mod seats;
 mod soundness;
 mod standbys;
 mod up;
+mod upgrades;
 
 use std::fs::File;
 use std::io::Write;

@@ -71,6 +71,11 @@ impl Record {
         Self { disk: Disk::Source, restored: term, ..Self::default() }
     }
 
+    /// The record of a disk that an upgrade has written. It holds all that the judge has committed.
+    pub fn of_upgrade() -> Self {
+        Self { disk: Disk::Whole, ..Self::default() }
+    }
+
     /// Stops excusing the disk of `peer`, unless it is the one `born` then, which has newly had a floor.
     ///
     /// A source has heard all four before it excuses any, so such a disk is a later one that has stood in.

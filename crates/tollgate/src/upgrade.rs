@@ -1,0 +1,85 @@
+//! `tollgate upgrade`: carries a stopped judge and its mirrors over from an earlier release.
+
+use std::fmt;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use serde::Serialize;
+use tollgate_upgrade::{Replica, Report, Upgrade};
+use tollgate_wire::ReplicaSecrets;
+
+use crate::output::{Output, span};
+use crate::up::Plan;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory of a local market. With --data, any directory that holds cluster.toml
+    #[arg(long, env = "TOLLGATE_DIR", default_value = ".tollgate")]
+    dir: PathBuf,
+
+    /// The program of the release that wrote the data. It takes one last backup, with parties shut out
+    #[arg(long, value_name = "PATH")]
+    old_binary: Option<PathBuf>,
+
+    /// Where that backup is, or is to be put [default: upgrade-to-N/judge.backup in --dir]
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
+
+    /// Upgrade only this data directory, of one replica or one mirror on this host
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+
+    /// That replica's key file. Replica 0 takes the backup, and the others wait until it is copied to them
+    #[arg(long, value_name = "FILE", requires = "data")]
+    secrets: Option<PathBuf>,
+
+    /// The interface on which that replica listens, as for `tollgate judge`
+    #[arg(long, value_name = "IP", requires = "secrets")]
+    bind: Option<IpAddr>,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    /// False if there was nothing left to upgrade.
+    changed: bool,
+    #[serde(flatten)]
+    report: Option<Report>,
+}
+
+pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
+    let Args { dir, old_binary, backup, data, secrets, bind } = args;
+    let upgrade = match data {
+        Some(data) => {
+            let replica = secrets.map(|secrets| {
+                let id = ReplicaSecrets::read(&secrets)?.replica;
+                anyhow::Ok(Replica { id, secrets, data: data.clone(), bind })
+            });
+            Upgrade::of_host(&dir, &data, replica.transpose()?)?
+        }
+        None => {
+            ensure!(
+                Plan::read(&dir)?.is_some(),
+                "{} is not a directory of `tollgate up`. On a host of a real judge, name the data \
+                 directory with --data, and a replica's key file with --secrets",
+                dir.display()
+            );
+            Upgrade::of_local_market(&dir)?
+        }
+    };
+    let report = upgrade.run(old_binary.as_deref(), backup.as_deref())?;
+    output.print(&Outcome { changed: report.is_some(), report })
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(Report { backup, index, chain, grace_ms, old_files, .. }) = &self.report else {
+            return write!(f, "There is nothing to upgrade.");
+        };
+        writeln!(f, "Upgraded from {}, the state at entry {index}.", backup.display())?;
+        writeln!(f, "The new chain begins with {chain}, on every host.")?;
+        writeln!(f, "Once the judge serves again, log time stands still for {}.", span(*grace_ms))?;
+        write!(f, "When all is well, the old files can be deleted:")?;
+        old_files.iter().try_for_each(|folder| write!(f, "\n  {}", folder.display()))
+    }
+}

@@ -1,0 +1,137 @@
+//! A market that an earlier release has left in mid-trade goes on under this one.
+
+#[path = "../../../upgrade/fixtures/mod.rs"]
+mod fixtures;
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use serde_json::Value;
+use tollgate_client::Client;
+use tollgate_protocol::Credits;
+use tollgate_wire::{Cluster, Founding, read_key};
+
+use self::fixtures::Fixture;
+use crate::evidence::verify;
+use crate::explorer::shown;
+use crate::local::{Local, agent, eventually, get, tollgate};
+
+fn upgrade(fixture: &Fixture) -> Command {
+    let mut command = tollgate(&fixture.path("market"), "upgrade");
+    command.arg("--backup").arg(fixture.path("last.backup"));
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    command
+}
+
+/// Kills one upgrade after another, each a little later than the last, until one ends by itself.
+fn upgrade_despite_kills(fixture: &Fixture) {
+    let timed = Fixture::unpack("4071d756");
+    let started = Instant::now();
+    assert!(upgrade(&timed).status().unwrap().success());
+    let step = started.elapsed() / 200;
+    for attempt in 1.. {
+        let mut running = upgrade(fixture).spawn().unwrap();
+        std::thread::sleep(step * attempt);
+        running.kill().unwrap();
+        if let Some(code) = running.wait().unwrap().code() {
+            return assert_eq!(code, 0);
+        }
+    }
+}
+
+fn json(url: String) -> Value {
+    let (_, body) = eventually(&url, || get(&url).filter(|(status, _)| *status == 200));
+    serde_json::from_str(&body).unwrap()
+}
+
+fn complete(local: &Local, body: &str, key: Option<&str>) -> String {
+    let post = agent().post(format!("{}/completions", local.roster.gateway));
+    let post = post.header("Authorization", format!("Bearer {}", local.roster.api_key));
+    let post = key.into_iter().fold(post, |post, key| post.header("Idempotency-Key", key));
+    post.send(body).unwrap().body_mut().read_to_string().unwrap()
+}
+
+/// The buyer has paid for just the answers that stand, and all credits are accounted for.
+#[tokio::main]
+async fn assert_money_adds_up(local: &Local, spent: u64) {
+    let client = Client::connect(&Cluster::read(&Founding::cluster_path(local.dir)).unwrap());
+    let mut held = Credits::ZERO;
+    for name in ["user", "server-0", "cheater-0", "watcher-0"] {
+        let key = read_key(&local.dir.join(format!("{name}.key"))).unwrap().key();
+        let funds = client.account(key).await.unwrap().funds;
+        held = held + funds.balance + funds.escrowed + funds.stake + funds.locked;
+        if name == "user" {
+            assert_eq!(funds.total_issued.0 - funds.balance.0, spent);
+        }
+    }
+    let overview = client.overview().await;
+    assert_eq!(held + overview.burned, overview.issued);
+}
+
+fn goes_on(fixture: &Fixture) {
+    let dir = fixture.path("market");
+    let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
+    up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
+    let mut local = Local::start(&dir, &mut up);
+
+    let keyed = &fixture.facts["keyed"];
+    let again = complete(&local, &keyed["request"].to_string(), keyed["key"].as_str());
+    let again: Value = serde_json::from_str(&again).unwrap();
+    for field in ["id", "choices"] {
+        assert_eq!(again[field], keyed["response"][field]);
+    }
+    // The server had yet to claim this one, and the gateway to finish its response.
+    let [id, body] = ["id", "body"].map(|it| fixture.facts["unclaimed"][it].as_str().unwrap());
+    let events = complete(&local, body, None);
+    assert!(events.contains(id) && events.contains("[DONE]"), "{events}");
+    let mut spent = local.settled(id)["price"].as_u64().unwrap();
+    for saved in ["receipt.json", "proof.json"] {
+        verify(&dir, &fixture.path(saved)).unwrap();
+    }
+
+    for (name, old) in fixture.answers() {
+        let id = old["id"].as_str().unwrap();
+        let new = local.settled(id);
+        let is_lie = ["overturned", "in_play", "unchecked"].contains(&name);
+        assert_eq!(new["status"], if is_lie { "overturned" } else { "final" }, "{name}");
+        let archived = shown(&local, &format!("answers/{id}"), |it| it["status"] != "pending");
+        assert_eq!(archived["status"], new["status"], "{name}");
+        if is_lie {
+            let game = &new["games"][0];
+            assert_eq!((&game["by"], &new["refunded"]), (&"step".into(), &true.into()), "{name}");
+            let path = format!("answers/{id}/games/{}", game["challenger"].as_str().unwrap());
+            let history = shown(&local, &path, |it| it["ruling"]["winner"] == "challenger");
+            // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
+            let first_round = &history["story"][0];
+            assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
+        } else {
+            spent += new["price"].as_u64().unwrap();
+        }
+        if !old["audit"].is_null() {
+            assert_eq!(new["audit"]["status"], "passed", "{name}");
+            spent += archived["audit"]["price"].as_u64().unwrap();
+        }
+    }
+    assert_money_adds_up(&local, spent);
+
+    let mirror = json(format!("{}/v1/status", local.node("mirror-0").http));
+    assert_eq!((&mirror["deviation"], &mirror["stopped"]), (&Value::Null, &false.into()));
+    let watcher_log = fs::read_to_string(dir.join("logs/watcher-0.log")).unwrap();
+    assert!(!watcher_log.contains("checking every open answer again"), "{watcher_log}");
+    for name in ["judge-3", "mirror-0"] {
+        local.wipe(name);
+        local.restart(name, &[]);
+    }
+    local.json("operator hashes");
+}
+
+#[test]
+fn a_market_of_the_last_release_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    let fixture = Fixture::unpack("4071d756");
+    let refused = tollgate(&fixture.path("market"), "up --port 0").output().unwrap();
+    let refusal = String::from_utf8(refused.stderr).unwrap();
+    assert!(refusal.contains("run `tollgate upgrade` first"), "{refusal}");
+    upgrade_despite_kills(&fixture);
+    goes_on(&fixture);
+}

@@ -1,0 +1,117 @@
+//! From an earlier release's backup to the first state of this one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use borsh::BorshDeserialize;
+use tollgate_judge_state::Position;
+use tollgate_judge_state::host::Rows;
+use tollgate_judge_state::state::{CHAIN_ROW, ChainStart, ORIGIN_ROW};
+use tollgate_protocol::{Genesis, Head, encode};
+use tollgate_rules::{FORMAT, GENESIS, GRACE, check_genesis};
+
+use crate::backup::{BackupRows, damaged};
+use crate::steps::State;
+
+/// The grace is the cluster's allowance, but at most this. No answer becomes final while it lasts.
+const LONGEST_GRACE_MS: u64 = 10 * 60_000;
+
+/// A backup that has been read to its end, and found whole.
+///
+/// The new chain begins with a hash of all the converted rows, and is itself one of the first rows. So
+/// the file is read once to find that hash, and again for each copy of the rows.
+pub struct Conversion {
+    path: PathBuf,
+    genesis: Genesis,
+    start: ChainStart,
+    /// The old chain's latest heads, by number. The last is that of the backup.
+    old_heads: BTreeMap<u64, Head>,
+    /// The version of the rules that wrote the backup.
+    pub old_rules: u32,
+}
+
+/// The converted rows, which do not yet have the new chain's.
+struct Converted {
+    state: State,
+    old_heads: BTreeMap<u64, Head>,
+    old_rules: u32,
+}
+
+impl Conversion {
+    /// Fails unless `path` is a whole backup of the judge of `genesis`, by an earlier release.
+    pub fn open(path: &Path, genesis: &Genesis) -> io::Result<Self> {
+        let Converted { state, old_heads, old_rules } = convert(path, genesis)?;
+        let start = ChainStart::of(state.into_rows())?.ok_or_else(damaged)?;
+        Ok(Self { path: path.to_owned(), genesis: genesis.clone(), start, old_heads, old_rules })
+    }
+
+    /// Whether `path` begins as a backup that needs a conversion does.
+    pub fn is_needed(path: &Path) -> bool {
+        let state = BackupRows::open(path).and_then(State::new);
+        let version = state.ok().and_then(|state| rules_version(&state));
+        version.is_some_and(|version| version < FORMAT)
+    }
+
+    /// Where the new chain begins. It has the number, the entry and the time of the old chain's last head.
+    pub fn head(&self) -> Head {
+        self.start.head
+    }
+
+    /// The last entry that the backup reflects.
+    pub fn position(&self) -> Position {
+        Position { term: self.head().term, index: self.head().index }
+    }
+
+    /// The old chain's head with this number, if it is recent enough for the backup to have it.
+    pub fn old_head(&self, number: u64) -> Option<Head> {
+        self.old_heads.get(&number).copied()
+    }
+
+    /// For how long log time stands still once the upgraded judge serves.
+    pub fn grace_ms(&self) -> u64 {
+        grace_ms(&self.genesis)
+    }
+
+    /// The whole first state.
+    pub fn rows(&self) -> io::Result<Rows> {
+        let Converted { mut state, old_heads, .. } = convert(&self.path, &self.genesis)?;
+        if old_heads != self.old_heads {
+            return Err(io::Error::other("the backup has been replaced meanwhile"));
+        }
+        state.put(CHAIN_ROW, self.start.chain_row.clone());
+        Ok(state.into_rows())
+    }
+}
+
+fn grace_ms(genesis: &Genesis) -> u64 {
+    genesis.settings.allowance_ms.min(LONGEST_GRACE_MS)
+}
+
+/// Every release puts this first in the row of the genesis.
+fn rules_version(state: &State) -> Option<u32> {
+    state.singles.get(GENESIS)?.first_chunk().copied().map(u32::from_le_bytes)
+}
+
+fn convert(path: &Path, genesis: &Genesis) -> io::Result<Converted> {
+    let rows = BackupRows::open(path)?;
+    if rows.cluster != genesis.cluster {
+        return Err(io::Error::other("it is a backup of another cluster"));
+    }
+    let state = State::new(rows)?;
+    let old_rules = rules_version(&state).ok_or_else(damaged)?;
+    let mut state = state.migrate(old_rules)?;
+
+    let genesis_row = [&encode(&FORMAT)[..], &state.take(GENESIS)?[size_of::<u32>()..]].concat();
+    check_genesis(&genesis_row, genesis).map_err(io::Error::other)?;
+    state.put(GENESIS, genesis_row);
+    state.put(GRACE, encode(&grace_ms(genesis)));
+
+    let old_chain = state.take(CHAIN_ROW)?;
+    state.put(ORIGIN_ROW, [&encode(&old_rules)[..], &old_chain].concat());
+    // A replica signs the heads that it keeps, and no reader of the new chain could follow these.
+    let head_rows = state.singles.extract_if(.., |key, _| key.starts_with(CHAIN_ROW));
+    let heads = head_rows.map(|(_, row)| Head::try_from_slice(&row).map(|it| (it.number, it)));
+    let old_heads = heads.collect::<io::Result<_>>()?;
+    Ok(Converted { state, old_heads, old_rules })
+}

@@ -1,0 +1,283 @@
+//! Replaces the contents of a data directory, such that a kill at any point loses nothing.
+//!
+//! The directory itself may be a mount point, so all the work is inside it. Its *mark* is an empty file
+//! whose name gives the format, and a release opens only a directory that has its own mark.
+//!
+//! 1. The mark is renamed to a *seal*, which no release opens, and which names the backup.
+//! 2. The new files are written in `upgrade-draft`, which is then renamed to `upgrade-whole`.
+//! 3. The old files move to a folder of their own, and `upgrade-whole` is renamed to `upgrade-moving`.
+//! 4. The new files move up, and the seal is renamed to this release's mark.
+//!
+//! Each rename is flushed, and the names that are there say where to go on.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use tollgate_judge_state::store::{FORMAT as DIRECTORY_FORMAT, FileLog};
+
+const MARK: &str = "format-";
+const SEAL: &str = "-upgrading-from-";
+const DRAFT: &str = "upgrade-draft";
+const WHOLE: &str = "upgrade-whole";
+const MOVING: &str = "upgrade-moving";
+/// A process that has been killed may take a moment to let go of its locks.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How far a data directory has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// No release has used it.
+    Unused,
+    /// It is this release's.
+    Current,
+    /// An earlier release can still run on it.
+    Old { format: u32 },
+    /// Its upgrade has begun, from the backup with this id.
+    Sealed { format: u32, backup: String },
+}
+
+/// A replica's or a mirror's data directory.
+pub struct DataDirectory {
+    pub path: PathBuf,
+}
+
+impl DataDirectory {
+    pub fn stage(&self) -> anyhow::Result<Stage> {
+        let marks = self.names(|name| name.starts_with(MARK))?;
+        let Some(mark) = marks.iter().max_by_key(|name| name.contains(SEAL)) else {
+            return Ok(Stage::Unused);
+        };
+        let (format, backup) = mark.split_once(SEAL).unzip();
+        let format = format.unwrap_or(mark)[MARK.len()..].parse();
+        let format = format.with_context(|| format!("no release writes `{mark}`"))?;
+        Ok(match backup {
+            Some(backup) => Stage::Sealed { format, backup: backup.to_owned() },
+            None if format < DIRECTORY_FORMAT => Stage::Old { format },
+            None if format == DIRECTORY_FORMAT => Stage::Current,
+            None => bail!("a later release wrote it; run that release"),
+        })
+    }
+
+    /// Takes the lock that a running replica or mirror holds. There is none once the old files have moved.
+    pub fn lock_old_state(&self) -> anyhow::Result<Option<File>> {
+        let state = match File::open(self.path.join("state")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            state => state?,
+        };
+        lock(&state).context("a process is running on it; stop that first")?;
+        Ok(Some(state))
+    }
+
+    /// Where the old files are kept.
+    pub fn old_files(&self) -> PathBuf {
+        self.path.join(format!("before-{MARK}{DIRECTORY_FORMAT}"))
+    }
+
+    /// From now on no release runs on the directory, and only this `backup` can upgrade it.
+    pub fn seal(&self, backup: &str) -> anyhow::Result<()> {
+        match self.stage()? {
+            Stage::Old { format } => {
+                let kept = self.old_files();
+                ensure!(
+                    self.names_in(&kept, |_| true)?.is_empty(),
+                    "an earlier upgrade has left {}; move it away",
+                    kept.display()
+                );
+                Ok(self.rename(&mark(format), &seal(format, backup))?)
+            }
+            Stage::Sealed { backup: begun, .. } if begun != backup => {
+                bail!("its upgrade began from another backup; use that file")
+            }
+            Stage::Sealed { .. } | Stage::Current | Stage::Unused => Ok(()),
+        }
+    }
+
+    /// Puts what `write` makes in the place of the files that are `old`. It must have been sealed.
+    pub fn replace(
+        &self,
+        is_old: fn(&str) -> bool,
+        write: impl FnOnce(&Path) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let [draft, whole, moving] = [DRAFT, WHOLE, MOVING].map(|name| self.path.join(name));
+        if let Stage::Sealed { format, backup } = self.stage()? {
+            if !whole.try_exists()? && !moving.try_exists()? {
+                if draft.try_exists()? {
+                    fs::remove_dir_all(&draft)?;
+                }
+                fs::create_dir(&draft)?;
+                write(&draft)?;
+                flush(&draft)?;
+                self.rename(DRAFT, WHOLE)?;
+            }
+            if whole.try_exists()? {
+                let kept = self.old_files();
+                fs::create_dir_all(&kept)?;
+                File::create(kept.join(mark(format)))?;
+                self.move_all(&self.path, &kept, is_old)?;
+                self.rename(WHOLE, MOVING)?;
+            }
+            self.move_all(&moving, &self.path, |_| true)?;
+            // An old replica that was starting just as it was sealed may have made its mark again.
+            unless_missing(fs::remove_file(self.path.join(mark(format))))?;
+            self.rename(&seal(format, &backup), &mark(DIRECTORY_FORMAT))?;
+        }
+        self.tidy()
+    }
+
+    /// Removes the empty folder that a kill after the last rename leaves.
+    pub fn tidy(&self) -> anyhow::Result<()> {
+        Ok(unless_missing(fs::remove_dir(self.path.join(MOVING)))?)
+    }
+
+    fn move_all(&self, from: &Path, to: &Path, is_moved: fn(&str) -> bool) -> io::Result<()> {
+        flush(&self.path)?;
+        for name in self.names_in(from, is_moved)? {
+            fs::rename(from.join(&name), to.join(&name))?;
+            #[cfg(test)]
+            tests::may_be_killed()?;
+        }
+        flush(to)?;
+        flush(from)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        #[cfg(test)]
+        tests::may_be_killed()?;
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        #[cfg(test)]
+        tests::may_be_killed()?;
+        flush(&self.path)
+    }
+
+    fn names(&self, is_wanted: fn(&str) -> bool) -> io::Result<Vec<String>> {
+        self.names_in(&self.path, is_wanted)
+    }
+
+    fn names_in(&self, folder: &Path, is_wanted: fn(&str) -> bool) -> io::Result<Vec<String>> {
+        let mut names = vec![];
+        if folder.try_exists()? {
+            for entry in fs::read_dir(folder)? {
+                names.extend(entry?.file_name().into_string().ok().filter(|it| is_wanted(it)));
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// The log of the stopped replica or mirror in `data`. Every release has stored its entries alike.
+pub fn open_log(data: &Path) -> anyhow::Result<FileLog> {
+    let log = FileLog::open(&data.join("log"));
+    log.context("cannot read its log; if the disk is damaged, empty the directory, but keep a copy")
+}
+
+/// Locks `file` until it is closed.
+pub fn lock(file: &File) -> Result<(), TryLockError> {
+    let until = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < until => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            result => return result,
+        }
+    }
+}
+
+fn mark(format: u32) -> String {
+    format!("{MARK}{format}")
+}
+
+fn seal(format: u32, backup: &str) -> String {
+    format!("{MARK}{format}{SEAL}{backup}")
+}
+
+fn flush(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        /// How many more changes this thread makes before it stops as a killed process would.
+        static CHANGES_LEFT: Cell<usize> = const { Cell::new(usize::MAX) };
+    }
+
+    pub fn may_be_killed() -> io::Result<()> {
+        let left = CHANGES_LEFT.get().checked_sub(1).ok_or(ErrorKind::Interrupted)?;
+        CHANGES_LEFT.set(left);
+        Ok(())
+    }
+
+    fn old_directory(root: &Path) -> DataDirectory {
+        for name in ["format-5", "state", "log", "unrelated"] {
+            fs::write(root.join(name), "old").unwrap();
+        }
+        DataDirectory { path: root.to_owned() }
+    }
+
+    fn upgrade(data: &DataDirectory, changes: usize) -> anyhow::Result<()> {
+        CHANGES_LEFT.set(changes);
+        data.seal("backup")?;
+        data.replace(
+            |name| ["state", "log"].contains(&name),
+            |draft| {
+                for name in ["state", "log"] {
+                    fs::write(draft.join(name), "new")?;
+                    may_be_killed()?;
+                }
+                Ok(())
+            },
+        )
+    }
+
+    #[test]
+    fn after_any_two_kills_the_next_run_ends_with_all_the_new_files_and_all_the_old() {
+        const CHANGES: usize = 14;
+        for first in 0..=CHANGES {
+            for second in 0..CHANGES {
+                let root = tempfile::tempdir().unwrap();
+                let data = old_directory(root.path());
+                let read = |folder: &Path, name| fs::read_to_string(folder.join(name)).ok();
+                let holds = |folder: &Path, text| {
+                    ["state", "log"].iter().all(|name| read(folder, name).as_deref() == Some(text))
+                };
+                assert_eq!(upgrade(&data, first).is_ok(), first == CHANGES);
+                match data.stage().unwrap() {
+                    Stage::Old { .. } => assert!(holds(root.path(), "old")),
+                    Stage::Current => assert!(holds(root.path(), "new")),
+                    Stage::Sealed { .. } => {}
+                    Stage::Unused => panic!("it has lost its mark"),
+                }
+                let _ = upgrade(&data, second);
+                upgrade(&data, usize::MAX).unwrap();
+
+                assert!(holds(root.path(), "new") && holds(&data.old_files(), "old"));
+                let mut names = data.names(|name| !name.starts_with("before-")).unwrap();
+                names.sort();
+                assert_eq!(names, [&*mark(DIRECTORY_FORMAT), "log", "state", "unrelated"]);
+                let kept = DataDirectory { path: data.old_files() };
+                assert_eq!(kept.stage().unwrap(), Stage::Old { format: 5 });
+            }
+        }
+    }
+
+    #[test]
+    fn an_upgrade_that_has_begun_goes_on_only_from_the_same_backup() {
+        let root = tempfile::tempdir().unwrap();
+        let data = old_directory(root.path());
+        data.seal("one").unwrap();
+        assert!(data.seal("other").unwrap_err().to_string().contains("another backup"));
+        data.seal("one").unwrap();
+    }
+}

@@ -1,0 +1,273 @@
+//! The upgrade of all the data directories on one machine.
+//!
+//! Nothing is changed for good until every directory has been held against the backup. All are then
+//! sealed, and only then converted. A backup on which a seal rests is never replaced.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, bail, ensure};
+use serde::Serialize;
+use tollgate_devnet::{Ports, Role};
+use tollgate_protocol::REPLICAS;
+use tollgate_rules::FORMAT;
+use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
+
+use crate::conversion::Conversion;
+use crate::directory::{DataDirectory, Stage, lock};
+use crate::old_judge::{OldJudge, Replica};
+use crate::{mirror, replica};
+
+/// The replica whose host takes the backup. If two hosts took one each, the judge would split.
+const TAKER: ReplicaId = 0;
+
+/// What there is to upgrade on this machine.
+pub struct Upgrade {
+    cluster: Cluster,
+    /// Holds the backup, unless that is named, and the old binary's logs.
+    work: PathBuf,
+    replicas: Vec<Replica>,
+    /// The data directories of those replicas, and of any mirrors.
+    directories: Vec<DataDirectory>,
+    _lock: File,
+    _ports: Option<Ports>,
+}
+
+/// What an upgrade has done.
+#[derive(Serialize)]
+pub struct Report {
+    /// The backup that was converted.
+    pub backup: PathBuf,
+    /// Its last entry.
+    pub index: u64,
+    /// The version of the rules that wrote it.
+    pub old_rules: u32,
+    /// The hash with which the new chain begins. It is the same on every host.
+    pub chain: String,
+    /// For how long log time stands still once the judge serves.
+    pub grace_ms: u64,
+    /// The data directories that have been converted.
+    pub upgraded: Vec<PathBuf>,
+    /// Where their old files are now.
+    pub old_files: Vec<PathBuf>,
+}
+
+impl Upgrade {
+    /// The five replicas and the mirror of the market that `tollgate up` has left in `dir`.
+    pub fn of_local_market(dir: &Path) -> anyhow::Result<Self> {
+        let mut cluster = Cluster::read(&Founding::cluster_path(dir))?;
+        let market_lock = File::create(dir.join("lock"))?;
+        lock(&market_lock).ok().with_context(|| {
+            format!("the market in {} is running, or being upgraded; stop it", dir.display())
+        })?;
+        // Others may have taken its ports since it stopped.
+        let mut ports = Ports::starting_at(0)?;
+        let mut address = || ports.take().map(|address| address.to_string());
+        for at in &mut cluster.replicas {
+            *at = Addresses { parties: address()?, peers: address()?, http: address()? };
+        }
+        let data = |role: Role, index| dir.join("data").join(role.name(index));
+        let replicas = Vec::from_iter((0..REPLICAS).map(|index| Replica {
+            id: index as ReplicaId,
+            secrets: Founding::replica_path(dir, index as ReplicaId),
+            data: data(Role::Judge, index),
+            bind: None,
+        }));
+        let paths =
+            [data(Role::Mirror, 0)].into_iter().chain(replicas.iter().map(|it| it.data.clone()));
+        Ok(Self {
+            cluster,
+            work: work_folder(dir),
+            directories: paths.map(|path| DataDirectory { path }).collect(),
+            replicas,
+            _lock: market_lock,
+            _ports: Some(ports),
+        })
+    }
+
+    /// One data directory of a judge that runs on several hosts. It is a mirror's unless `replica` is given.
+    /// The cluster file is in `dir`.
+    pub fn of_host(dir: &Path, data: &Path, replica: Option<Replica>) -> anyhow::Result<Self> {
+        let in_data = || format!("cannot upgrade {}", data.display());
+        let data_lock = File::open(data).with_context(in_data)?;
+        lock(&data_lock).ok().context("another upgrade is running on it").with_context(in_data)?;
+        let remembered =
+            tollgate_wire::Directory::open(&Founding::cluster_path(dir), [data.into()]);
+        Ok(Self {
+            cluster: remembered?.cluster(),
+            work: work_folder(dir),
+            replicas: replica.into_iter().collect(),
+            directories: vec![DataDirectory { path: data.to_owned() }],
+            _lock: data_lock,
+            _ports: None,
+        })
+    }
+
+    /// Does the upgrade, or the rest of one that was cut short. Returns none if nothing is left to do.
+    ///
+    /// If the `backup` is not yet there, the replicas are run on `old_binary` until it is.
+    pub fn run(
+        &self,
+        old_binary: Option<&Path>,
+        backup: Option<&Path>,
+    ) -> anyhow::Result<Option<Report>> {
+        let stages = self.directories.iter().map(|data| about(data, data.stage()));
+        let stages = stages.collect::<anyhow::Result<Vec<_>>>()?;
+        let is_begun = stages.iter().any(|it| matches!(it, Stage::Sealed { .. } | Stage::Current));
+        let old_binary = old_binary.filter(|_| !is_begun && !self.replicas.is_empty());
+        // The old judge needs all five replicas to start, even one that has lost its disk.
+        let is_blank_replica = stages == [Stage::Unused] && old_binary.is_some();
+        let due = self.due()?;
+        if due.is_empty() && !is_blank_replica {
+            return Ok(None);
+        }
+        for data in &due {
+            let check_kind =
+                if self.is_replica(data) { replica::check_kind } else { mirror::check_kind };
+            about(data, data.lock_old_state().and_then(|_lock| check_kind(&data.path)))?;
+        }
+
+        let backup = backup.map_or_else(|| self.work.join("judge.backup"), Path::to_owned);
+        let conversion = self.obtain_backup(&backup, old_binary, &due)?;
+
+        let due = self.due()?;
+        // No old replica or mirror may run between the last look at its log and its seal.
+        let locks = due.iter().map(|data| about(data, data.lock_old_state()));
+        let _locks = locks.collect::<anyhow::Result<Vec<_>>>()?;
+        if let Some(loss) = self.find_loss(&due, &conversion)? {
+            bail!(
+                "{loss}, and {} is only of {}. Nothing has been converted. The upgrade needs a new \
+                 backup, for which every host must remove that file and use --old-binary",
+                backup.display(),
+                conversion.position()
+            );
+        }
+        let chain = conversion.head().log.to_string();
+        due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
+        due.iter().try_for_each(|data| about(data, self.convert(data, &conversion)))?;
+        Ok(Some(Report {
+            backup,
+            index: conversion.position().index,
+            old_rules: conversion.old_rules,
+            chain,
+            grace_ms: conversion.grace_ms(),
+            upgraded: due.iter().map(|data| data.path.clone()).collect(),
+            old_files: due.iter().map(|data| data.old_files()).collect(),
+        }))
+    }
+
+    /// The directories that are yet to be converted.
+    fn due(&self) -> anyhow::Result<Vec<&DataDirectory>> {
+        let mut due = vec![];
+        for data in &self.directories {
+            match about(data, data.stage())? {
+                Stage::Unused | Stage::Current => about(data, data.tidy())?,
+                Stage::Old { .. } | Stage::Sealed { .. } => due.push(data),
+            }
+        }
+        Ok(due)
+    }
+
+    fn is_replica(&self, data: &DataDirectory) -> bool {
+        self.replicas.iter().any(|replica| replica.data == data.path)
+    }
+
+    /// What one of the `due` directories holds and the backup lacks, if anything.
+    fn find_loss(
+        &self,
+        due: &[&DataDirectory],
+        conversion: &Conversion,
+    ) -> anyhow::Result<Option<String>> {
+        for data in due {
+            let loss = match about(data, data.stage())? {
+                Stage::Unused | Stage::Current | Stage::Sealed { .. } => continue,
+                _ if self.is_replica(data) => replica::find_loss(&data.path, conversion.position()),
+                _ => mirror::find_loss(&data.path, conversion),
+            };
+            if let Some(loss) = about(data, loss)? {
+                return Ok(Some(format!("cannot upgrade {}: {loss}", data.path.display())));
+            }
+        }
+        Ok(None)
+    }
+
+    fn convert(&self, data: &DataDirectory, conversion: &Conversion) -> anyhow::Result<()> {
+        eprintln!("converting {}", data.path.display());
+        if self.is_replica(data) {
+            data.replace(replica::is_replaced, |draft| replica::write(draft, conversion))
+        } else {
+            data.replace(mirror::is_replaced, |draft| mirror::write(&data.path, draft, conversion))
+        }
+    }
+
+    /// Reads the backup at `path`. With an `old_binary`, it first takes one or waits for one, if need be.
+    fn obtain_backup(
+        &self,
+        path: &Path,
+        old_binary: Option<&Path>,
+        due: &[&DataDirectory],
+    ) -> anyhow::Result<Conversion> {
+        let open = || {
+            let conversion = Conversion::open(path, &self.cluster.genesis);
+            conversion.with_context(|| format!("cannot use the backup {}", path.display()))
+        };
+        let Some(old_binary) = old_binary else {
+            ensure!(
+                path.exists(),
+                "there is no backup at {}. Name the file that this upgrade has taken with --backup. \
+                 If none has been taken, name the last release's program with --old-binary",
+                path.display()
+            );
+            return open();
+        };
+        let is_taker = self.replicas.iter().any(|it| it.id == TAKER);
+        // The old judge may have run again since an earlier try took a backup.
+        match open() {
+            Ok(found) if !is_taker || self.find_loss(due, &found)?.is_none() => return Ok(found),
+            Err(error) if is_taker && path.exists() => return Err(error),
+            _ => {}
+        }
+        let work = match &self.replicas[..] {
+            [only] => self.work.join(format!("replica-{}", only.id)),
+            _ => self.work.clone(),
+        };
+        let mut judge = OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &work)?;
+        if is_taker {
+            eprintln!("taking the last backup with {}", old_binary.display());
+            judge.back_up(path)?;
+            drop(judge);
+            return open();
+        }
+        eprintln!(
+            "waiting for the backup from the host of replica {TAKER}; copy it to {}",
+            path.display()
+        );
+        let mut last_seen = None;
+        let mut conversion = None;
+        judge.serve_until(|| {
+            // A copy may be under way, so the file is read again whenever it has changed.
+            let seen = stamp(path);
+            if std::mem::replace(&mut last_seen, seen) == seen || seen.is_none() {
+                return false;
+            }
+            conversion = open().inspect_err(|error| eprintln!("still waiting: {error:#}")).ok();
+            std::thread::sleep(std::time::Duration::from_secs(conversion.is_none().into()));
+            conversion.is_some()
+        })?;
+        Ok(conversion.expect("the wait has ended"))
+    }
+}
+
+fn work_folder(dir: &Path) -> PathBuf {
+    dir.join(format!("upgrade-to-{FORMAT}"))
+}
+
+fn stamp(path: &Path) -> Option<(u64, SystemTime)> {
+    let metadata = fs::metadata(path).ok()?;
+    Some((metadata.len(), metadata.modified().ok()?))
+}
+
+fn about<T>(data: &DataDirectory, result: anyhow::Result<T>) -> anyhow::Result<T> {
+    result.with_context(|| format!("cannot upgrade {}", data.path.display()))
+}

@@ -1,0 +1,124 @@
+//! A replica's disk: whether the backup holds all that it does, and what takes its place.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use borsh::BorshDeserialize;
+use tollgate_judge_state::Position;
+use tollgate_judge_state::host::LogDisk;
+
+use crate::conversion::Conversion;
+use crate::directory::open_log;
+
+/// A new leader may commit a few ticks before it finds that parties are shut out, and stops its clock.
+const STRAY_TICKS_MS: u64 = 250;
+
+/// A frozen copy of what an old log entry may hold besides acts. Acts fail to decode.
+#[derive(BorshDeserialize)]
+#[expect(dead_code, reason = "the fields give each command its length")]
+enum Command {
+    Rules(Entry),
+    HashState,
+    WallClock { unix_ms: u64 },
+    Checkpoint,
+}
+
+#[derive(BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+#[expect(dead_code, reason = "the fields give each entry its length")]
+enum Entry {
+    Tick { step_ms: u64 } = 0,
+    Draw { before: u64, entropy: [u8; 32] } = 2,
+}
+
+/// Whether this file or folder is one that the new disk replaces.
+pub fn is_replaced(name: &str) -> bool {
+    ["state", "log", "attendance"].contains(&name) || name.starts_with("born-")
+}
+
+/// Fails if `data` is a mirror's.
+pub fn check_kind(data: &Path) -> anyhow::Result<()> {
+    let is_mirrors = ["archive.sqlite", "base"].iter().any(|name| data.join(name).exists());
+    ensure!(!is_mirrors, "it is a mirror's; leave --secrets out");
+    Ok(())
+}
+
+/// Why the backup would lose something that the replica in `data` holds, if it would.
+pub fn find_loss(data: &Path, backup: Position) -> anyhow::Result<Option<String>> {
+    let log = open_log(data)?;
+    let state = log.state();
+    if state.purged.index > backup.index {
+        return Ok(Some(format!("its log has gone on to {}", state.last)));
+    }
+    if state.last.term > backup.term && state.last.index <= backup.index {
+        return Ok(Some(format!("its log ends in a later term, at {}", state.last)));
+    }
+    let mut ticked_ms = 0;
+    for index in backup.index + 1..=state.last.index {
+        let entry = log.read(index..index + 1, usize::MAX)?.pop();
+        ensure!(entry.is_some(), "its log lacks entry {index}");
+        // An entry of an earlier term cannot follow the backup's last, so it was never committed.
+        let Some(entry) = entry.filter(|it| it.position.term >= backup.term) else { continue };
+        let mut commands = &entry.commands[..];
+        while !commands.is_empty() {
+            match Command::deserialize(&mut commands) {
+                Ok(Command::Rules(Entry::Tick { step_ms })) => ticked_ms += step_ms,
+                Ok(_) => {}
+                Err(_) => return Ok(Some(format!("it holds later acts, at {}", entry.position))),
+            }
+        }
+        if ticked_ms > STRAY_TICKS_MS {
+            return Ok(Some(format!("log time has gone on, at {}", entry.position)));
+        }
+    }
+    Ok(None)
+}
+
+/// Writes the new disk in `draft`.
+pub fn write(draft: &Path, conversion: &Conversion) -> anyhow::Result<()> {
+    Ok(tollgate_judge::install_upgrade(draft, conversion.position(), conversion.rows()?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_judge_state::host::LogEntry;
+    use tollgate_protocol::encode;
+
+    use super::*;
+
+    const BACKUP: Position = Position { term: 2, index: 2 };
+    const ACTS: &[u8] = &[0, 1, 0, 0];
+
+    fn tick(step_ms: u64) -> Vec<u8> {
+        encode(&(0_u8, 0_u8, step_ms))
+    }
+
+    /// What is found in a log with these terms and commands, from index 1.
+    fn loss(entries: &[(u64, &[u8])]) -> Option<String> {
+        let data = tempfile::tempdir().unwrap();
+        let log = open_log(data.path()).unwrap();
+        for (index, &(term, commands)) in (1..).zip(entries) {
+            let commands = commands.to_vec().into();
+            log.append(LogEntry { position: Position { term, index }, commands }).unwrap();
+        }
+        let (flushed, wait) = std::sync::mpsc::channel();
+        log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
+        wait.recv().unwrap().unwrap();
+        drop(log);
+        find_loss(data.path(), BACKUP).unwrap()
+    }
+
+    #[test]
+    fn only_acts_and_log_time_that_may_have_followed_the_backup_are_a_loss() {
+        let idle = [tick(STRAY_TICKS_MS), vec![1], encode(&(2_u8, 7_u64)), vec![3]].concat();
+        assert_eq!(loss(&[(1, ACTS)]), None);
+        assert_eq!(loss(&[(1, ACTS), (1, ACTS), (1, ACTS)]), None);
+        assert_eq!(loss(&[(1, ACTS), (2, ACTS), (2, &[]), (3, &idle)]), None);
+
+        let late_acts = [&idle, ACTS].concat();
+        assert!(loss(&[(1, &[]), (2, &[]), (2, &late_acts)]).unwrap().contains("later acts"));
+        assert!(loss(&[(1, &[]), (2, &[]), (2, &idle), (3, &tick(1))]).unwrap().contains("time"));
+        assert!(loss(&[(1, &[]), (3, &[])]).unwrap().contains("later term"));
+    }
+}

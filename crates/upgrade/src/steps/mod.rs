@@ -1,0 +1,89 @@
+//! The migration of the judge's rows, as steps from one released version of the rules to the next.
+//!
+//! To add a step, name its module after the version that it reads, and list it in [`STEPS`]. A step
+//! decodes rows with its own frozen copies of the types that have changed, and passes all other rows on.
+//! It must be deterministic, since every replica and mirror runs it and must get the same rows. It must
+//! also stream, since a state may be far larger than memory.
+
+mod rules_35;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use tollgate_judge_state::host::Rows;
+use tollgate_rules::FORMAT;
+use tollgate_wire::Row;
+
+use crate::backup::damaged;
+
+/// The number of the table of single values, in every version.
+const SINGLES: u8 = 0;
+
+struct Step {
+    from: u32,
+    to: u32,
+    convert: fn(State) -> io::Result<State>,
+}
+
+/// In order. The last leads to [`FORMAT`].
+const STEPS: [Step; 1] = [Step { from: 35, to: 36, convert: rules_35::convert }];
+
+const _: () = assert!(STEPS[STEPS.len() - 1].to == FORMAT, "new rules need a step from the last");
+
+/// A judge's rows, on their way through the steps.
+pub struct State {
+    /// The first table, by key. It is small, and says how to read the others.
+    pub singles: BTreeMap<Bytes, Bytes>,
+    /// The other tables, in order of table and key.
+    pub others: Rows,
+}
+
+impl State {
+    /// Reads the first table of `rows`.
+    pub fn new(rows: impl Iterator<Item = io::Result<Row>> + Send + 'static) -> io::Result<Self> {
+        let mut rows = rows.peekable();
+        let mut singles = BTreeMap::new();
+        while let Some(row) = rows.next_if(|row| !matches!(row, Ok(row) if row.table != SINGLES)) {
+            let Row { key, value, .. } = row?;
+            singles.insert(key, value);
+        }
+        Ok(Self { singles, others: Box::new(rows) })
+    }
+
+    /// Removes a single value that every judge has.
+    pub fn take(&mut self, key: &[u8]) -> io::Result<Bytes> {
+        self.singles.remove(key).ok_or_else(damaged)
+    }
+
+    /// Adds or replaces a single value.
+    pub fn put(&mut self, key: &'static [u8], value: Vec<u8>) {
+        self.singles.insert(key.into(), value.into());
+    }
+
+    /// Takes the rows from `version` of the rules to this release's.
+    pub fn migrate(self, version: u32) -> io::Result<Self> {
+        let Some(first) = STEPS.iter().position(|step| step.from == version) else {
+            let advice = match version.cmp(&FORMAT) {
+                std::cmp::Ordering::Less => "no release had that version, so nothing converts it",
+                std::cmp::Ordering::Equal => "it needs no upgrade",
+                std::cmp::Ordering::Greater => "use the later release that wrote it",
+            };
+            return Err(io::Error::other(format!(
+                "it is in version {version} of the rules, and this release has {FORMAT}; {advice}"
+            )));
+        };
+        STEPS[first..].iter().try_fold(self, |state, step| (step.convert)(state))
+    }
+
+    /// All the rows, in order of table and key.
+    pub fn into_rows(self) -> Rows {
+        let single = |(key, value)| Ok(Row { table: SINGLES, key, value });
+        Box::new(self.singles.into_iter().map(single).chain(self.others))
+    }
+}
+
+#[test]
+fn each_step_begins_where_the_one_before_it_ends() {
+    assert!(STEPS.windows(2).all(|pair| pair[0].to == pair[1].from));
+}

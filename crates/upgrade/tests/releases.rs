@@ -1,0 +1,174 @@
+//! The files of earlier releases, converted with no old binary and no running judge.
+
+#[path = "../fixtures/mod.rs"]
+mod fixtures;
+
+use std::fs;
+use std::path::Path;
+
+use tollgate_judge_state::host::StateDisk;
+use tollgate_judge_state::store::{FileState, claim_directory};
+use tollgate_protocol::{AnswerRef, AnswerView, Credits, Genesis, Query, Reply};
+use tollgate_rules::{MemoryStore, Rules, Store, Table};
+use tollgate_upgrade::{Conversion, Replica, Report, Upgrade};
+use tollgate_wire::{Cluster, Founding};
+
+use self::fixtures::Fixture;
+
+const RELEASES: [&str; 1] = ["4071d756"];
+const LAST_RELEASE: &str = RELEASES[0];
+const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
+
+fn genesis(fixture: &Fixture) -> Genesis {
+    Cluster::read(&Founding::cluster_path(&fixture.path("market"))).unwrap().genesis
+}
+
+fn converted_rules(fixture: &Fixture, backup: &str) -> Rules<MemoryStore> {
+    let conversion = Conversion::open(&fixture.path(backup), &genesis(fixture)).unwrap();
+    let mut store = MemoryStore::default();
+    for row in conversion.rows().unwrap().map(Result::unwrap) {
+        store.put(Table::ALL[usize::from(row.table)], &row.key, row.value);
+    }
+    Rules::open(store, &genesis(fixture)).unwrap()
+}
+
+fn answer(rules: &Rules<MemoryStore>, id: &serde_json::Value) -> AnswerView {
+    let answer = AnswerRef::Id(id.as_str().unwrap().parse().unwrap());
+    match rules.query(&Query::Answer { answer, games_from: 0 }) {
+        Reply::Answer(Some(view)) => view,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn assert_money_adds_up(rules: &Rules<MemoryStore>) {
+    let Reply::Overview(overview) = rules.query(&Query::Overview) else { panic!() };
+    let held = rules.account_holders().fold(Credits::ZERO, |sum, key| {
+        let Reply::Account(Some(account)) = rules.query(&Query::Account(key)) else { panic!() };
+        let funds = account.funds;
+        sum + funds.balance + funds.escrowed + funds.stake + funds.locked
+    });
+    assert!(held > Credits::ZERO);
+    assert_eq!(held + overview.burned, overview.issued);
+}
+
+fn upgrade(fixture: &Fixture, backup: &str) -> Result<Option<Report>, String> {
+    let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
+    upgrade.run(None, Some(&fixture.path(backup))).map_err(|error| format!("{error:#}"))
+}
+
+fn upgrade_host(fixture: &Fixture, node: &str, id: Option<u64>) -> Result<Option<Report>, String> {
+    let (dir, data) = (fixture.path("market"), fixture.path("market/data").join(node));
+    let secrets = |id| Founding::replica_path(&dir, id);
+    let replica = id.map(|id| Replica { id, secrets: secrets(id), data: data.clone(), bind: None });
+    let upgrade = Upgrade::of_host(&dir, &data, replica).unwrap();
+    upgrade.run(None, Some(&fixture.path("last.backup"))).map_err(|error| format!("{error:#}"))
+}
+
+fn assert_all_old(fixture: &Fixture) {
+    for node in NODES {
+        let refusal = claim_directory(&fixture.path("market/data").join(node)).unwrap_err();
+        assert!(refusal.to_string().contains("run `tollgate upgrade` first"), "{refusal}");
+    }
+}
+
+fn digest(data: &Path) -> u64 {
+    claim_directory(data).unwrap();
+    FileState::open(&data.join("state")).unwrap().digest().unwrap()
+}
+
+#[test]
+fn every_answer_game_audit_and_credit_of_a_release_is_in_its_converted_backup() {
+    for fixture in RELEASES.map(Fixture::unpack) {
+        let rules = converted_rules(&fixture, "last.backup");
+        for (name, old) in fixture.answers() {
+            let new = answer(&rules, &old["id"]);
+            assert_eq!(new.status.to_string(), old["status"], "{name}");
+            assert_eq!(new.receipt.root.to_string(), old["root"], "{name}");
+            assert_eq!(new.receipt.window_closes_at.0, old["window_closes_at_ms"], "{name}");
+            let audit = new.audit.map(|it| it.status.to_string());
+            assert_eq!(audit.as_deref(), old["audit"]["status"].as_str(), "{name}");
+            let old_games = old["games"].as_array().unwrap().iter();
+            let old_rounds = Vec::from_iter(old_games.map(|it| it["rounds"].as_u64().unwrap()));
+            let rounds = Vec::from_iter(new.games.items.iter().map(|it| u64::from(it.rounds)));
+            assert_eq!(rounds, old_rounds, "{name}");
+        }
+        assert_money_adds_up(&rules);
+        assert_money_adds_up(&converted_rules(&fixture, "earlier.backup"));
+    }
+}
+
+#[test]
+fn log_time_stands_still_for_one_grace_even_across_a_restart() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let genesis = genesis(&fixture);
+    let mut rules = converted_rules(&fixture, "last.backup");
+    let stopped_at = rules.now();
+    for _ in 0..genesis.settings.allowance_ms / 10 - 1 {
+        rules.tick(10);
+    }
+    rules.save();
+    let mut rules = Rules::open(rules.store().clone(), &genesis).unwrap();
+    assert_eq!(rules.now(), stopped_at);
+    rules.tick(13);
+    assert_eq!(rules.now(), stopped_at.after(3));
+}
+
+#[test]
+fn hosts_that_upgrade_apart_get_the_same_state_and_chain() {
+    for fixture in RELEASES.map(Fixture::unpack) {
+        let ids = [Some(0), Some(1), Some(2), Some(3), Some(4), None];
+        let reports = NODES.iter().zip(ids).map(|(node, id)| upgrade_host(&fixture, node, id));
+        let chains = Vec::from_iter(reports.map(|report| report.unwrap().unwrap().chain));
+        assert_eq!(chains, vec![chains[0].clone(); 6]);
+        let data = fixture.path("market/data");
+        let digests = Vec::from_iter(NODES[..5].iter().map(|node| digest(&data.join(node))));
+        assert_eq!(digests, [digests[0]; 5]);
+        assert!(upgrade(&fixture, "last.backup").unwrap().is_none());
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let refusal = upgrade(&fixture, "earlier.backup").err().unwrap();
+    assert!(refusal.contains("mirror-0: it has followed the judge on"), "{refusal}");
+    fs::rename(fixture.path("earlier.backup"), fixture.path("last.backup")).unwrap();
+    for (id, node) in (0..5).zip(NODES) {
+        let refusal = upgrade_host(&fixture, node, Some(id)).err().unwrap();
+        assert!(refusal.contains("Nothing has been converted"), "{refusal}");
+    }
+    assert_all_old(&fixture);
+}
+
+#[test]
+fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let whole = fs::read(fixture.path("last.backup")).unwrap();
+    let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+    for (bytes, why) in [
+        (flipped(0), "not a backup"),
+        (flipped(20), "another cluster"),
+        (flipped(56), "damaged"),
+        (flipped(whole.len() / 2), "damaged"),
+        (flipped(whole.len() - 1), "damaged"),
+        (whole[..whole.len() - 1].to_vec(), "cut short"),
+        (vec![], "cut short"),
+    ] {
+        fs::write(fixture.path("bad.backup"), bytes).unwrap();
+        let refusal = upgrade(&fixture, "bad.backup").err().unwrap();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    assert!(upgrade(&fixture, "missing").err().unwrap().contains("--old-binary"));
+    assert_all_old(&fixture);
+}
+
+#[test]
+fn a_directory_that_is_in_use_or_of_the_other_role_is_refused() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    assert!(upgrade_host(&fixture, "judge-1", None).err().unwrap().contains("--secrets"));
+    assert!(upgrade_host(&fixture, "mirror-0", Some(1)).err().unwrap().contains("a mirror's"));
+    let running = fs::File::open(fixture.path("market/data/judge-3/state")).unwrap();
+    running.lock().unwrap();
+    assert!(upgrade(&fixture, "last.backup").err().unwrap().contains("stop that first"));
+    assert_all_old(&fixture);
+}
