@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     old_binary: Option<PathBuf>,
 
-    /// Where that backup is, or is to be put [default: upgrade-to-N/judge.backup in --dir]
+    /// Where that backup is, or is to be put [default: upgrade-to-N/judge.backup in --data, or else in --dir]
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
 

@@ -96,7 +96,7 @@ impl Upgrade {
             tollgate_wire::Directory::open(&Founding::cluster_path(dir), [data.into()]);
         Ok(Self {
             cluster: remembered?.cluster(),
-            work: work_folder(dir),
+            work: work_folder(data),
             replicas: replica.into_iter().collect(),
             directories: vec![DataDirectory { path: data.to_owned() }],
             _lock: data_lock,
@@ -228,11 +228,8 @@ impl Upgrade {
             Err(error) if is_taker && path.exists() => return Err(error),
             _ => {}
         }
-        let work = match &self.replicas[..] {
-            [only] => self.work.join(format!("replica-{}", only.id)),
-            _ => self.work.clone(),
-        };
-        let mut judge = OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &work)?;
+        let mut judge =
+            OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &self.work)?;
         if is_taker {
             eprintln!("taking the last backup with {}", old_binary.display());
             judge.back_up(path)?;
