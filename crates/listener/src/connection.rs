@@ -21,7 +21,7 @@ use crate::{Usage, unreceived};
 pub struct Connection {
     pub(crate) stream: TcpStream,
     pub(crate) eviction: Arc<Eviction>,
-    pub(crate) tab: Usage,
+    pub(crate) usage: Usage,
     /// What is to be read again.
     pub(crate) unread: Bytes,
     /// Its place among its listener's open files, which it keeps even after an eviction.
@@ -31,7 +31,7 @@ pub struct Connection {
 impl Connection {
     /// What it is charged on.
     pub fn tab(&self) -> &Usage {
-        &self.tab
+        &self.usage
     }
 
     /// Waits until it has been evicted, so that it can be dropped even while nothing reads it.
@@ -60,7 +60,7 @@ impl Connection {
     /// A reset is told only once. After that it would look like a close.
     fn note_reset<T>(&self, polled: Polled<T>) -> Polled<T> {
         if matches!(&polled, Poll::Ready(Err(it)) if it.kind() == io::ErrorKind::ConnectionReset) {
-            self.tab.take_on_loss();
+            self.usage.take_on_loss();
         }
         polled
     }
@@ -68,8 +68,8 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.tab.close();
-        if let Some(on_loss) = self.tab.take_on_loss() {
+        self.usage.close();
+        if let Some(on_loss) = self.usage.take_on_loss() {
             unreceived::watch(&self.stream, on_loss);
         }
     }
@@ -79,7 +79,7 @@ impl Connected for Connection {
     type ConnectInfo = Usage;
 
     fn connect_info(&self) -> Usage {
-        self.tab.clone()
+        self.usage.clone()
     }
 }
 

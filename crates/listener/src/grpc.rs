@@ -112,14 +112,14 @@ pub fn charge_messages(
 /// A frame is charged for until it has gone to the socket, and `call` is kept until the last has.
 pub fn charge_response(
     response: Response<Body>,
-    tab: Usage,
+    usage: Usage,
     call: impl Send + Sync + 'static,
 ) -> Response<Body> {
-    let call = Arc::new((tab.charge(0), call));
+    let call = Arc::new((usage.charge(0), call));
     let charge = move |bytes: Bytes| {
         let (encoder, _) = &*call;
         encoder.raise((COPIES - 1) * bytes.len());
-        tab.charge_until_sent(bytes, call.clone())
+        usage.charge_until_sent(bytes, call.clone())
     };
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&charge))))
 }

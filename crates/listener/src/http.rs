@@ -3,10 +3,10 @@
 //! Only HTTP/1.1 is spoken, so a connection has one request at a time. It is charged for that
 //! request's body until the response has ended, and for the response until that has been sent.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::Request;
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -19,7 +19,8 @@ use tower::ServiceExt;
 
 use crate::listener::Stopping;
 use crate::scheduler::within_turns;
-use crate::{Connection, Listener, Usage};
+use crate::usage::Work;
+use crate::{Charge, Connection, Listener, Usage};
 
 /// The most that is buffered each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -31,11 +32,11 @@ const COPIES: usize = 3;
 /// Each request has its connection's [`Usage`] among its extensions.
 pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output = ()>) {
     let mut server = http1::Builder::new();
-    // A connection that is slow or idle may stay until its room is needed.
+    // The listener times idle connections itself, in a way that allows for a pause of the process.
     server.max_buf_size(BUFFER_BYTES).header_read_timeout(None);
     let serve_one = move |connection: Connection, stopping: Stopping| {
-        let (router, tab) = (router.clone(), connection.tab().clone());
-        let service = service_fn(move |request| answer(router.clone(), tab.clone(), request));
+        let (router, usage) = (router.clone(), connection.tab().clone());
+        let service = service_fn(move |request| answer(router.clone(), usage.clone(), request));
         let connection = server.serve_connection(TokioIo::new(connection), service);
         stopping.drive(connection, http1::Connection::graceful_shutdown)
     };
@@ -45,25 +46,56 @@ pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output 
 
 fn answer(
     router: Router,
-    tab: Usage,
+    usage: Usage,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Result<axum::response::Response, std::convert::Infallible>> {
-    tab.take_on_loss();
-    request.extensions_mut().insert(tab.clone());
-    let upload = Arc::new(tab.charge(0));
-    let (charge, mut received) = (upload.clone(), 0);
-    let count = move |bytes: Bytes| {
-        received += bytes.len();
-        charge.set(COPIES * received);
-        // A small piece would keep the whole of the buffer that it was read into.
-        Bytes::copy_from_slice(&bytes)
-    };
+    usage.take_on_loss();
+    request.extensions_mut().insert(usage.clone());
+    let exchange = Arc::new(Exchange { body: usage.charge(0), work: OnceLock::new() });
+    let mut upload = Upload { usage: usage.clone(), exchange: exchange.clone(), received: 0 };
+    match request.body().is_end_stream() {
+        true => upload.end(),
+        false => usage.begin_upload(),
+    }
+    let count = move |bytes: Bytes| upload.count(&bytes);
     let request = request.map(|body| Body::new(body.map_frame(each_piece(count))));
     // Requests that were read together are answered without another read, so this must ask too.
     within_turns(router.oneshot(request)).map_ok(move |response| {
-        let hold = move |bytes| tab.charge_until_sent(bytes, upload.clone());
+        let hold = move |bytes| usage.charge_until_sent(bytes, exchange.clone());
         response.map(|body| Body::new(body.map_frame(each_piece(hold))))
     })
+}
+
+/// What a request holds until the last of its response has been sent.
+struct Exchange {
+    body: Charge,
+    work: OnceLock<Work>,
+}
+
+/// A request's body. Its work begins once the handler has dropped that.
+struct Upload {
+    usage: Usage,
+    exchange: Arc<Exchange>,
+    received: usize,
+}
+
+impl Upload {
+    fn count(&mut self, bytes: &[u8]) -> Bytes {
+        self.received += bytes.len();
+        self.exchange.body.set(COPIES * self.received);
+        // A small piece would keep the whole of the buffer that it was read into.
+        Bytes::copy_from_slice(bytes)
+    }
+
+    fn end(&self) {
+        self.exchange.work.get_or_init(|| self.usage.begin_work());
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        self.end();
+    }
 }
 
 type Frame = hyper::body::Frame<Bytes>;

@@ -38,20 +38,20 @@ pub async fn serve<S>(
     S: Clone + Send + 'static,
 {
     let serve_one = move |connection: Connection, stopping: Stopping| {
-        let (service, tab) = (service.clone(), connection.tab().clone());
-        let (socket, open_calls) = charge_tables(connection, &tab);
+        let (service, usage) = (service.clone(), connection.tab().clone());
+        let (socket, open_calls) = charge_tables(connection, &usage);
         let call = move |mut request: Request<Incoming>| {
-            request.extensions_mut().insert(tab.clone());
-            let decoder = Arc::new(tab.charge(CALL_BYTES));
+            request.extensions_mut().insert(usage.clone());
+            let decoder = Arc::new(usage.charge(CALL_BYTES));
             let uri = request.uri().clone();
             let request = request.map(|body| {
                 let frames = Body::new(body).into_data_stream();
                 let frames = requests.charge(uri.path(), frames, decoder.clone());
                 Body::new(axum::body::Body::from_stream(frames))
             });
-            let (tab, call) = (tab.clone(), open_calls.add());
+            let (usage, call) = (usage.clone(), open_calls.add());
             let response = service.clone().oneshot(request);
-            response.map_ok(move |response| charge_response(response, tab, (decoder, call)))
+            response.map_ok(move |response| charge_response(response, usage, (decoder, call)))
         };
         let (executor, calls) = in_one_task();
         let connection = server(executor).serve_connection(TokioIo::new(socket), service_fn(call));

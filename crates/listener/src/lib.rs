@@ -3,7 +3,8 @@
 //! Anyone may connect, and no limit on one connection bounds them all. Nor would a limit on their
 //! number do: whoever came first could keep everyone else out. So nobody is turned away. Each
 //! [`Connection`] has a [`Usage`], which is charged for what it makes the process hold. When the
-//! listener's room is used up, it hangs up on whoever holds the most. The [`Scheduler`]
+//! listener's budget is used up, it hangs up on an idle connection of whoever holds the most. Work
+//! under way gives way only to other work, and idle connections time out. The [`Scheduler`]
 //! shares out the processor in the same spirit, and a [`FairSemaphore`] any work that goes on elsewhere.
 
 mod by_owner;
@@ -25,7 +26,7 @@ mod usage_table;
 pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
 pub use framing::Framing;
-pub use listener::Listener;
+pub use listener::{IDLE_TIMEOUT, Listener};
 pub use memory_budget::{CONNECTION_BYTES, MemoryBudget};
 pub use one_task::{Calls, Executor, in_one_task};
 pub use scheduler::{Scheduler, Turn};

@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
 use crate::memory_budget::files;
-use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler};
+use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler, Usage};
 
 /// For the ports that only a few have any business at.
 const FEW_CONNECTIONS: usize = 128;
@@ -20,6 +20,10 @@ const CLOSING_CONNECTIONS: usize = 8;
 const BACKLOG: i32 = 4096;
 /// Accepting fails for want of files or memory, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// Longer than proxies and SDKs keep an idle connection, so that they close first and lose no request.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long an idle connection has to close in good order.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A listening socket, and the room that its connections share.
 pub struct Listener {
@@ -28,18 +32,28 @@ pub struct Listener {
     files: Arc<Semaphore>,
 }
 
-/// Tells a connection that its listener is stopping.
-pub(crate) struct Stopping(watch::Receiver<()>);
+/// Tells a connection when to end: once its listener is stopping, or it has been idle for too long.
+pub(crate) struct Stopping {
+    listener: watch::Receiver<()>,
+    usage: Usage,
+}
 
 impl Stopping {
-    /// Runs `connection` to its end, and tells it to `wind_down` once the listener stops.
+    /// Runs `connection` to its end, and tells it when to `wind_down`.
     pub async fn drive<F: Future>(mut self, connection: F, wind_down: fn(Pin<&mut F>)) {
         let mut connection = pin!(connection);
         tokio::select! {
+            biased;
             _ = &mut connection => return,
-            _ = self.0.changed() => wind_down(connection.as_mut()),
+            _ = self.listener.changed() => {}
+            () = self.usage.until_idle_for(IDLE_TIMEOUT) => {}
         }
-        connection.await;
+        wind_down(connection.as_mut());
+        tokio::select! {
+            biased;
+            _ = connection => {}
+            () = self.usage.until_idle_for(CLOSING_TIMEOUT) => {}
+        }
     }
 }
 
@@ -89,15 +103,16 @@ impl Listener {
                 connection = self.admit() => connection,
                 () = &mut stop => break,
             };
-            let (evicted, tab) = (connection.evicted(), connection.tab().clone());
-            let Some(address) = tab.owner() else { continue };
-            let serving = Box::pin(serve_one(connection, Stopping(stopping.subscribe())));
+            let (evicted, usage) = (connection.evicted(), connection.tab().clone());
+            let Some(address) = usage.owner() else { continue };
+            let ending = Stopping { listener: stopping.subscribe(), usage: usage.clone() };
+            let serving = Box::pin(serve_one(connection, ending));
             let scheduler = scheduler.clone();
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     () = evicted => {}
-                    () = scheduler.run(|| tab.owner().unwrap_or(address), serving) => {}
+                    () = scheduler.run(|| usage.owner().unwrap_or(address), serving) => {}
                 }
             });
         }

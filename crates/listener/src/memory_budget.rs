@@ -14,10 +14,10 @@ use crate::{Connection, Owner, Usage};
 pub const CONNECTION_BYTES: usize = 96 << 10;
 
 /// A [`Listener`](crate::Listener) without its socket, for a port that looks at each connection
-/// before it lets it in. Clones are the same room.
+/// before it lets it in. Clones are the same budget.
 #[derive(Clone)]
 pub struct MemoryBudget {
-    books: SharedUsageTable,
+    table: SharedUsageTable,
     connection_bytes: usize,
     capacity: usize,
 }
@@ -27,8 +27,8 @@ impl MemoryBudget {
     /// Strangers can count on `strangers_bytes` of that, and the others on the rest.
     pub fn new(bytes: usize, strangers_bytes: usize) -> Self {
         let connection_bytes = CONNECTION_BYTES.max(bytes / files() * 2);
-        let books = Arc::new(UsageTable::new(bytes, strangers_bytes).into());
-        Self { books, connection_bytes, capacity: bytes / connection_bytes }
+        let table = Arc::new(UsageTable::new(bytes, strangers_bytes).into());
+        Self { table, connection_bytes, capacity: bytes / connection_bytes }
     }
 
     /// How many idle connections fit.
@@ -38,22 +38,22 @@ impl MemoryBudget {
 
     /// What the connections hold.
     pub fn held_bytes(&self) -> usize {
-        self.books.lock().held_bytes()
+        self.table.lock().held_bytes()
     }
 
     /// How often a party has lost a connection only because there were too many parties.
     pub fn parties_crowded_out(&self) -> u64 {
-        self.books.lock().parties_crowded_out()
+        self.table.lock().parties_crowded_out()
     }
 
     /// Lets `stream` in, which may evict others.
     pub fn admit(&self, stream: TcpStream, owner: Owner) -> Connection {
         // This fails only on a connection that has ended already.
         let _ = stream.set_nodelay(true);
-        let (tab, eviction) = Usage::open(&self.books, owner);
-        tab.attach(stream.as_raw_fd());
-        tab.adjust(0, self.connection_bytes);
-        Connection { stream, eviction, tab, file: None, unread: <_>::default() }
+        let (usage, eviction) = Usage::open(&self.table, owner);
+        usage.attach(stream.as_raw_fd());
+        usage.adjust(0, self.connection_bytes);
+        Connection { stream, eviction, usage, file: None, unread: <_>::default() }
     }
 }
 

@@ -23,11 +23,11 @@ use crate::{Charge, Usage};
 const SLOT_BYTES: usize = 1024;
 
 /// Counts a connection's open calls, each of which has an entry in its tables.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct OpenCalls(Arc<Counts>);
 
-#[derive(Default)]
 struct Counts {
+    usage: Usage,
     /// Each that is counted has a clone.
     open: Arc<()>,
     behind: Mutex<Vec<Weak<AtomicUsize>>>,
@@ -44,9 +44,9 @@ impl Behind {
 }
 
 impl OpenCalls {
-    /// Counts one more, until the result is dropped.
+    /// Counts one more, until the result is dropped. A connection with a call is working.
     pub fn add(&self) -> impl Send + Sync + use<> {
-        self.0.open.clone()
+        (self.0.open.clone(), self.0.usage.begin_work())
     }
 
     /// One of them leaves its frames in the tables, until the result is dropped.
@@ -64,13 +64,15 @@ impl OpenCalls {
     }
 }
 
-/// The same `socket`, which charges `tab` for the tables of the HTTP/2 server that reads it.
+/// The same `socket`, which charges `usage` for the tables of the HTTP/2 server that reads it.
 pub fn charge_tables<S: AsyncRead + AsyncWrite>(
     socket: S,
-    tab: &Usage,
+    usage: &Usage,
 ) -> (impl AsyncRead + AsyncWrite + Unpin + use<S>, OpenCalls) {
-    let ((reader, writer), calls) = (tokio::io::split(socket), OpenCalls::default());
-    let (frames, tables, buffers) = (Framing::http2(), tab.charge(0), tab.charge(0));
+    let (reader, writer) = tokio::io::split(socket);
+    let counts = Counts { usage: usage.clone(), open: Arc::default(), behind: Mutex::default() };
+    let calls = OpenCalls(counts.into());
+    let (frames, tables, buffers) = (Framing::http2(), usage.charge(0), usage.charge(0));
     let reader = Metered { reader, calls: calls.clone(), frames, burst: 0, tables, buffers };
     (tokio::io::join(reader, writer), calls)
 }
@@ -110,9 +112,9 @@ async fn frames_that_trickle_in_are_charged_for_only_while_a_call_is_behind() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let books = Arc::new(crate::usage_table::UsageTable::new(1 << 30, 1 << 30).into());
-    let (tab, _) = Usage::open(&books, crate::Owner::Peer);
+    let (usage, _) = Usage::open(&books, crate::Owner::Peer);
     let (mut caller, socket) = tokio::io::duplex(64);
-    let (mut socket, calls) = charge_tables(socket, &tab);
+    let (mut socket, calls) = charge_tables(socket, &usage);
     caller.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
     let mut slots_after = async |empty_frames| {
         for _ in 0..empty_frames {
@@ -134,9 +136,9 @@ async fn a_call_that_is_behind_is_charged_for_the_buffers_that_its_frames_keep()
 
     const IGNORED_BYTES: usize = 16_000;
     let books = Arc::new(crate::usage_table::UsageTable::new(1 << 30, 1 << 30).into());
-    let (tab, _) = Usage::open(&books, crate::Owner::Peer);
+    let (usage, _) = Usage::open(&books, crate::Owner::Peer);
     let (mut caller, socket) = tokio::io::duplex(1 << 16);
-    let (mut socket, calls) = charge_tables(socket, &tab);
+    let (mut socket, calls) = charge_tables(socket, &usage);
     let mut held_after = async |bytes: &[u8], times, taker: Option<&Behind>| {
         for _ in 0..times {
             caller.write_all(bytes).await.unwrap();

@@ -181,7 +181,7 @@ mod tests {
         assert_eq!(files.available_permits(), 1);
     }
 
-    /// W42. The peer reads one byte, so the rest stays unacknowledged for as long as its socket lingers.
+    /// The peer reads one byte, so the rest stays unacknowledged for as long as its socket lingers.
     #[tokio::test]
     async fn a_listener_that_stops_waits_for_the_fate_of_its_last_responses() {
         let socket = TcpSocket::new_v4().unwrap();

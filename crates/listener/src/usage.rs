@@ -3,6 +3,7 @@
 use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -16,10 +17,10 @@ use crate::usage_table::{UsageNo, UsageTable};
 
 pub(crate) type SharedUsageTable = Arc<Mutex<UsageTable<Arc<Eviction>>>>;
 
-/// A connection's page in its listener's books. Clones are the same tab.
+/// A connection's entry in its listener's [`UsageTable`]. Clones are the same entry.
 #[derive(Clone)]
 pub struct Usage {
-    books: SharedUsageTable,
+    table: SharedUsageTable,
     number: UsageNo,
     ending: Arc<Ending>,
 }
@@ -34,28 +35,28 @@ struct Ending {
 
 impl PartialEq for Usage {
     fn eq(&self, other: &Self) -> bool {
-        self.number == other.number && Arc::ptr_eq(&self.books, &other.books)
+        self.number == other.number && Arc::ptr_eq(&self.table, &other.table)
     }
 }
 
 impl Usage {
-    pub(crate) fn open(books: &SharedUsageTable, owner: Owner) -> (Self, Arc<Eviction>) {
+    pub(crate) fn open(table: &SharedUsageTable, owner: Owner) -> (Self, Arc<Eviction>) {
         let eviction = Arc::<Eviction>::default();
-        let number = books.lock().open(owner, eviction.clone());
-        (Self { books: books.clone(), number, ending: Arc::default() }, eviction)
+        let number = table.lock().open(owner, eviction.clone());
+        (Self { table: table.clone(), number, ending: Arc::default() }, eviction)
     }
 
-    /// The tab must be [closed](Self::close) before `socket` is.
+    /// This must be [closed](Self::close) before `socket` is.
     pub(crate) fn attach(&self, socket: RawFd) {
         *self.ending.socket.lock() = Some(socket);
     }
 
     pub(crate) fn close(&self) {
         *self.ending.socket.lock() = None;
-        self.books.lock().close(self.number);
+        self.table.lock().close(self.number);
     }
 
-    /// The tab of whoever made the request that has these extensions.
+    /// The usage of whoever made the request that has these extensions.
     pub fn of(extensions: &tonic::Extensions) -> &Self {
         let under_tls = extensions.get::<TlsConnectInfo<Self>>().map(TlsConnectInfo::get_ref);
         under_tls.or_else(|| extensions.get()).expect("it came through a listener")
@@ -63,12 +64,12 @@ impl Usage {
 
     /// Who answers for the connection, unless it has ended.
     pub fn owner(&self) -> Option<Owner> {
-        self.books.lock().owner(self.number)
+        self.table.lock().owner(self.number)
     }
 
     /// The connection has proved whose it is.
     pub fn identify(&self, owner: Owner) {
-        self.books.lock().transfer(self.number, owner);
+        self.change(|table| table.transfer(self.number, owner));
     }
 
     /// Whether the connection has ended, or the kernel has its peer's close or reset. Its task may not know yet.
@@ -86,10 +87,10 @@ impl Usage {
         self.ending.on_loss.lock().take()
     }
 
-    /// Puts `bytes` on the tab. That may evict any connection, this one included.
+    /// Charges the connection `bytes`. That may evict any connection, this one included.
     pub fn charge(&self, bytes: usize) -> Charge {
         self.adjust(0, bytes);
-        Charge { tab: self.clone(), bytes: bytes.into() }
+        Charge { usage: self.clone(), bytes: bytes.into() }
     }
 
     /// `bytes`, charged for until the last copy of them is dropped. `with` is kept as long.
@@ -99,10 +100,37 @@ impl Usage {
     }
 
     pub(crate) fn adjust(&self, from: usize, to: usize) {
-        if from == to {
-            return;
+        if from != to {
+            self.change(|table| table.adjust(self.number, from, to));
         }
-        let evicted = self.books.lock().adjust(self.number, from, to);
+    }
+
+    pub(crate) fn begin_upload(&self) {
+        self.table.lock().begin_upload(self.number);
+    }
+
+    /// Until the result is dropped, the connection neither times out nor gives way to a waiting one.
+    pub(crate) fn begin_work(&self) -> Work {
+        self.change(|table| table.begin_work(self.number));
+        Work(self.clone())
+    }
+
+    /// Resolves once the connection has had no work for at least `timeout`. It counts looks and reads
+    /// no clock, so that a process that was paused first reads the requests that came meanwhile.
+    pub async fn until_idle_for(&self, timeout: Duration) {
+        const LOOKS: u32 = 8;
+        let mut last_seen = None;
+        let mut idle_looks = 0;
+        while idle_looks < LOOKS {
+            tokio::time::sleep(timeout / LOOKS).await;
+            let since = self.table.lock().waiting_since(self.number);
+            idle_looks = if since.is_some() && since == last_seen { idle_looks + 1 } else { 0 };
+            last_seen = since;
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut UsageTable<Arc<Eviction>>) -> Vec<Arc<Eviction>>) {
+        let evicted = change(&mut self.table.lock());
         for eviction in evicted {
             eviction.is_due.store(true, Ordering::Release);
             eviction.waker.wake();
@@ -111,21 +139,30 @@ impl Usage {
     }
 }
 
-/// Some of what is on a tab, until it is dropped. One task at a time may change it.
+/// A request or a call that is being answered.
+pub(crate) struct Work(Usage);
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        self.0.table.lock().end_work(self.0.number);
+    }
+}
+
+/// Some of what a connection is charged, until it is dropped. One task at a time may change it.
 pub struct Charge {
-    tab: Usage,
+    usage: Usage,
     bytes: AtomicUsize,
 }
 
 impl Charge {
     /// Changes the amount.
     pub fn set(&self, bytes: usize) {
-        self.tab.adjust(self.bytes.swap(bytes, Ordering::Relaxed), bytes);
+        self.usage.adjust(self.bytes.swap(bytes, Ordering::Relaxed), bytes);
     }
 
     /// Whether its connection has neither ended nor been evicted.
     pub(crate) fn is_open(&self) -> bool {
-        self.tab.owner().is_some()
+        self.usage.owner().is_some()
     }
 
     /// For a buffer, which grows and never shrinks.
@@ -151,7 +188,7 @@ impl<K> AsRef<[u8]> for Unsent<K> {
     }
 }
 
-/// How the books tell a connection to end.
+/// How the table tells a connection to end.
 #[derive(Default)]
 pub(crate) struct Eviction {
     pub is_due: AtomicBool,

@@ -1,8 +1,12 @@
-//! What each connection holds, and who must go when that is too much.
+//! What each connection holds, and which must go when that is too much.
 //!
-//! Strangers and those who have proved who they are can each count on a part of the room. On the side
-//! that is over its part, the owner who holds the most loses its largest connection. So no number
-//! of addresses can evict a bonded party, and no number of stakes can keep a newcomer out.
+//! A connection is *working* while a request that has wholly arrived is being answered, and *waiting*
+//! otherwise. Work may never fill the budget, so a new connection displaces only waiting ones.
+//!
+//! Strangers and parties can each count on a part of the budget. On the side that is over its part,
+//! the owner who holds the most loses a connection. So no number of addresses can evict a bonded
+//! party, and no number of stakes can keep a newcomer out. Strangers' work may borrow from the
+//! parties' part, which parties take back.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +14,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use tollgate_protocol::PartyKey;
 
-/// Holdings are compared in steps of this size, and then the oldest goes. Compared exactly, a crowd
+/// Holdings are compared in steps of this size, and then by age. Compared exactly, a crowd
 /// of idle connections would outlast every newcomer that began to talk.
 const STEP_BYTES: usize = 1 << 20;
 
@@ -46,121 +50,252 @@ impl Owner {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UsageNo(u64);
 
+/// When a connection arrived, began a request, or began or ended its work. Later is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Since(u64);
+
 /// `T` is what it takes to hang up on a connection.
 pub struct UsageTable<T> {
-    room_bytes: usize,
-    strangers_room_bytes: usize,
-    held_bytes: usize,
-    tabs: BTreeMap<UsageNo, (Owner, T)>,
-    holdings: BTreeMap<Owner, Holding>,
-    opened: u64,
+    budget_bytes: usize,
+    strangers_budget_bytes: usize,
+    connections: BTreeMap<UsageNo, Entry<T>>,
+    strangers: Side,
+    parties: Side,
+    events: u64,
     parties_crowded_out: u64,
+}
+
+struct Entry<T> {
+    handle: T,
+    owner: Owner,
+    since: Since,
+    /// The requests or calls that are being answered.
+    calls: usize,
+}
+
+#[derive(Default)]
+struct Side {
+    waiting: Pool,
+    working: Pool,
+}
+
+#[derive(Default)]
+struct Pool {
+    bytes: usize,
+    holdings: BTreeMap<Owner, Holding>,
 }
 
 #[derive(Default)]
 struct Holding {
     bytes: usize,
-    by_tab: BTreeMap<UsageNo, usize>,
+    connections: BTreeMap<Since, Held>,
+}
+
+#[derive(Clone, Copy)]
+struct Held {
+    number: UsageNo,
+    bytes: usize,
+    is_uploading: bool,
 }
 
 impl<T> UsageTable<T> {
-    pub fn new(room_bytes: usize, strangers_room_bytes: usize) -> Self {
-        let (tabs, holdings) = Default::default();
+    pub fn new(budget_bytes: usize, strangers_budget_bytes: usize) -> Self {
         Self {
-            room_bytes,
-            strangers_room_bytes,
-            held_bytes: 0,
-            tabs,
-            holdings,
-            opened: 0,
+            budget_bytes,
+            strangers_budget_bytes,
+            connections: BTreeMap::new(),
+            strangers: Side::default(),
+            parties: Side::default(),
+            events: 0,
             parties_crowded_out: 0,
         }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.strangers.bytes() + self.parties.bytes()
     }
 
     /// Counts the evictions of parties that held less than one step. Whoever holds most goes first,
-    /// so nobody can bring one about without a key for every step of the parties' room.
+    /// so bringing one about takes many keys.
     pub fn parties_crowded_out(&self) -> u64 {
         self.parties_crowded_out
     }
 
     pub fn open(&mut self, owner: Owner, handle: T) -> UsageNo {
-        self.opened += 1;
-        self.enter(UsageNo(self.opened), owner, handle, 0);
-        UsageNo(self.opened)
+        let since = self.now();
+        let number = UsageNo(since.0);
+        let entry = Entry { handle, owner, since, calls: 0 };
+        self.insert(entry, Held { number, bytes: 0, is_uploading: false });
+        number
     }
 
-    /// Gives back the tab's handle and what it held, unless it was closed already.
-    pub fn close(&mut self, tab: UsageNo) -> Option<(T, usize)> {
-        let (owner, handle) = self.tabs.remove(&tab)?;
-        let holding = self.holdings.get_mut(&owner)?;
-        let bytes = holding.by_tab.remove(&tab)?;
-        holding.bytes -= bytes;
-        self.held_bytes -= bytes;
-        if holding.by_tab.is_empty() {
-            self.holdings.remove(&owner);
+    /// Gives back the connection's handle, unless it was closed already.
+    pub fn close(&mut self, number: UsageNo) -> Option<T> {
+        self.remove(number).map(|(entry, _)| entry.handle)
+    }
+
+    pub fn owner(&self, number: UsageNo) -> Option<Owner> {
+        self.connections.get(&number).map(|entry| entry.owner)
+    }
+
+    /// None if the connection is working, or closed.
+    pub fn waiting_since(&self, number: UsageNo) -> Option<Since> {
+        self.connections.get(&number).filter(|entry| entry.calls == 0).map(|entry| entry.since)
+    }
+
+    /// Gives the connection to `owner`. Like the methods below, it gives the connections that must go.
+    pub fn transfer(&mut self, number: UsageNo, owner: Owner) -> Vec<T> {
+        if let Some((entry, held)) = self.remove(number) {
+            self.insert(Entry { owner, ..entry }, held);
         }
-        Some((handle, bytes))
+        self.make_room(None)
     }
 
-    pub fn owner(&self, tab: UsageNo) -> Option<Owner> {
-        self.tabs.get(&tab).map(|(owner, _)| *owner)
-    }
-
-    pub fn transfer(&mut self, tab: UsageNo, owner: Owner) {
-        if let Some((handle, bytes)) = self.close(tab) {
-            self.enter(tab, owner, handle, bytes);
-        }
-    }
-
-    /// Changes one of a tab's charges, and closes the tabs that must go to make room.
-    pub fn adjust(&mut self, tab: UsageNo, from: usize, to: usize) -> Vec<T> {
-        if let Some((owner, _)) = self.tabs.get(&tab) {
-            let holding = self.holdings.get_mut(owner).expect("every tab is in a holding");
-            let on_tab = holding.by_tab.entry(tab).or_default();
-            for bytes in [on_tab, &mut holding.bytes, &mut self.held_bytes] {
+    /// Changes one of a connection's charges.
+    pub fn adjust(&mut self, number: UsageNo, from: usize, to: usize) -> Vec<T> {
+        if let Some(&Entry { owner, since, calls, .. }) = self.connections.get(&number) {
+            let pool = self.pool_mut(owner, calls);
+            let holding = pool.holdings.get_mut(&owner).expect("every owner has a holding");
+            let held = holding.connections.get_mut(&since).expect("it is in its owner's holding");
+            for bytes in [&mut held.bytes, &mut holding.bytes, &mut pool.bytes] {
                 *bytes = *bytes + to - from;
             }
         }
-        std::iter::from_fn(|| self.evict()).collect()
+        self.make_room(None)
     }
 
-    fn evict(&mut self) -> Option<T> {
-        let tab = self.victim()?;
-        let (owner, _) = self.tabs.get(&tab)?;
-        if matches!(owner, Owner::Party(_)) && self.holdings[owner].bytes < STEP_BYTES {
-            self.parties_crowded_out += 1;
+    /// The head of a request has come, and its body is on the way.
+    pub fn begin_upload(&mut self, number: UsageNo) {
+        let since = self.now();
+        if let Some((entry, held)) = self.remove(number) {
+            self.insert(Entry { since, ..entry }, Held { is_uploading: true, ..held });
         }
-        Some(self.close(tab)?.0)
     }
 
-    fn enter(&mut self, tab: UsageNo, owner: Owner, handle: T, bytes: usize) {
-        self.tabs.insert(tab, (owner, handle));
-        let holding = self.holdings.entry(owner).or_default();
-        holding.by_tab.insert(tab, bytes);
-        holding.bytes += bytes;
-        self.held_bytes += bytes;
+    /// One more request or call is being answered.
+    pub fn begin_work(&mut self, number: UsageNo) -> Vec<T> {
+        let was_uploading = self.count_calls(number, |calls| calls + 1);
+        self.make_room(was_uploading.then_some(number))
     }
 
-    fn victim(&self) -> Option<UsageNo> {
-        if self.held_bytes <= self.room_bytes {
-            return None;
+    pub fn end_work(&mut self, number: UsageNo) {
+        self.count_calls(number, |calls| calls - 1);
+    }
+
+    /// True if that ends an upload.
+    fn count_calls(&mut self, number: UsageNo, change: fn(usize) -> usize) -> bool {
+        let Some(entry) = self.connections.get_mut(&number) else { return false };
+        let calls = change(entry.calls);
+        if calls > 0 && entry.calls > 0 {
+            entry.calls = calls;
+            return false;
         }
-        let side = |strangers| {
-            let holdings = self.holdings.iter();
-            holdings.filter(move |(owner, _)| owner.is_stranger() == strangers)
+        let since = self.now();
+        let (entry, held) = self.remove(number).expect("it is open");
+        self.insert(Entry { since, calls, ..entry }, Held { is_uploading: false, ..held });
+        held.is_uploading
+    }
+
+    /// `unbegun` has just uploaded a request. Nothing has been done for that yet, so it is its
+    /// owner's cheapest loss.
+    fn make_room(&mut self, unbegun: Option<UsageNo>) -> Vec<T> {
+        let mut evicted = Vec::new();
+        while let Some((pool, is_work)) = self.overfull_pool()
+            && let Some((&owner, holding)) = pool.largest_holding()
+        {
+            let is_cheapest = |&number: &UsageNo| {
+                is_work && !owner.is_stranger() && self.owner(number) == Some(owner)
+            };
+            let victim =
+                unbegun.filter(is_cheapest).unwrap_or_else(|| holding.victim(owner, is_work));
+            let is_crowded_out = matches!(owner, Owner::Party(_)) && holding.bytes < STEP_BYTES;
+            self.parties_crowded_out += u64::from(is_crowded_out);
+            evicted.extend(self.close(victim));
+        }
+        evicted
+    }
+
+    /// The pool that must lose a connection, and whether that is working.
+    fn overfull_pool(&self) -> Option<(&Pool, bool)> {
+        let Self { budget_bytes: budget, strangers_budget_bytes, strangers, parties, .. } = self;
+        // Each side keeps this much free of work, in which newcomers have time to make a request.
+        let spare = (budget - strangers_budget_bytes).min(*strangers_budget_bytes) / 4;
+        // Strangers' small requests come and go. Each would otherwise take a party's work with it.
+        let strangers_need = strangers.working.bytes.max(spare / 4) + spare;
+        let parties_need = parties.working.bytes + spare;
+        if strangers_need > *strangers_budget_bytes
+            && strangers_need + parties_need.max(parties.bytes()) > *budget
+        {
+            Some((&strangers.working, true))
+        } else if strangers_need + parties_need > *budget {
+            Some((&parties.working, true))
+        } else if self.held_bytes() <= *budget {
+            None
+        } else if strangers.bytes() > *strangers_budget_bytes || parties.waiting.bytes <= spare {
+            Some((&strangers.waiting, false))
+        } else {
+            Some((&parties.waiting, false))
+        }
+    }
+
+    fn now(&mut self) -> Since {
+        self.events += 1;
+        Since(self.events)
+    }
+
+    fn pool_mut(&mut self, owner: Owner, calls: usize) -> &mut Pool {
+        let side = if owner.is_stranger() { &mut self.strangers } else { &mut self.parties };
+        if calls > 0 { &mut side.working } else { &mut side.waiting }
+    }
+
+    fn insert(&mut self, entry: Entry<T>, held: Held) {
+        let pool = self.pool_mut(entry.owner, entry.calls);
+        let holding = pool.holdings.entry(entry.owner).or_default();
+        holding.connections.insert(entry.since, held);
+        holding.bytes += held.bytes;
+        pool.bytes += held.bytes;
+        self.connections.insert(held.number, entry);
+    }
+
+    fn remove(&mut self, number: UsageNo) -> Option<(Entry<T>, Held)> {
+        let entry = self.connections.remove(&number)?;
+        let pool = self.pool_mut(entry.owner, entry.calls);
+        let holding = pool.holdings.get_mut(&entry.owner)?;
+        let held = holding.connections.remove(&entry.since)?;
+        holding.bytes -= held.bytes;
+        pool.bytes -= held.bytes;
+        if holding.connections.is_empty() {
+            pool.holdings.remove(&entry.owner);
+        }
+        Some((entry, held))
+    }
+}
+
+impl Side {
+    fn bytes(&self) -> usize {
+        self.waiting.bytes + self.working.bytes
+    }
+}
+
+impl Pool {
+    fn largest_holding(&self) -> Option<(&Owner, &Holding)> {
+        self.holdings.iter().max_by_key(|(owner, holding)| {
+            let is_address = matches!(owner, Owner::Stranger(_));
+            (holding.bytes / STEP_BYTES, is_address, Reverse(holding.connections.keys().next()))
+        })
+    }
+}
+
+impl Holding {
+    /// The largest connection, and of those the oldest. A party's is the one that has got least far. An
+    /// address may be many people, of whom one must not keep the rest out with requests that never end.
+    fn victim(&self, owner: Owner, is_work: bool) -> UsageNo {
+        let is_party = !owner.is_stranger();
+        let rank = |&(since, held): &(&Since, &Held)| {
+            let newness = (is_party && is_work).then_some(*since);
+            (!(is_party && held.is_uploading), held.bytes / STEP_BYTES, newness, Reverse(*since))
         };
-        let strangers_bytes: usize = side(true).map(|(_, holding)| holding.bytes).sum();
-        let (_, holding) =
-            side(strangers_bytes > self.strangers_room_bytes).max_by_key(|(owner, holding)| {
-                let is_address = matches!(owner, Owner::Stranger(_));
-                (holding.bytes / STEP_BYTES, is_address, Reverse(holding.by_tab.keys().next()))
-            })?;
-        let tabs = holding.by_tab.iter();
-        tabs.max_by_key(|&(tab, bytes)| (bytes / STEP_BYTES, Reverse(tab))).map(|(tab, _)| *tab)
+        self.connections.iter().max_by_key(rank).expect("no holding is empty").1.number
     }
 }
 
@@ -174,10 +309,10 @@ pub(crate) mod tests {
     const IDLE: usize = 100 << 10;
 
     /// Lets a connection in under the name `name`, and gives the names of those that it evicts.
-    fn admit(books: &mut UsageTable<u32>, owner: Owner, name: u32, bytes: usize) -> Vec<u32> {
-        let tab = books.open(owner, name);
-        let evicted = books.adjust(tab, 0, bytes);
-        assert!(books.held_bytes <= ROOM);
+    fn admit(table: &mut UsageTable<u32>, owner: Owner, name: u32, bytes: usize) -> Vec<u32> {
+        let number = table.open(owner, name);
+        let evicted = table.adjust(number, 0, bytes);
+        assert!(table.held_bytes() <= ROOM);
         evicted
     }
 
@@ -191,43 +326,119 @@ pub(crate) mod tests {
 
     #[test]
     fn no_number_of_addresses_evicts_a_busy_party_or_a_newcomer() {
-        let mut books = UsageTable::new(ROOM, ROOM / 2);
-        admit(&mut books, party(0), 0, ROOM / 3);
+        let mut table = UsageTable::new(ROOM, ROOM / 2);
+        admit(&mut table, party(0), 0, ROOM / 3);
         for name in 1..5000 {
             let bytes = if name % 100 == 0 { 8 * IDLE } else { IDLE };
-            let evicted = admit(&mut books, stranger(name), name, bytes);
+            let evicted = admit(&mut table, stranger(name), name, bytes);
             assert!(evicted.iter().all(|&gone| gone != 0 && gone + 300 < name));
         }
     }
 
     #[test]
     fn no_number_of_stakes_evicts_a_stranger() {
-        let mut books = UsageTable::new(ROOM, ROOM / 2);
-        admit(&mut books, stranger(0), 0, ROOM / 3);
-        assert!((1..5000).all(|name| !admit(&mut books, party(name), name, IDLE).contains(&0)));
+        let mut table = UsageTable::new(ROOM, ROOM / 2);
+        admit(&mut table, stranger(0), 0, ROOM / 3);
+        assert!((1..5000).all(|name| !admit(&mut table, party(name), name, IDLE).contains(&0)));
     }
 
     #[test]
     fn only_a_crowd_of_parties_crowds_a_party_out() {
-        let mut books = UsageTable::new(ROOM, ROOM / 8);
+        let mut table = UsageTable::new(ROOM, ROOM / 8);
         let modest = (ROOM / 4 * 3 / IDLE) as u32;
-        (0..modest).for_each(|name| _ = admit(&mut books, party(name), name, IDLE));
+        (0..modest).for_each(|name| _ = admit(&mut table, party(name), name, IDLE));
         for name in modest..5000 {
             let owner = if name % 2 == 0 { stranger(name) } else { party(modest) };
-            assert!(admit(&mut books, owner, name, IDLE).iter().all(|&gone| gone >= modest));
+            assert!(admit(&mut table, owner, name, IDLE).iter().all(|&gone| gone >= modest));
         }
-        assert_eq!(books.parties_crowded_out(), 0);
-        (5000..5300).for_each(|name| _ = admit(&mut books, party(name), name, IDLE));
-        assert!(books.parties_crowded_out() > 0);
+        assert_eq!(table.parties_crowded_out(), 0);
+        (5000..5300).for_each(|name| _ = admit(&mut table, party(name), name, IDLE));
+        assert!(table.parties_crowded_out() > 0);
     }
 
     #[test]
     fn a_flood_from_one_network_evicts_only_itself() {
-        let mut books = UsageTable::new(ROOM, ROOM / 2);
-        admit(&mut books, stranger(0), 0, 20 * IDLE);
+        let mut table = UsageTable::new(ROOM, ROOM / 2);
+        admit(&mut table, stranger(0), 0, 20 * IDLE);
         for name in 1..5000 {
             let owner = Owner::at(Ipv6Addr::from_bits(1 << 100 | u128::from(name)).into());
-            assert!(!admit(&mut books, owner, name, IDLE).contains(&0));
+            assert!(!admit(&mut table, owner, name, IDLE).contains(&0));
         }
+    }
+
+    /// Like [`admit`], for a connection that uploads a request which is then worked on.
+    fn work(table: &mut UsageTable<u32>, owner: Owner, name: u32, bytes: usize) -> Vec<u32> {
+        let number = table.open(owner, name);
+        table.begin_upload(number);
+        let mut evicted = table.adjust(number, 0, bytes);
+        evicted.extend(table.begin_work(number));
+        assert!(table.held_bytes() <= ROOM);
+        evicted
+    }
+
+    #[test]
+    fn no_number_of_idle_connections_evicts_work() {
+        let cases = [
+            (party(0), party(0), ROOM / 3 * 2),
+            (party(0), party(1), ROOM / 3 * 2),
+            (party(0), stranger(1), ROOM / 3 * 2),
+            (stranger(0), stranger(0), ROOM / 3 * 2),
+            (stranger(0), stranger(1), ROOM / 3 * 2),
+            (stranger(0), party(1), ROOM / 3),
+        ];
+        for (worker, idler, work_bytes) in cases {
+            let mut table = UsageTable::new(ROOM, ROOM / 2);
+            let busy = (work_bytes / IDLE) as u32;
+            assert!((0..busy).all(|name| work(&mut table, worker, name, IDLE).is_empty()));
+            for name in busy..5000 {
+                let evicted = admit(&mut table, idler, name, IDLE);
+                assert!(evicted.iter().all(|&gone| gone >= busy), "{idler:?} evicts {worker:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_amount_of_work_keeps_a_newcomer_from_making_its_request() {
+        type Numbered = fn(u32) -> Owner;
+        let sides: [[Numbered; 2]; 2] = [[party, stranger], [stranger, party]];
+        for [workers, newcomer] in sides {
+            let mut table = UsageTable::new(ROOM, ROOM / 2);
+            (2..2000).for_each(|name| _ = work(&mut table, workers(name), name, IDLE));
+            assert!(!admit(&mut table, newcomer(0), 0, IDLE).contains(&0));
+            assert!(!admit(&mut table, workers(1), 1, IDLE).contains(&1));
+            let evicted = (2000..5000).flat_map(|name| work(&mut table, workers(name), name, IDLE));
+            assert!(evicted.min() > Some(1));
+        }
+    }
+
+    #[test]
+    fn a_party_with_too_much_work_loses_its_new_request_and_not_those_under_way() {
+        let mut table = UsageTable::new(ROOM, ROOM / 2);
+        let mut refused = 0;
+        for name in 0..1000 {
+            let bytes = if name % 2 == 0 { 20 * IDLE } else { IDLE };
+            let evicted = work(&mut table, party(0), name, bytes);
+            assert!(evicted.iter().all(|&gone| gone == name), "{name} evicts {evicted:?}");
+            refused += evicted.len();
+            let visitor = table.open(stranger(1), u32::MAX);
+            assert!(table.adjust(visitor, 0, IDLE).is_empty());
+            assert!(table.begin_work(visitor).is_empty());
+            table.close(visitor);
+        }
+        assert!(refused > 0);
+    }
+
+    #[test]
+    fn of_a_partys_connections_the_one_that_has_been_idle_longest_goes_first() {
+        let mut table = UsageTable::new(ROOM, ROOM / 2);
+        let [uploading, reused, unused] = [0, 1, 2].map(|name| table.open(party(0), name));
+        table.begin_upload(uploading);
+        [uploading, reused, unused].into_iter().for_each(|it| _ = table.adjust(it, 0, IDLE));
+        table.begin_work(reused);
+        table.end_work(reused);
+        let evicted = (3..2000).flat_map(|name| admit(&mut table, party(0), name, IDLE));
+        let evicted = Vec::from_iter(evicted);
+        assert_eq!(evicted[..3], [2, 1, 3]);
+        assert!(!evicted.contains(&0));
     }
 }

@@ -8,10 +8,10 @@ use axum::{Extension, Router};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
-use tollgate_listener::{CONNECTION_BYTES, Owner, Usage, http};
+use tollgate_listener::{CONNECTION_BYTES, IDLE_TIMEOUT, Owner, Usage, http};
 use tollgate_protocol::PartyKey;
 
-use crate::{ROOM_BYTES, eventually, listen, until_hung_up};
+use crate::{ROOM_BYTES, eventually, listen, pass, until_hung_up};
 
 async fn start() -> SocketAddr {
     let (listener, address) = listen().await;
@@ -45,13 +45,18 @@ async fn assert_served(stream: &mut TcpStream, path: &str) {
 
 #[tokio::test]
 async fn a_crowd_evicts_its_own_oldest_whatever_they_wait_for_and_never_a_known_party() {
+    // With a second request in its buffer, the server has no reason to read the socket.
+    for stall in ["", "GET / HT", "GET /never HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n"] {
+        assert_crowd_evicts_its_oldest(stall).await;
+    }
+}
+
+async fn assert_crowd_evicts_its_oldest(stall: &str) {
     let address = start().await;
     let mut known = send(address, "").await;
     assert_served(&mut known, "/identify").await;
-    // With a second request in its buffer, the server has no reason to read the socket.
-    let stalls = ["", "GET / HT", "GET /never HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n"];
     let (fitting, mut crowd) = (ROOM_BYTES / CONNECTION_BYTES, Vec::new());
-    for stall in stalls.iter().cycle().take(2 * fitting) {
+    for _ in 0..2 * fitting {
         crowd.push(send(address, stall).await);
     }
     for oldest in &mut crowd[..fitting] {
@@ -97,4 +102,55 @@ async fn a_stop_waits_for_the_requests_under_way_and_not_for_idle_connections() 
     release.notify_one();
     assert!(until_hung_up(&mut busy).await.starts_with("HTTP/1.1 200"));
     serving.await.unwrap();
+}
+
+/// Serves one request, which is answered once the result has been notified.
+async fn with_a_request_under_way() -> (SocketAddr, TcpStream, Arc<Notify>) {
+    let (listener, address) = listen().await;
+    let [begun, released] = [(); 2].map(|()| Arc::new(Notify::new()));
+    let (begin, release) = (begun.clone(), released.clone());
+    let slow = async move |_body: String| {
+        begin.notify_one();
+        released.notified().await;
+    };
+    let router = Router::new().route("/", get(async || ()).post(slow));
+    tokio::spawn(http::serve(listener, router, pending()));
+    let request = "POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: 2\r\n\r\nhi";
+    let busy = send(address, request).await;
+    begun.notified().await;
+    (address, busy, release)
+}
+
+#[tokio::test]
+async fn a_request_under_way_outlasts_any_number_of_idle_connections() {
+    let (address, mut busy, release) = with_a_request_under_way().await;
+    let mut pool = Vec::new();
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        let mut idle = send(address, "").await;
+        assert_served(&mut idle, "/").await;
+        pool.push(idle);
+    }
+    until_hung_up(&mut pool[0]).await;
+    release.notify_one();
+    assert!(until_hung_up(&mut busy).await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn idle_connections_time_out_and_a_slow_request_does_not() {
+    let (address, mut busy, release) = with_a_request_under_way().await;
+    let mut idle = Vec::new();
+    for said in ["", "GET / HT", "POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\nh"] {
+        idle.push(send(address, said).await);
+    }
+    let mut reused = send(address, "").await;
+    for _ in 0..3 {
+        assert_served(&mut reused, "/").await;
+        pass(IDLE_TIMEOUT * 9 / 10).await;
+    }
+    pass(IDLE_TIMEOUT / 2).await;
+    for stream in idle.iter_mut().chain([&mut reused]) {
+        until_hung_up(stream).await;
+    }
+    release.notify_one();
+    assert!(until_hung_up(&mut busy).await.starts_with("HTTP/1.1 200"));
 }

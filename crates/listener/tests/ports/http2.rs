@@ -7,10 +7,10 @@ use http_body_util::BodyExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_listener::grpc::{CALL_BYTES, Requests};
-use tollgate_listener::{CONNECTION_BYTES, http2};
+use tollgate_listener::{CONNECTION_BYTES, IDLE_TIMEOUT, http2};
 use tonic::body::Body;
 
-use crate::{eventually, listen, until_hung_up};
+use crate::{ROOM_BYTES, eventually, listen, pass, until_hung_up};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -87,4 +87,29 @@ async fn a_connection_stays_charged_for_the_tables_that_a_burst_has_grown() {
     eventually("the calls have ended", calls_end).await;
     ping(&mut stream).await;
     assert!(held_bytes() > 2 * CONNECTION_BYTES);
+}
+
+#[tokio::test]
+async fn a_call_under_way_outlasts_any_number_of_idle_connections() {
+    let (address, _) = start().await;
+    let mut busy = send(address, (0..1).map(call)).await;
+    ping(&mut busy).await;
+    let mut pool = Vec::new();
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        let mut idle = send(address, std::iter::empty()).await;
+        ping(&mut idle).await;
+        pool.push(idle);
+    }
+    until_hung_up(&mut pool[0]).await;
+    ping(&mut busy).await;
+}
+
+/// It sends no preface, so the server's pings cannot end it.
+#[tokio::test]
+async fn a_connection_that_makes_no_call_times_out() {
+    let (address, _) = start().await;
+    let mut silent = TcpStream::connect(address).await.unwrap();
+    eventually("the server sends its settings", silent.read_u8()).await.unwrap();
+    pass(2 * IDLE_TIMEOUT).await;
+    until_hung_up(&mut silent).await;
 }

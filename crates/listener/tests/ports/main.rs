@@ -31,3 +31,10 @@ async fn until_hung_up(stream: &mut TcpStream) -> String {
     let _ = eventually("it is hung up on", stream.read_to_end(&mut said)).await;
     String::from_utf8_lossy(&said).into_owned()
 }
+
+/// Lets `time` pass at once on the runtime's clock.
+async fn pass(time: Duration) {
+    tokio::time::pause();
+    tokio::time::sleep(time).await;
+    tokio::time::resume();
+}
