@@ -20,8 +20,8 @@ use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::hang_up::HangUp;
+use super::idempotency::UnderWay;
 use super::logprobs::Echo;
-use super::payment_state::UnderWay;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
@@ -244,6 +244,9 @@ impl Completion {
                     | Failure::Unaudited { .. })
         ) {
             self.dispatch.conclude();
+            if result.is_err() {
+                self.dispatch.ticket.void();
+            }
         } else {
             // Its client may retry as soon as it has read the error.
             self.dispatch.ticket.leave();

@@ -14,15 +14,14 @@ use futures::TryStreamExt;
 use tollgate_listener::Usage;
 
 use super::Gateway;
-use super::idempotency::Ticket;
-use super::turns::Turn;
+use super::idempotency::{Ticket, Turn};
 
 /// A request's ticket, which its completion and every unsent piece of its response share.
 pub struct Dispatch {
     pub ticket: Ticket,
     /// Dropped after the ticket, so that a retry which waits for it finds the purchase.
     turn: Option<Turn>,
-    tab: Option<Usage>,
+    connection: Option<Usage>,
     gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
 }
@@ -38,9 +37,9 @@ impl Dispatch {
         gateway: Arc<Gateway>,
         ticket: Ticket,
         turn: Option<Turn>,
-        tab: Option<Usage>,
+        connection: Option<Usage>,
     ) -> Arc<Self> {
-        Arc::new(Self { ticket, turn, tab, gateway, is_last_word: AtomicBool::new(false) })
+        Arc::new(Self { ticket, turn, connection, gateway, is_last_word: AtomicBool::new(false) })
     }
 
     /// The response says how the purchase ended, so a client that gets it has nothing to retry.
@@ -66,19 +65,20 @@ impl Dispatch {
 
 impl Drop for Dispatch {
     fn drop(&mut self) {
-        let is_connected = self.tab.as_ref().is_none_or(|tab| tab.owner().is_some());
+        let is_connected =
+            self.connection.as_ref().is_none_or(|connection| connection.owner().is_some());
         // Either way the connection is about to end, which shows whether the response was lost.
-        let is_in_doubt = self.tab.as_ref().is_some_and(|tab| {
+        let is_in_doubt = self.connection.as_ref().is_some_and(|connection| {
             self.ticket.is_keyless()
-                && (self.gateway.is_stopping.load(Ordering::SeqCst) || tab.has_hung_up())
+                && (self.gateway.is_stopping.load(Ordering::SeqCst) || connection.has_hung_up())
         });
         if *self.is_last_word.get_mut()
             && is_connected
             && let Some(reopen) = self.ticket.finish_for_now(is_in_doubt)
-            && let Some(tab) = &self.tab
+            && let Some(connection) = &self.connection
         {
             let turn = self.turn.take();
-            tab.if_unreceived(move || reopen(turn));
+            connection.if_unreceived(move || reopen(turn));
         }
     }
 }

@@ -9,13 +9,9 @@ mod error;
 mod hang_up;
 mod idempotency;
 mod logprobs;
-mod payment_state;
 mod reply;
 mod request;
-mod saved;
-mod sharing;
 mod stop;
-mod turns;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -42,10 +38,9 @@ use self::completion::{Completion, Input};
 use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};
-use self::idempotency::Nonces;
-pub use self::idempotency::keyed_nonce;
+use self::idempotency::{Arrival, Idempotency};
+pub use self::idempotency::{keyed_nonce, table as retry_table};
 use self::request::{Endpoint, Request};
-use self::turns::Turns;
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
 
@@ -84,8 +79,7 @@ pub struct Gateway {
     /// By the hash of the API key, so that the time a lookup takes tells nothing about the keys.
     users: BTreeMap<[u8; 32], Identity>,
     directory: Directory,
-    nonces: Nonces,
-    turns: Turns,
+    idempotency: Idempotency,
     budgets: Budgets,
     audit_timeout: Duration,
     places: ConcurrencyLimit,
@@ -101,13 +95,12 @@ impl Gateway {
         let Config { buyer, tokenizer, users, ceiling, audit_timeout, seed, on_purchase } = config;
         let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let nonces = Nonces::new(seed);
-        tokio::spawn(nonces.count_seconds());
+        let idempotency = Idempotency::new(seed);
+        tokio::spawn(idempotency.keep_time());
         Arc::new(Self {
             places: ConcurrencyLimit::new(users.values().map(Identity::key)),
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
-            nonces,
-            turns: Turns::default(),
+            idempotency,
             budgets: Budgets::default(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
@@ -120,17 +113,17 @@ impl Gateway {
         })
     }
 
-    /// Keeps those in `folder` from now on, and takes up any that an earlier gateway left there.
+    /// Keeps unfinished purchases and signed tokens in `folder` from now on, and takes up any that an earlier gateway left there.
     /// No other running gateway may have the same folder. Those whose folders are beside it share their retries.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
         self.buyer.remember_in(folder.clone(), self.users.values().cloned())?;
-        self.nonces.remember_in(folder)
+        self.idempotency.remember_in(folder)
     }
 
     /// Begins no more purchases that have no key. It must be told before another gateway can take its folder.
     pub fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::SeqCst);
-        self.nonces.wind_down();
+        self.idempotency.wind_down();
     }
 
     /// The API, under `/v1`.
@@ -169,7 +162,7 @@ impl Gateway {
 
     /// How many purchases with no key wait for a retry.
     pub fn unfinished(&self) -> usize {
-        self.nonces.unfinished()
+        self.idempotency.unfinished()
     }
 
     /// A place among the requests under way.
@@ -212,9 +205,15 @@ async fn complete(
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let unmatched = gateway.nonces.unmatched(user.key());
-    let mut permit = gateway.admit(user.key())?;
+    let mut arrival = gateway.idempotency.arrive(&user, &headers);
+    let permit = gateway.admit(user.key());
+    // The retry of a try that went unnoted could be taken for another call's.
+    if let (Err(full), false) = (&permit, arrival.is_counted()) {
+        return Err(full.clone());
+    }
     let body = read_body(body).await?;
+    arrival.note_body(&body).await;
+    let permit = permit?;
     let (reader, text) = (gateway.clone(), body.clone());
     let place = gateway.reading.take(owner).await;
     let read = tokio::task::spawn_blocking(move || {
@@ -227,47 +226,39 @@ async fn complete(
         Ok::<_, ApiError>((request, Input { prompt, steering }))
     });
     let (request, input) = read.await.map_err(|_| ApiError::stopping())??;
-    // With this header a retry pays once, at any gateway; that gain was not measured. It is off
-    // unless the client sends it, since no gateway can tell every retry from a wish for a second
-    // answer. Send a new key with each call. See journal/paying-once.md and
-    // journal/bug-W22-refused-and-charged.md.
-    let key =
-        headers.get("idempotency-key").map(|key| key.as_bytes()).filter(|key| !key.is_empty());
-    let mut turn = None;
-    if let (None, Some(tab)) = (key, &tab) {
-        let left = || ApiError::unavailable("unserved", "the client has closed its connection");
-        let taken = gateway.turns.take(idempotency::fingerprint(&user, &body), tab).await;
-        turn = Some(taken.ok_or_else(left)?);
-    }
-    if key.is_none() {
-        let is_claimed = |nonce| gateway.buyer.is_spent(user.key(), nonce);
-        gateway.nonces.ask_about_claims(&user, &body, is_claimed).await?;
-    }
+    purchase(&gateway, &user, arrival, tab, permit, request, input).await
+}
+
+/// Finds the request's purchase, and makes or resumes it.
+async fn purchase(
+    gateway: &Arc<Gateway>,
+    user: &Identity,
+    mut arrival: Arrival<'_>,
+    connection: Option<Usage>,
+    mut permit: Place,
+    request: Request,
+    input: Input,
+) -> Result<Response, ApiError> {
+    let turn = arrival.wait_turn(connection.as_ref()).await?;
+    arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    let ticket = gateway.nonces.take(&user, key, &body).await?;
-    unmatched.call_off();
-    let mut dispatch = Dispatch::new(gateway.clone(), ticket, turn, tab);
-    // The judge may have dropped the tokens of a purchase that was left long ago. Such a one is passed over.
-    while key.is_none() && dispatch.ticket.is_retry {
-        let (request, input) = (request.clone(), input.clone());
-        let start = Completion::start(
-            gateway.clone(),
-            request,
-            input,
-            user.clone(),
-            dispatch.clone(),
-            permit,
-        );
-        match start.await?.respond().await {
+    let mut dispatch = Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection);
+    let start = |request, input, dispatch, permit| {
+        Completion::start(gateway.clone(), request, input, user.clone(), dispatch, permit)
+    };
+    // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
+    while !arrival.has_key() && dispatch.ticket.is_retry {
+        let completion = start(request.clone(), input.clone(), dispatch.clone(), permit).await?;
+        match completion.respond().await {
             Err(error) if error.code == KEY_REUSED => {}
             response => return Ok(dispatch.send(response.into_response())),
         }
         permit = gateway.admit(user.key())?;
-        let next = gateway.nonces.take(&user, key, &body).await?;
+        let next = arrival.take().await?;
         Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
     }
-    let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);
-    Ok(dispatch.send(start.await?.respond().await.into_response()))
+    let completion = start(request, input, dispatch.clone(), permit).await?;
+    Ok(dispatch.send(completion.respond().await.into_response()))
 }
 
 /// A late body may be this gateway's own fault, if it was paused. The SDKs retry a 408, and not a 413.
@@ -317,7 +308,6 @@ fn key_hash(api_key: &str) -> [u8; 32] {
 mod tests {
     use super::*;
 
-    /// X21.
     #[tokio::test(start_paused = true)]
     async fn a_late_body_is_refused_for_now_and_only_a_large_one_for_good() {
         let late = Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());

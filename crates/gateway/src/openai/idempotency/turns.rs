@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_listener::Usage;
 
-use super::idempotency::Fingerprint;
+use super::table::Fingerprint;
 
 /// A request's fingerprint, and its place in the order of arrival.
 type Key = (Fingerprint, u64);
@@ -36,15 +36,20 @@ pub struct Turn {
 }
 
 impl Turns {
-    /// None if the client at `tab` has hung up.
-    pub async fn take(&self, fingerprint: Fingerprint, tab: &Usage) -> Option<Turn> {
-        let (turn, earlier) = self.enter(fingerprint, tab);
+    /// None if the client at `connection` has hung up. Only a request that `may_be_retry` waits.
+    pub async fn take(
+        &self,
+        fingerprint: Fingerprint,
+        may_be_retry: bool,
+        connection: &Usage,
+    ) -> Option<Turn> {
+        let (turn, earlier) = self.enter(fingerprint, may_be_retry, connection);
         // This comes after entering. So a retry either finds this request, or was sent after a close that shows here.
-        if tab.has_hung_up() {
+        if connection.has_hung_up() {
             return None;
         }
         for (other, mut open) in earlier {
-            if other != *tab && other.has_hung_up() {
+            if other != *connection && other.has_hung_up() {
                 _ = open.changed().await;
             }
         }
@@ -54,14 +59,16 @@ impl Turns {
     fn enter(
         &self,
         fingerprint: Fingerprint,
-        tab: &Usage,
+        may_be_retry: bool,
+        connection: &Usage,
     ) -> (Turn, Vec<(Usage, watch::Receiver<()>)>) {
         let (sender, receiver) = watch::channel(());
         let mut state = self.0.lock();
         state.arrivals += 1;
         let key = (fingerprint, state.arrivals);
-        let earlier = state.open.range((fingerprint, 0)..key).map(|(_, it)| it.clone()).collect();
-        state.open.insert(key, (tab.clone(), receiver));
+        let earlier = state.open.range((fingerprint, 0)..key).take_while(|_| may_be_retry);
+        let earlier = earlier.map(|(_, it)| it.clone()).collect();
+        state.open.insert(key, (connection.clone(), receiver));
         (Turn { state: self.0.clone(), key, _open: sender }, earlier)
     }
 }
@@ -105,12 +112,15 @@ mod tests {
         let turns = Turns::default();
         let (client, first) = connect().await;
         let (_client, second) = connect().await;
-        let turn = turns.take(BODY, first.tab()).await;
-        assert!(turns.take(BODY, second.tab()).now_or_never().is_some(), "two samples take turns");
+        let turn = turns.take(BODY, true, first.tab()).await;
+        assert!(
+            turns.take(BODY, true, second.tab()).now_or_never().is_some(),
+            "two samples take turns"
+        );
 
         hang_up(client, &first).await;
-        assert!(turns.take([2; 32], second.tab()).now_or_never().is_some());
-        let mut retry = pin!(turns.take(BODY, second.tab()));
+        assert!(turns.take([2; 32], true, second.tab()).now_or_never().is_some());
+        let mut retry = pin!(turns.take(BODY, true, second.tab()));
         assert!(retry.as_mut().now_or_never().is_none(), "the retry has overtaken");
         drop(turn);
         assert!(retry.await.is_some());
@@ -122,6 +132,6 @@ mod tests {
     async fn a_request_that_is_read_after_its_client_has_hung_up_buys_nothing() {
         let (client, connection) = connect().await;
         hang_up(client, &connection).await;
-        assert!(Turns::default().take(BODY, connection.tab()).await.is_none());
+        assert!(Turns::default().take(BODY, true, connection.tab()).await.is_none());
     }
 }

@@ -1,7 +1,7 @@
 //! Which request has an unfinished purchase, among all the gateways that share a cache.
 //!
 //! One rule decides: a request has a purchase for as long as it holds the [`Lock`] on that purchase's
-//! [file](super::saved). A file that is not locked is free for a retry at any gateway, which moves it to its own
+//! [file](super::files). A file that is not locked is free for a retry at any gateway, which moves it to its own
 //! folder. The kernel frees the locks of a gateway that dies. What a gateway remembers only says where to try.
 
 use std::fs::{self, File, TryLockError};
@@ -17,12 +17,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 
-use super::idempotency::Fingerprint;
-use super::saved::{self, Record};
+use super::files;
+use super::table::{Fingerprint, PurchaseKey, SHARED_FOR_S};
 use crate::disk;
 
-/// The least for which a twin takes a purchase up. A file may be older by as much as it is [dated back](saved::put_first).
-pub const TAKEN_WITHIN: Duration = Duration::from_secs(90 * 60);
+/// The least for which a peer takes a purchase up. A file may be older by as much as it is [dated back](files::put_first).
+pub const TAKEN_WITHIN: Duration = Duration::from_secs(SHARED_FOR_S);
 /// The extension of a file beside each folder whose gateway follows the rule. Older releases do not.
 const MARK: &str = "shared";
 /// How long a look at a lock is waited out. Only a gateway that is paused takes longer over one.
@@ -64,7 +64,7 @@ impl Lock {
 
     /// Makes the file, which is locked before it has its name. It blocks.
     fn make(path: &Path) -> io::Result<Self> {
-        let draft = saved::draft(path);
+        let draft = files::draft(path);
         let lock = Self(disk::open(&draft)?.into());
         // On a disk with no locks the file still serves for a restart.
         _ = lock.0.try_lock();
@@ -86,7 +86,7 @@ fn is_held(file: &File) -> bool {
 
 /// Lets the gateways beside `folder` take up its purchases.
 pub fn enter(folder: &Path) -> io::Result<()> {
-    // The last release took purchases from a folder that had this file, unless the file was locked.
+    // An early release took purchases from a folder that had this file, unless the file was locked.
     let old_mark = folder.with_added_extension("lock");
     let last = File::options().write(true).open(&old_mark).ok();
     let mark = folder.with_added_extension(MARK);
@@ -104,7 +104,7 @@ pub fn enter(folder: &Path) -> io::Result<()> {
 }
 
 /// The other gateways' folders. It blocks.
-pub fn folders_beside(own: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn peer_folders(own: &Path) -> io::Result<Vec<PathBuf>> {
     let Some(cache) = own.parent() else { return Ok(vec![]) };
     let entries = disk::if_readable(cache.read_dir())?.into_iter().flatten().flatten();
     let marks =
@@ -118,16 +118,16 @@ pub fn free_in(
     folders: &[PathBuf],
     user: PartyKey,
     fingerprint: Fingerprint,
-) -> io::Result<Vec<(Record, PathBuf, Duration)>> {
+) -> io::Result<Vec<(PurchaseKey, PathBuf, Duration)>> {
     let age = |file: File| {
         let age = file.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
-        (age <= TAKEN_WITHIN + saved::DATED_BACK).then_some(age)
+        (age <= TAKEN_WITHIN + files::DATED_BACK).then_some(age)
     };
     let mut free = vec![];
     for folder in folders {
-        for (path, record) in saved::matching(folder, user, fingerprint)? {
+        for (path, key) in files::matching(folder, user, fingerprint)? {
             let file = disk::if_readable(File::open(&path))?.filter(|file| !is_held(file));
-            free.extend(file.and_then(age).map(|age| (record, path, age)));
+            free.extend(file.and_then(age).map(|age| (key, path, age)));
         }
     }
     free.sort_by_key(|(.., age)| std::cmp::Reverse(*age));
@@ -149,8 +149,8 @@ pub enum Outcome {
 /// One purchase's file. All its tries at this gateway share this.
 #[derive(Debug, Default)]
 pub struct FileLock {
-    /// Where it was seen, if that was in another gateway's folder.
-    pub found_at: Option<PathBuf>,
+    /// Where it was last seen in another gateway's folder.
+    found_at: Mutex<Option<PathBuf>>,
     /// It is held across the disk's work, so a retry never meets the lock of a try that was given up in that work.
     last_seen: Mutex<Place>,
 }
@@ -165,9 +165,18 @@ enum Place {
 }
 
 impl FileLock {
-    pub fn of_file(found_at: Option<PathBuf>) -> Self {
-        let place = if found_at.is_some() { Place::Elsewhere } else { Place::Here };
-        Self { found_at, last_seen: place.into() }
+    /// Of a file in this gateway's folder.
+    pub fn here() -> Self {
+        Self { last_seen: Place::Here.into(), ..Self::default() }
+    }
+
+    /// Of a file that is known only by where it [was found](Self::note_found_at).
+    pub fn elsewhere() -> Self {
+        Self { last_seen: Place::Elsewhere.into(), ..Self::default() }
+    }
+
+    pub fn note_found_at(&self, path: PathBuf) {
+        *self.found_at.lock() = Some(path);
     }
 
     /// Locks the file for `hold`. One in another folder goes to `path`, if it `may_move`.
@@ -191,7 +200,7 @@ impl FileLock {
                     Err(_) => return Outcome::Taken,
                 }
             }
-            let Some(found_at) = &self.found_at else { return Outcome::Gone };
+            let Some(found_at) = &self.found_at.lock().clone() else { return Outcome::Gone };
             let lock = match Lock::take(found_at) {
                 Ok(Some(lock)) => lock,
                 Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
@@ -237,7 +246,7 @@ impl FileLock {
     pub fn remove(self: Arc<Self>, path: PathBuf, hold: Arc<Hold>) -> impl Future + Send {
         spawn_blocking(move || {
             let last_seen = self.last_seen.lock();
-            let elsewhere = self.found_at.clone().filter(|_| *last_seen == Place::Elsewhere);
+            let elsewhere = self.found_at.lock().clone().filter(|_| *last_seen == Place::Elsewhere);
             let path = elsewhere.unwrap_or(path);
             if try_remove(&path) || hold.get().is_none() {
                 drop(hold);
@@ -274,7 +283,8 @@ pub fn date(holds: Vec<Weak<Hold>>) {
 
 /// Removes a file unless a request has it. This goes ahead by itself.
 pub fn forget(path: PathBuf) {
-    spawn_blocking(move || match Lock::take(&path) {
+    let Ok(runtime) = Handle::try_current() else { return };
+    runtime.spawn_blocking(move || match Lock::take(&path) {
         Ok(None) => {}
         Err(error) if is_missing(&error) || disk::is_shortage(&error) => {}
         _lock => _ = fs::remove_file(path),
@@ -294,8 +304,8 @@ fn is_missing(error: &io::Error) -> bool {
 pub struct Removal(Option<(Arc<FileLock>, PathBuf, Arc<Hold>)>);
 
 impl Removal {
-    pub fn new(custody: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>) -> Self {
-        Self(Some((custody, path, hold)))
+    pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>) -> Self {
+        Self(Some((file, path, hold)))
     }
 
     pub fn call_off(mut self) {
@@ -305,8 +315,8 @@ impl Removal {
 
 impl Drop for Removal {
     fn drop(&mut self) {
-        if let (Some((custody, path, hold)), Ok(_)) = (self.0.take(), Handle::try_current()) {
-            drop(custody.remove(path, hold));
+        if let (Some((file, path, hold)), Ok(_)) = (self.0.take(), Handle::try_current()) {
+            drop(file.remove(path, hold));
         }
     }
 }

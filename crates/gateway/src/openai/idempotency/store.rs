@@ -1,0 +1,194 @@
+//! The table, and the files that let it outlast a restart and reach the gateways that share a cache.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::call_log::{CallReader, CallWriter};
+use super::files;
+use super::locks::{self, FileLock, Hold};
+use super::table::{PurchaseKey, Table, Try};
+use crate::disk;
+use crate::openai::error::ApiError;
+
+/// How often old purchases are forgotten and the peers' calls are read, if no request does that.
+const TIDIED_EVERY_S: u64 = 10;
+/// How often the file of a purchase that is under way is dated, since a peer takes up no old one.
+const DATED_EVERY_S: u64 = 60;
+
+/// What all the tries at one purchase share at this gateway.
+#[derive(Debug, Default)]
+pub struct Handle {
+    pub file: Arc<FileLock>,
+    /// When the judge was last asked whether it has a claim.
+    pub asked_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+pub struct Store {
+    table: Mutex<Table<Arc<Handle>>>,
+    disk: OnceLock<Disk>,
+    is_stopping: AtomicBool,
+    /// The locks on the files that requests here have saved.
+    under_way: Mutex<Vec<Weak<Hold>>>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    reader: Mutex<CallReader>,
+    writer: Mutex<CallWriter>,
+}
+
+impl Store {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            table: Table::new(seed).into(),
+            disk: OnceLock::new(),
+            is_stopping: AtomicBool::new(false),
+            under_way: Mutex::default(),
+        }
+    }
+
+    /// The time of what it reads starts again, since no retry could reach a gateway that was away.
+    pub fn open(&self, folder: PathBuf) -> io::Result<()> {
+        disk::make_folder(&folder)?;
+        if let Err(error) = locks::enter(&folder) {
+            tracing::warn!(%error, "cannot share the cache; a retry at another gateway pays again");
+        }
+        let saved = files::read(&folder)?;
+        let writer = CallWriter::new(folder.with_file_name("calls"));
+        let disk = Disk { folder, reader: writer.reader().into(), writer: writer.into() };
+        self.disk.set(disk).map_err(|_| io::Error::other("the gateway has a folder already"))?;
+        self.learn_calls();
+        for key in saved {
+            let handle = Handle { file: FileLock::here().into(), ..Handle::default() };
+            self.with_table(|table| table.find(key, handle.into(), false));
+        }
+        Ok(())
+    }
+
+    /// Runs `change`, and removes the files of the purchases that the table then forgets.
+    pub fn with_table<T>(&self, change: impl FnOnce(&mut Table<Arc<Handle>>) -> T) -> T {
+        let mut table = self.table.lock();
+        let result = change(&mut table);
+        let forgotten = table.poll_forgotten();
+        drop(table);
+        forgotten.iter().filter_map(|key| self.path(key)).for_each(locks::forget);
+        result
+    }
+
+    /// Where this gateway keeps a purchase, if it has a folder.
+    pub fn path(&self, key: &PurchaseKey) -> Option<PathBuf> {
+        self.disk.get().map(|disk| files::path(&disk.folder, key))
+    }
+
+    pub fn wind_down(&self) {
+        self.is_stopping.store(true, SeqCst);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(SeqCst)
+    }
+
+    /// Keeps the date of a file recent for as long as it is held.
+    pub fn keep_dated(&self, hold: Weak<Hold>) {
+        self.under_way.lock().push(hold);
+    }
+
+    /// Counts seconds and reads no clock, since retries wait in the sockets of a gateway that is paused.
+    /// Nor does it count a second in which there is no file with which to accept them.
+    pub async fn keep_time(store: Weak<Self>) {
+        let mut tidying = None::<tokio::task::JoinHandle<()>>;
+        for second in 1_u64.. {
+            sleep(Duration::from_secs(1)).await;
+            let Some(store) = store.upgrade() else { return };
+            if disk::has_a_file_to_spare() {
+                store.with_table(Table::tick);
+            }
+            let mut under_way = store.under_way.lock();
+            under_way.retain(|hold| hold.strong_count() > 0);
+            if second.is_multiple_of(DATED_EVERY_S) && !under_way.is_empty() {
+                locks::date(under_way.clone());
+            }
+            drop(under_way);
+            if second.is_multiple_of(TIDIED_EVERY_S)
+                && tidying.as_ref().is_none_or(|it| it.is_finished())
+            {
+                tidying = Some(spawn_blocking(move || store.tidy()));
+            }
+        }
+    }
+
+    /// It blocks.
+    fn tidy(&self) {
+        self.learn_calls();
+        let peers = self.disk.get().map_or(Ok(vec![]), |disk| locks::peer_folders(&disk.folder));
+        if let Ok(peers) = peers {
+            self.with_table(|table| table.expire(!peers.is_empty()));
+        }
+    }
+
+    /// Tells the table of the purchases for `request` that are free in peer gateways' folders.
+    pub async fn look_at_peers(self: &Arc<Self>, request: &Try) -> Result<(), ApiError> {
+        let Some(disk) = self.disk.get() else {
+            self.with_table(|table| table.expire(false));
+            return Ok(());
+        };
+        let (folder, user, fingerprint) =
+            (disk.folder.clone(), request.user(), request.fingerprint());
+        let look = move || {
+            let peers = locks::peer_folders(&folder)?;
+            io::Result::Ok((!peers.is_empty(), locks::free_in(&peers, user, fingerprint)?))
+        };
+        let seen = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
+        let (has_peers, free) = seen.map_err(|_| ApiError::out_of_files())?;
+        let has_candidates = self.with_table(|table| {
+            for (key, path, age) in free {
+                let handle = Handle { file: FileLock::elsewhere().into(), ..Handle::default() };
+                let known = table.find(key, handle.into(), age >= files::DATED_BACK);
+                known.inspect(|handle| handle.file.note_found_at(path));
+            }
+            table.expire(has_peers);
+            !table.candidates(request).is_empty()
+        });
+        // A retry at a peer may have repeated one of them.
+        if has_candidates {
+            self.read_calls().await;
+        }
+        Ok(())
+    }
+
+    /// Tells the table of the calls that other gateways have logged.
+    pub async fn read_calls(self: &Arc<Self>) {
+        let store = self.clone();
+        OptionFuture::from(self.disk.get().map(|_| spawn_blocking(move || store.learn_calls())))
+            .await;
+    }
+
+    /// It blocks.
+    fn learn_calls(&self) {
+        let Some(disk) = self.disk.get() else { return };
+        disk.reader.lock().read(|record, age_s| self.with_table(|it| it.learn(record, age_s)));
+    }
+
+    /// Logs the calls that have changed. This goes ahead whether or not anyone waits for it.
+    pub fn write_calls(self: &Arc<Self>) -> impl Future + use<> {
+        let store = self.clone();
+        let write = move || {
+            let Some(disk) = store.disk.get() else { return };
+            let mut writer = disk.writer.lock();
+            writer.append(&store.with_table(Table::poll_records));
+        };
+        let runtime = tokio::runtime::Handle::try_current().ok();
+        let is_due =
+            |disk: &Disk| self.with_table(|it| it.has_records()) || disk.writer.is_locked();
+        let runtime = runtime.filter(|_| self.disk.get().is_some_and(is_due));
+        OptionFuture::from(runtime.map(|runtime| runtime.spawn_blocking(write)))
+    }
+}

@@ -1,0 +1,60 @@
+//! Retries of clients that count them, across gateways.
+
+use super::*;
+
+async fn sdk_try(gateway: &Idempotency, user: &Identity, count: u32) -> Ticket {
+    let headers = header(RETRY_COUNT, &count.to_string());
+    let ticket = send(gateway, user, &headers, b"hi").await.unwrap();
+    ticket.save().await;
+    ticket
+}
+
+async fn deliver(mut ticket: Ticket) -> Nonce {
+    let path = ticket.path();
+    drop(ticket.finish_for_now(false));
+    while path.as_ref().is_some_and(|path| path.exists()) {
+        sleep(HAND_OVER_POLL).await;
+    }
+    ticket.nonce
+}
+
+#[tokio::test]
+async fn a_lost_response_is_repeated_by_the_next_gateway_and_by_a_peer() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+    let lost = deliver(sdk_try(&first, &ann, 0).await).await;
+    let next = beside(cache.path(), 11);
+    assert_eq!(deliver(sdk_try(&next, &ann, 1).await).await, lost);
+    assert_eq!(deliver(sdk_try(&peer, &ann, 2).await).await, lost);
+    assert_ne!(deliver(sdk_try(&peer, &ann, 0).await).await, lost);
+}
+
+#[tokio::test]
+async fn a_purchase_that_a_peer_has_repeated_goes_to_no_other_request() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+    let still_connected = sdk_try(&first, &ann, 0).await;
+    assert_eq!(deliver(sdk_try(&peer, &ann, 1).await).await, still_connected.nonce);
+    drop(still_connected);
+    for gateway in [&peer, &first] {
+        assert!(!request(gateway, &ann, b"hi").await.is_retry, "two calls have one answer");
+    }
+}
+
+#[tokio::test]
+async fn a_try_that_a_peer_refused_is_not_retried_with_another_calls_answer() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+    let other = deliver(sdk_try(&first, &ann, 0).await).await;
+    peer.arrive(&ann, &header(RETRY_COUNT, "0")).note_body(b"hi").await;
+    peer.store.write_calls().await;
+    assert_ne!(sdk_try(&first, &ann, 1).await.nonce, other);
+}
+
+#[tokio::test]
+async fn a_retry_does_not_wait_for_the_last_gateway_to_let_go_of_its_own_purchase() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let last = beside(cache.path(), 1);
+    let stuck = sdk_try(&last, &ann, 0).await;
+    assert_eq!(sdk_try(&beside(cache.path(), 11), &ann, 1).await.nonce, stuck.nonce);
+}
