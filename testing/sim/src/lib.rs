@@ -11,6 +11,7 @@
 //! | `cast` | each role, wired to those |
 //! | `faults` | what goes wrong, and when |
 //! | `checks` | what parties saw, held against each [`Promise`] |
+//! | `retries` | a run of its own kind: clients against the gateway's table of retries |
 //! | `run`, `campaign` | one run, and many |
 //!
 //! Left out are gRPC and TLS, the real log and state files, and the server's batching threads.
@@ -19,6 +20,7 @@ mod campaign;
 mod cast;
 mod checks;
 mod faults;
+mod retries;
 mod rng;
 mod run;
 mod scenario;

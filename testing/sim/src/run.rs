@@ -55,6 +55,9 @@ struct Machine {
 
 /// Plays out `seed`, up to the first broken promise.
 pub fn simulate(seed: u64, kind: Kind) -> RunRecord {
+    if kind == Kind::Retries {
+        return crate::retries::simulate(seed);
+    }
     let mut run = Run {
         world: Arc::new(World::new(Scenario::draw(seed, kind))),
         milestones: Arc::default(),

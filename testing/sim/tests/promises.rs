@@ -50,6 +50,20 @@ fn every_promise_holds_under_every_kind_of_fault() {
 }
 
 #[test]
+fn a_call_with_no_key_pays_once_and_gets_an_answer_of_its_own() {
+    let events = [
+        "kills of a gateway",
+        "lost responses",
+        "refunds",
+        "refused tries",
+        "repeated purchases",
+        "resumed purchases",
+        "tries that never arrived",
+    ];
+    assert_holds_through(&conduct(Kind::Retries, 500, cores()), &events);
+}
+
+#[test]
 fn slow_and_poor_parties_keep_their_deadlines_and_their_bonds_against_a_schemer() {
     let events = [
         "hand-overs",

@@ -55,6 +55,8 @@ pub enum Promise {
     Pace,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,
+    /// A call with no key pays once however it is retried, and gets an answer of its own.
+    Retries,
     /// Credits are conserved, and users pay for final answers only.
     Conservation,
     /// All replicas hold the same state.

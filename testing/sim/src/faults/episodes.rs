@@ -72,6 +72,7 @@ impl Nemesis {
             Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
             Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
+            Kind::Retries => unreachable!("such a run has no market"),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {

@@ -50,6 +50,8 @@ pub enum Kind {
     Hangs,
     /// Some replicas are slow over every query, or all of them over transcripts. Only when asked for.
     Reads,
+    /// Clients with no key retry at two gateways, through kills and lost responses. Only when asked for.
+    Retries,
     /// Most orders of a run of another kind are steered. Only when asked for.
     Steered,
     /// In a market under faults, purchases end at stop strings or are abandoned, and some users shorten
@@ -90,7 +92,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -100,6 +102,7 @@ impl Kind {
         Self::Links,
         Self::Hangs,
         Self::Reads,
+        Self::Retries,
         Self::Steered,
         Self::Shortened,
         Self::Restores,
@@ -131,7 +134,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, steered, shortened and restores",
+             reads, retries, steered, shortened and restores",
         )
     }
 }

@@ -156,7 +156,7 @@ impl Scenario {
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {}
-            Kind::Links | Kind::Hangs | Kind::Restores => {}
+            Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
             Kind::Overload => scenario.overload_the_judge(&rng),

@@ -332,14 +332,22 @@ async fn a_call_with_more_headers_than_it_is_charged_for_is_refused() {
 async fn a_party_that_stakes_after_it_has_dialled_outlasts_strangers_handshakes() {
     let (bench, party) = (Bench::new().await, new_identity());
     let mut heartbeats = bench.listen(&party, 0).await;
-    let unbonded = bench.listen(&new_identity(), 0).await;
+    let mut unbonded = bench.listen(&new_identity(), 0).await;
     bench.bond(std::slice::from_ref(&party)).await;
     assert_beating(&mut heartbeats).await;
 
+    let mut handshakes = vec![];
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        handshakes.push(bench.begin_handshake(None, 0).await);
+    }
+    assert_beating(&mut heartbeats).await;
+    assert_beating(&mut unbonded).await;
+
+    // A stranger's call gives way only to other calls.
     let flood = async {
         let mut crowd = vec![];
         loop {
-            crowd.push(bench.begin_handshake(None, 0).await);
+            crowd.push(bench.listen(&new_identity(), 0).await);
         }
     };
     tokio::select! {

@@ -23,6 +23,7 @@ fn key(user: &Identity, nonce: u8) -> PurchaseKey {
 /// What the table alone has for a request with no headers.
 fn choose(gateway: &Idempotency, user: &Identity, body: &[u8]) -> Ticket {
     let store = &gateway.store;
+    store.with_table(|table| table.expire(false));
     let request = store.with_table(|it| it.begin_try(user.key(), fingerprint(user, body), None));
     match store.with_table(|table| table.choose(&request)) {
         Match::New(nonce, handle) => Ticket::new(store, request.key(nonce), handle),
