@@ -11,14 +11,13 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::framing::Framing;
+pub use crate::usage::FRAME_BYTES;
 use crate::{Charge, Usage};
 
 /// A call's task, and its two buffers as they start.
 pub const CALL_BYTES: usize = 20 << 10;
 /// A message is held as it travels, in a buffer that doubles, and as what it means.
 const COPIES: usize = 3;
-/// What a waiting frame costs beyond its bytes.
-pub const FRAME_BYTES: usize = 256;
 
 /// A flag, and a length of four bytes.
 pub const PREFIX_BYTES: usize = 5;

@@ -16,6 +16,7 @@ pub mod http2;
 mod listener;
 mod memory_budget;
 mod one_task;
+mod open_files;
 mod scheduler;
 mod semaphore;
 mod tables;

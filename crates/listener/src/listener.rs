@@ -8,7 +8,7 @@ use futures::{Stream, stream};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
-use crate::memory_budget::files;
+use crate::open_files::files;
 use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler, Usage};
 
 /// For the ports that only a few have any business at.

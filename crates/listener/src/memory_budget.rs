@@ -3,9 +3,9 @@
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 
+use crate::open_files::files;
 use crate::usage::SharedUsageTable;
 use crate::usage_table::UsageTable;
 use crate::{Connection, Owner, Usage};
@@ -55,12 +55,4 @@ impl MemoryBudget {
         usage.adjust(0, self.connection_bytes);
         Connection { stream, eviction, usage, file: None, unread: <_>::default() }
     }
-}
-
-/// Lets the process open as many files as it may, and says how many that is.
-pub(crate) fn files() -> usize {
-    let most = getrlimit(Resource::Nofile).maximum;
-    // Where this is not allowed, there is merely room for fewer.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize
 }

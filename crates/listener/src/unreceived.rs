@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::memory_budget::files;
+use crate::open_files::files;
 
 /// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`. This side's close counts as one more.
 const FRAMING_BYTES: usize = 8;

@@ -11,9 +11,11 @@ use parking_lot::Mutex;
 use tonic::transport::server::TlsConnectInfo;
 
 use crate::Owner;
-use crate::grpc::FRAME_BYTES;
 use crate::unreceived::{self, Callback};
 use crate::usage_table::{UsageNo, UsageTable};
+
+/// What a waiting frame costs beyond its bytes.
+pub const FRAME_BYTES: usize = 256;
 
 pub(crate) type SharedUsageTable = Arc<Mutex<UsageTable<Arc<Eviction>>>>;
 
