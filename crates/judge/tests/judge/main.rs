@@ -1,6 +1,5 @@
 //! Five replicas: on real files and sockets, and in memory on a paused clock.
 
-mod layers;
 mod loopback;
 mod memory;
 mod paused;
