@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 use tollgate_protocol::encode;
 
-use crate::schema::single;
+use crate::columns::single;
 use crate::{Error, Result};
 
 /// The write-ahead log is moved into the file when it has this many pages.

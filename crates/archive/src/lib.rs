@@ -12,6 +12,7 @@
 
 mod checkpoints;
 mod checksums;
+mod columns;
 mod pages;
 mod read;
 mod records;

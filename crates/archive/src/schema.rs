@@ -3,14 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
 use rusqlite::config::DbConfig;
-use rusqlite::types::Type;
-use rusqlite::{Connection, OpenFlags, OptionalExtension};
+use rusqlite::{Connection, OpenFlags};
 use tollgate_protocol::{AuditStatus, By, Genesis, Status, Token, encode};
 
 use crate::checkpoints::{self, Mark};
-use crate::checksums::{self, SCHEMA, checked};
+use crate::checksums::{self, SCHEMA};
+pub use crate::columns::{decoded, maybe_decoded, single};
 use crate::{Error, Head, Result, pages};
 
 const FILE: &str = "archive.sqlite";
@@ -75,26 +74,6 @@ pub fn open_to_read(directory: &Path) -> Result<Connection> {
 
 fn format(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
-}
-
-pub fn single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<T> {
-    let select = checked("SELECT value FROM singles WHERE name = ?");
-    db.query_row(&select, [name], |row| decoded(row, 0)).optional()?.ok_or(Error::Foreign)
-}
-
-/// A column that holds a value in Borsh.
-pub fn decoded<T: BorshDeserialize>(row: &rusqlite::Row, column: usize) -> rusqlite::Result<T> {
-    borsh::from_slice(row.get_ref(column)?.as_blob()?).map_err(|error| {
-        rusqlite::Error::FromSqlConversionFailure(column, Type::Blob, error.into())
-    })
-}
-
-/// The same, where it may be null.
-pub fn maybe_decoded<T: BorshDeserialize>(
-    row: &rusqlite::Row,
-    column: usize,
-) -> rusqlite::Result<Option<T>> {
-    row.get_ref(column)?.as_blob_or_null()?.map(|_| decoded(row, column)).transpose()
 }
 
 /// SQLite's integers are signed. Only a time that means "never" can be too large for one.

@@ -8,6 +8,7 @@
 
 mod cache;
 mod driver;
+mod error;
 mod kernel;
 mod lanes;
 mod layout;
@@ -30,9 +31,9 @@ use tollgate_model::{Model, Sample, Scratch};
 
 use self::cache::{PagePool, PagedCache};
 use self::driver::Gpu;
+pub use self::error::OpenError;
 pub use self::kernel::Instructions;
 use self::lanes::Lanes;
-pub use self::open::OpenError;
 use self::pass::Pass;
 use self::weights::DeviceWeights;
 

@@ -5,10 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::signed_batch::TRAILER_BYTES;
-use crate::{
-    ClusterId, MAX_TRANSACTION_BYTES, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
-};
+use crate::transaction::BATCH_ROOM;
+use crate::{MAX_TRANSACTION_BYTES, Refusal, TrafficClass, Transaction, encoded_len};
 
 /// Transactions that are done in order. Each is done or refused by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,11 +17,7 @@ pub struct Batch {
 
 impl Batch {
     /// What the transactions of one batch may [take](Self::room_for) between them.
-    pub const ROOM: usize = 8 * MAX_TRANSACTION_BYTES;
-
-    /// The longest that a signed batch can be: its transactions, their count, a secret, a key and a
-    /// signature.
-    pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + TRAILER_BYTES;
+    pub const ROOM: usize = BATCH_ROOM;
 
     /// What checking one signature adds to a batch's [cost](Self::cost).
     pub const SIGNATURE_COST: u64 = 8 << 10;
@@ -72,25 +66,6 @@ impl Batch {
             Self::cost_for(encoded_len(transaction)).max(for_checks) + for_signatures
         };
         Self::SIGNATURE_COST + self.transactions.iter().map(cost).sum::<u64>()
-    }
-
-    /// Decodes a signed batch, without yet believing the signature.
-    pub fn decode(bytes: &[u8]) -> Result<SignedBatch, Refusal> {
-        if bytes.len() > Self::MAX_SIGNED_BYTES {
-            return Err(Refusal::Oversized);
-        }
-        match borsh::from_slice::<SignedBatch>(bytes) {
-            Ok(batch) if !batch.body.transactions.is_empty() => {
-                batch.body.check_size().map(|()| batch)
-            }
-            _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
-        }
-    }
-
-    /// Decodes a signed batch and checks its signature.
-    pub fn open(cluster: ClusterId, bytes: &[u8]) -> Result<SignedBatch, Refusal> {
-        let batch = Self::decode(bytes)?;
-        batch.verify(cluster).map(|()| batch)
     }
 
     /// Refuses a batch that is too large, or has a transaction that is.

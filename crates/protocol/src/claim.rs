@@ -4,9 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{Image, tokens_root};
 
 use crate::{
-    AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime,
-    MAX_TRANSACTION_BYTES, Order, PartyKey, Refusal, Root, Signable, Signed, Stream, Token,
-    Transaction, encoded_len,
+    AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime, Order, PartyKey,
+    Refusal, Root, Signable, Signed, Stream, Token,
 };
 
 /// A server's statement that running an order ends in the state `root`.
@@ -40,27 +39,6 @@ impl Claim {
     /// Whether the run ended at a limit to which the user had shortened its order.
     pub fn is_cut_short(&self) -> bool {
         self.order.body.shortened_by > 0 && self.output_len == self.order.body.task.max_tokens
-    }
-
-    /// The transactions that file this claim, each small enough for one check. They may arrive in
-    /// any order, and whichever completes the claim is answered with the receipt.
-    pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Transaction> {
-        let blank = ClaimPart { claim: self.clone(), chunks: vec![] };
-        let room =
-            MAX_TRANSACTION_BYTES - encoded_len(&Transaction::Claim(Box::new(blank.clone())));
-        let (mut pieces, mut used) = (vec![], 0);
-        let mut piece = blank.clone();
-        let chunks = [Chunk::cut(Stream::Prompt, prompt), Chunk::cut(Stream::Output, output)];
-        for chunk in chunks.into_iter().flatten() {
-            if used + encoded_len(&chunk) > room {
-                pieces.push(std::mem::replace(&mut piece, blank.clone()));
-                used = 0;
-            }
-            used += encoded_len(&chunk);
-            piece.chunks.push(chunk);
-        }
-        pieces.push(piece);
-        pieces.into_iter().map(|piece| Transaction::Claim(Box::new(piece))).collect()
     }
 }
 

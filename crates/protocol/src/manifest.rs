@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_vm::{Graph, Image, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, StepBound};
 
-use crate::{Bisection, Refusal, Root, Task, Token, Work};
+use crate::{Bisection, Lengths, Refusal, Root, Side, Task, Token, Work};
 
 /// The operator's description of a model. The judge holds orders and claims against it, so that no
 /// user can frame a server with a run that traps.
@@ -42,51 +42,6 @@ pub struct FloorSpeed {
     pub step_ns: u64,
     /// For the rest of one move: reaching a node within its position, hashing, signing.
     pub move_ns: u64,
-}
-
-/// The size of an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Lengths {
-    /// Tokens in the prompt.
-    pub prompt: u32,
-    /// Words of steering.
-    pub steering: u32,
-    /// Tokens in the output.
-    pub output: u32,
-}
-
-/// One of the two players of a game.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Side {
-    /// Defends its claim, by dissecting.
-    Server,
-    /// Attacks it, by picking and at last by proving a step.
-    Challenger,
-}
-
-impl Lengths {
-    /// So many words of steering count as one token of the prompt, in prices and in deadlines.
-    pub const STEERING_A_TOKEN: u32 = 32;
-
-    /// The lengths of an answer to `task` that has so many tokens of `output`.
-    pub fn of(task: &Task, output: u32) -> Self {
-        Self { prompt: task.prompt_len, steering: task.steering_len, output }
-    }
-
-    /// The lengths of an answer with no steering.
-    pub const fn plain(prompt: u32, output: u32) -> Self {
-        Self { prompt, steering: 0, output }
-    }
-
-    /// The tokens of the prompt that the steering counts as.
-    pub fn steering_tokens(self) -> u32 {
-        self.steering.div_ceil(Self::STEERING_A_TOKEN)
-    }
-
-    /// The last output token is sampled but never embedded, so it has no position.
-    pub fn positions(self) -> u32 {
-        self.prompt + self.output - 1
-    }
 }
 
 impl FloorSpeed {

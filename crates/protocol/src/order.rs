@@ -4,12 +4,11 @@ use std::io;
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
 use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, Credits, Identity, Lengths, LogTime, PartyKey, Refusal, Root, Signable,
-    Signed, Task, WantedLogprobs, encode,
+    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Signable, Signed, Tariff,
+    Task, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -170,30 +169,6 @@ impl AnswerId {
     }
 }
 
-/// A price for each token.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct Tariff {
-    /// For each token of the prompt, and each that the steering counts as.
-    pub prompt_token: Credits,
-    /// For each token of the output.
-    pub output_token: Credits,
-}
-
-impl Tariff {
-    /// Whether it pays at least as much as `other` for every answer.
-    pub fn covers(self, other: Self) -> bool {
-        self.prompt_token >= other.prompt_token && self.output_token >= other.output_token
-    }
-
-    /// The price of an answer of these lengths.
-    pub fn price(self, lengths: Lengths) -> Credits {
-        self.prompt_token.times(u64::from(lengths.prompt) + u64::from(lengths.steering_tokens()))
-            + self.output_token.times(lengths.output.into())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -215,7 +190,7 @@ mod tests {
             server: PartyKey([3; 32]),
             model: Root::from([5; 32]),
             task,
-            tariff: Tariff { prompt_token: Credits(1), output_token: Credits(2) },
+            tariff: Tariff { prompt_token: crate::Credits(1), output_token: crate::Credits(2) },
             expires_at: LogTime(6),
             audit: true,
             shortened_by: 0,

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     AnswerId, AnswerNo, AuditView, Credits, Economics, GameParams, Interval, Lengths, LogTime,
     Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView, SequenceNo, Speed, Staffing,
-    Status, Transcript, Verdict, Work,
+    Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -412,4 +412,15 @@ pub enum Turn {
     Prove,
     /// The auditor must pass the answer or challenge it.
     Audit,
+}
+
+impl Total {
+    /// Where it stands in its account's `funds`.
+    pub fn of(self, funds: Funds) -> Credits {
+        match self {
+            Self::Staked => funds.total_staked,
+            Self::Unstaked => funds.total_unstaked,
+            Self::Issued(_) => funds.total_issued,
+        }
+    }
 }

@@ -2,37 +2,11 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Credits, Receipt, Refusal, Signed, SignedTokens, Tariff, Token};
+use crate::{Credits, Logprob, Receipt, Refusal, Signed, SignedTokens, Tariff};
 
 /// A server shares its time among its buyers, so a run may take this many times its work at the floor
 /// speed. An order must not expire sooner.
 pub const CROWDING: u64 = 4;
-
-/// Which log-probabilities a user would like. They are in no signature and no claim, so nothing holds a
-/// server to them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WantedLogprobs {
-    /// For each token, those of so many of the likeliest too. At most [`Self::MAX_RIVALS`] count.
-    pub rivals: u32,
-    /// Whether the prompt's tokens have them too, from the second.
-    pub with_prompt: bool,
-}
-
-impl WantedLogprobs {
-    /// As at OpenAI.
-    pub const MAX_RIVALS: u32 = 20;
-}
-
-/// How likely the model found a token, before any steering or temperature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Logprob {
-    /// The token.
-    pub token: Token,
-    /// The natural logarithm of its probability, times -65,536.
-    pub surprise_q16: u32,
-}
 
 /// One message of a sale: excerpts in order from the first token on, then any log-probabilities, and then
 /// one of the others.

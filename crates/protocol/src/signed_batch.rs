@@ -89,3 +89,28 @@ fn hash_of(secret: [u8; SECRET_BYTES]) -> [u8; SECRET_BYTES] {
 fn short_hash(purpose: &str, value: &impl BorshSerialize) -> [u8; SECRET_BYTES] {
     *hash(purpose, value).first_chunk().expect("a hash is longer")
 }
+
+impl Batch {
+    /// The longest that a signed batch can be: its transactions, their count, a secret, a key and a
+    /// signature.
+    pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + TRAILER_BYTES;
+
+    /// Decodes a signed batch, without yet believing the signature.
+    pub fn decode(bytes: &[u8]) -> Result<SignedBatch, Refusal> {
+        if bytes.len() > Self::MAX_SIGNED_BYTES {
+            return Err(Refusal::Oversized);
+        }
+        match borsh::from_slice::<SignedBatch>(bytes) {
+            Ok(batch) if !batch.body.transactions.is_empty() => {
+                batch.body.check_size().map(|()| batch)
+            }
+            _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
+        }
+    }
+
+    /// Decodes a signed batch and checks its signature.
+    pub fn open(cluster: ClusterId, bytes: &[u8]) -> Result<SignedBatch, Refusal> {
+        let batch = Self::decode(bytes)?;
+        batch.verify(cluster).map(|()| batch)
+    }
+}

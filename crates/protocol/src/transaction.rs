@@ -9,13 +9,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Answers, Batch, ClaimPart, ClusterId, Credits, Economics, Equivocation, Funds,
+    AnswerNo, Answers, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics, Equivocation,
     Interval, LogTime, Manifest, NodeIndex, PartyKey, Permit, Refusal, Root, Speed, StepIndex,
-    Tariff,
+    Stream, Tariff, Token, encoded_len,
 };
 
 /// The most that one transaction, and so any one check, may take up.
 pub const MAX_TRANSACTION_BYTES: usize = 4096;
+/// See [`Batch::ROOM`](crate::Batch::ROOM).
+pub(crate) const BATCH_ROOM: usize = 8 * MAX_TRANSACTION_BYTES;
 
 /// One thing for the judge to check and do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -204,15 +206,6 @@ pub enum Total {
 }
 
 impl Total {
-    /// Where it stands in its account's `funds`.
-    pub fn of(self, funds: Funds) -> Credits {
-        match self {
-            Self::Staked => funds.total_staked,
-            Self::Unstaked => funds.total_unstaked,
-            Self::Issued(_) => funds.total_issued,
-        }
-    }
-
     /// The party whose total it is, in a transaction of `signer`'s.
     pub fn owner(self, signer: PartyKey) -> PartyKey {
         if let Self::Issued(party) = self { party } else { signer }
@@ -227,7 +220,7 @@ fn write_roots(roots: &[Root], writer: &mut impl io::Write) -> io::Result<()> {
 
 fn read_roots(reader: &mut impl io::Read) -> io::Result<Arc<[Root]>> {
     let count = u32::deserialize_reader(reader)? as usize;
-    if count > Batch::ROOM / size_of::<Root>() {
+    if count > BATCH_ROOM / size_of::<Root>() {
         return Err(io::ErrorKind::InvalidData.into());
     }
     let mut roots = Arc::from_iter(std::iter::repeat_n(Root::from([0; 32]), count));
@@ -418,5 +411,28 @@ impl Transaction {
             | Self::Prune { .. }
             | Self::Issue { .. } => Ok(()),
         }
+    }
+}
+
+impl Claim {
+    /// The transactions that file this claim, each small enough for one check. They may arrive in
+    /// any order, and whichever completes the claim is answered with the receipt.
+    pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Transaction> {
+        let blank = ClaimPart { claim: self.clone(), chunks: vec![] };
+        let room =
+            MAX_TRANSACTION_BYTES - encoded_len(&Transaction::Claim(Box::new(blank.clone())));
+        let (mut pieces, mut used) = (vec![], 0);
+        let mut piece = blank.clone();
+        let chunks = [Chunk::cut(Stream::Prompt, prompt), Chunk::cut(Stream::Output, output)];
+        for chunk in chunks.into_iter().flatten() {
+            if used + encoded_len(&chunk) > room {
+                pieces.push(std::mem::replace(&mut piece, blank.clone()));
+                used = 0;
+            }
+            used += encoded_len(&chunk);
+            piece.chunks.push(chunk);
+        }
+        pieces.push(piece);
+        pieces.into_iter().map(|piece| Transaction::Claim(Box::new(piece))).collect()
     }
 }

@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 use tollgate_merkle::{self as merkle, Domain, Root};
 
-use crate::{Header, MAX_PROOF_BYTES, Segment, TOKEN_DEPTH, Task};
+use crate::{Header, Segment, TOKEN_DEPTH, Task};
+
+/// The size of the largest step proof: 4 KiB, less room for the move that carries it.
+pub const MAX_PROOF_BYTES: usize = 4096 - 128;
 
 const MODEL: Domain = Domain::new("tollgate model");
 const MEMORY: Domain = Domain::new("tollgate memory");

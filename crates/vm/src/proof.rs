@@ -12,9 +12,6 @@ use crate::machine::MACHINE_BYTES;
 use crate::memory::{Leaves, Place, Sizes};
 use crate::{Depths, Image, Machine, MemoryRoots, Segment};
 
-/// The size of the largest step proof: 4 KiB, less room for the move that carries it.
-pub const MAX_PROOF_BYTES: usize = 4096 - 128;
-
 /// The most leaves of data that one step touches.
 const MAX_OPERANDS: usize = 3;
 

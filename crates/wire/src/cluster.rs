@@ -8,12 +8,11 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, REPLICAS, encode};
-use tonic::transport::{Certificate, ClientTlsConfig};
+use tonic::transport::Certificate;
 
-use crate::{BadCluster, FileError, Relocation, ReplicaId, file, tls};
+use crate::{Addresses, FileError, Relocation, ReplicaId, file};
 
 /// What comes before the digest of the genesis, in the authority's name.
 const GENESIS_LABEL: &str = "genesis ";
@@ -31,18 +30,6 @@ pub struct Cluster {
     /// The latest relocation of each replica that has moved. It dates the address in `replicas`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relocations: Vec<Relocation>,
-}
-
-/// Where one replica listens, each as `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Addresses {
-    /// For parties: gRPC over TLS.
-    pub parties: String,
-    /// For the other replicas: gRPC over mutual TLS.
-    pub peers: String,
-    /// For operators and monitoring: plain HTTP.
-    pub http: String,
 }
 
 impl file::Versioned for Cluster {
@@ -103,12 +90,6 @@ impl Cluster {
         self.roots().is_ok_and(|store| store.roots.iter().any(|root| has(&root.subject)))
     }
 
-    /// For a party, to know `replica` from an impostor.
-    pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
-        tls::prefer_cheap_key_exchange();
-        ClientTlsConfig::new().ca_certificate(self.certificate()).domain_name(tls_name(replica))
-    }
-
     pub(crate) fn certificate(&self) -> Certificate {
         Certificate::from_pem(&self.authority)
     }
@@ -164,4 +145,15 @@ pub(crate) fn host(address: &str) -> Option<&str> {
     let host = host.trim_matches(['[', ']']);
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._:".contains(c);
     (port.parse::<u16>().is_ok() && !host.is_empty() && host.chars().all(is_plain)).then_some(host)
+}
+
+/// No cluster can be made of these addresses and settings.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadCluster(pub(crate) String);
+
+impl From<rcgen::Error> for BadCluster {
+    fn from(error: rcgen::Error) -> Self {
+        Self(format!("cannot make a certificate: {error}"))
+    }
 }

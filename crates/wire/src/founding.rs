@@ -11,8 +11,8 @@ use tollgate_protocol::{ClusterId, Economics, GameParams, Genesis, Identity, Par
 
 use crate::cluster::{genesis_name, host, tls_name};
 use crate::{
-    Addresses, Cluster, FileError, ReplicaId, ReplicaSecrets, file, new_identity, random, read_key,
-    write_key,
+    Addresses, BadCluster, Cluster, FileError, ReplicaId, ReplicaSecrets, file, new_identity,
+    random, read_key, write_key,
 };
 
 /// It lists the keys while they are being written, and then becomes the cluster file.
@@ -42,17 +42,6 @@ pub struct Founding {
     pub operator: Identity,
     /// One for each replica, in order.
     pub replicas: Vec<ReplicaSecrets>,
-}
-
-/// No cluster can be made of these addresses and settings.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct BadCluster(pub(crate) String);
-
-impl From<rcgen::Error> for BadCluster {
-    fn from(error: rcgen::Error) -> Self {
-        Self(format!("cannot make a certificate: {error}"))
-    }
 }
 
 /// Makes a cluster whose replicas are at `addresses`.

@@ -29,11 +29,11 @@ mod ticket;
 mod tls;
 mod unread;
 
-pub use cluster::{Addresses, Cluster};
+pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;
 pub use encoded::Encodings;
 pub use file::{FileError, check_secret};
-pub use founding::{BadCluster, Founding, found};
+pub use founding::{Founding, found};
 pub use history::{History, Position};
 pub use judge::{
     Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, MAX_CREDIT, MIN_CREDIT, Pace, ReplicaId,
@@ -42,7 +42,7 @@ pub use judge::{
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
 pub use padding::{End, PADDED_HTTP2, Padded, Sign};
-pub use relocation::Relocation;
+pub use relocation::{Addresses, Relocation};
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, REQUESTS, http2_server, server, service};

@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tonic::transport::{Endpoint, Uri};
 
-use crate::remote::{Remote, tuned};
+use crate::remote::Remote;
+use crate::socket::tuned;
 use crate::unread::Unread;
 use crate::{Dial, Judge, ReplicaId, Unavailable};
 

@@ -9,6 +9,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -16,7 +18,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use crate::socket::Received;
+/// Counts the bytes that arrive on a party's connection.
+pub(crate) type Received = Arc<AtomicU64>;
 
 /// The protocol's name in a TLS handshake.
 pub const PADDED_HTTP2: &[u8] = b"tollgate-h2";

@@ -8,7 +8,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, Identity, Signable, Signed, encode};
 
-use crate::{Addresses, REPLICAS, ReplicaId, file};
+use crate::{REPLICAS, ReplicaId, file};
+
+/// Where one replica listens, each as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addresses {
+    /// For parties: gRPC over TLS.
+    pub parties: String,
+    /// For the other replicas: gRPC over mutual TLS.
+    pub peers: String,
+    /// For operators and monitoring: plain HTTP.
+    pub http: String,
+}
 
 /// One replica's change of address. Holding one proves nothing until it has been verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

@@ -21,12 +21,13 @@ use tower::Service;
 
 use crate::convert::Convert;
 use crate::footprint::list_bytes;
+use crate::padding::Received;
 use crate::proto::judge_client::JudgeClient;
-use crate::socket::{Received, channel};
+use crate::socket::{channel, tuned};
 use crate::unread::Unread;
 use crate::{
     Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace,
-    ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
+    ReplicaId, Submission, TicketKey, Unavailable, proto,
 };
 
 /// Far above any reply. It stops a false length from exhausting memory.
@@ -38,19 +39,9 @@ const MAX_RELAYED_BYTES: usize = 32 << 20;
 /// What the lists in one of a mirror's messages may take once they are decoded.
 const MAX_RELAYED_LIST_BYTES: usize = 64 << 20;
 
-/// So much more than one stream's that a feed which nobody reads can never hold up the others.
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-
 /// The way to a gRPC server at `host:port`, set up for long streams of small messages.
 pub fn endpoint(address: &str, tls: ClientTlsConfig) -> Result<Endpoint, tonic::transport::Error> {
     Ok(tuned(Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?))
-}
-
-pub(crate) fn tuned(endpoint: Endpoint) -> Endpoint {
-    endpoint
-        .tcp_nodelay(true)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
 }
 
 impl Dial for Cluster {

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -22,10 +22,12 @@ use tokio_rustls::rustls::{self, AlertDescription};
 use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
-use crate::padding::{Echo, PADDED_HTTP2, Padded};
-use crate::remote::tuned;
+use crate::padding::{Echo, PADDED_HTTP2, Padded, Received};
 use crate::ticket::MARK;
-use crate::{Cluster, ReplicaId, ReplicaSecrets, TicketKey};
+use crate::{Cluster, ReplicaId, ReplicaSecrets, STREAM_WINDOW_BYTES, TicketKey};
+
+/// So much more than one stream's that a feed which nobody reads can never hold up the others.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// A flooded port's kernel drops some requests to connect, and the hellos of some that it seemed to
 /// grant. TCP would repeat them ever more slowly, so further attempts are started beside the first.
@@ -48,9 +50,6 @@ const UNACKNOWLEDGED_MS: u32 = 5000;
 /// would let whoever sends it make a party a stranger.
 pub const OTHER_RELEASE: &str = "it cannot read this release's ticket, so it seems to run an \
     earlier release; run the same release as the judge";
-
-/// Counts the bytes that arrive on a party's connection.
-pub(crate) type Received = Arc<AtomicU64>;
 
 type Stream = Padded<TlsStream<Socket>, Echo>;
 type Failure = Box<dyn Error + Send + Sync>;
@@ -252,4 +251,11 @@ async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_ackno
     socket.read_exact(&mut [0; 100]).await.unwrap();
     assert_eq!(received.load(Relaxed), 100);
     assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket.stream), Ok(UNACKNOWLEDGED_MS));
+}
+
+pub(crate) fn tuned(endpoint: Endpoint) -> Endpoint {
+    endpoint
+        .tcp_nodelay(true)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
 }

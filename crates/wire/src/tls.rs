@@ -14,8 +14,10 @@ use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::time_provider::TimeProvider;
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tonic::transport::ClientTlsConfig;
 
-use crate::{Cluster, PADDED_HTTP2, ReplicaSecrets};
+use crate::cluster::tls_name;
+use crate::{Cluster, PADDED_HTTP2, ReplicaId, ReplicaSecrets};
 
 const HTTP2: &[u8] = b"h2";
 
@@ -38,7 +40,7 @@ fn provider() -> CryptoProvider {
 }
 
 /// Has tonic use the same key exchanges, unless the process has made a choice of its own.
-pub(crate) fn prefer_cheap_key_exchange() {
+fn prefer_cheap_key_exchange() {
     let _ = provider().install_default();
 }
 
@@ -47,6 +49,12 @@ fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
 }
 
 impl Cluster {
+    /// For a party, to know `replica` from an impostor.
+    pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
+        prefer_cheap_key_exchange();
+        ClientTlsConfig::new().ca_certificate(self.certificate()).domain_name(tls_name(replica))
+    }
+
     /// For a party, to know a replica from an impostor.
     pub(crate) fn connector(&self) -> io::Result<TlsConnector> {
         Ok(speaking(self.trusting()?.with_no_client_auth(), &[PADDED_HTTP2, HTTP2]))

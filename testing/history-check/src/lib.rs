@@ -7,6 +7,7 @@
 mod checks;
 mod dossier;
 mod evidence;
+mod finding;
 mod history;
 mod line;
 mod report;
@@ -18,9 +19,10 @@ use rayon::prelude::*;
 
 pub use crate::checks::PATIENCE_US;
 use crate::evidence::Evidence;
+pub use crate::finding::Finding;
 use crate::history::History;
 pub use crate::history::Unreadable;
-pub use crate::report::{Finding, Report};
+pub use crate::report::Report;
 
 /// Reads a whole history, and makes every check.
 pub fn check(history: impl BufRead) -> Result<Report, Unreadable> {

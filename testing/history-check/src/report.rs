@@ -5,9 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::checks::Readings;
-
-/// One fault tends to break a promise thousands of times over.
-const MOST_EXAMPLES: usize = 5;
+use crate::finding::{Finding, MOST_EXAMPLES};
 
 /// The outcome of all the checks.
 #[derive(Clone, Debug, Serialize)]
@@ -23,41 +21,6 @@ pub struct Report {
     #[serde(skip)]
     readings: Readings,
 }
-
-/// The outcome of one check.
-#[derive(Clone, Debug, Serialize)]
-pub struct Finding {
-    /// Its name in `testing/promises.md`.
-    pub name: &'static str,
-    /// How many times the history put it to the test. If none, passing it shows nothing.
-    pub cases: u64,
-    /// How many of those failed.
-    pub broken: u64,
-    #[serde(skip)]
-    examples: Vec<String>,
-}
-
-impl Finding {
-    pub(crate) fn new(name: &'static str) -> Self {
-        Self { name, cases: 0, broken: 0, examples: vec![] }
-    }
-
-    pub(crate) fn require(&mut self, holds: bool, otherwise: fmt::Arguments) {
-        self.cases += 1;
-        self.broken += u64::from(!holds);
-        if !holds && self.examples.len() < MOST_EXAMPLES {
-            self.examples.push(format!("{}: {otherwise}", self.name));
-        }
-    }
-}
-
-/// Counts a case, and says what is wrong unless it holds.
-macro_rules! require {
-    ($finding:expr, $holds:expr, $($otherwise:tt)+) => {
-        $finding.require($holds, format_args!($($otherwise)+))
-    };
-}
-pub(crate) use require;
 
 impl Report {
     pub(crate) fn new(

@@ -48,13 +48,13 @@ impl Engine {
         let before = run.positions_run;
         match self.working_device() {
             None => self.with_crew(|it| it.run_batch(vec![(run, rows)], it.replay_positions())),
-            Some(device) => match self.plan(run, rows, self.replay_positions()) {
+            Some(_) => match self.plan(run, rows, self.replay_positions()) {
                 Ok(slots) if slots.is_empty() => {}
                 // It has been turned out, and must not hold up the device's runs.
                 Ok(_) if !run.is_on_device() => {
                     return self.without_device().with_prefixes(0).extend(run, rows);
                 }
-                Ok(slots) => device.merger.submit(self, Share { run, slots }),
+                Ok(slots) => self.merger.submit(self, Share { run, slots }),
                 Err(error) => self.evacuate(run, &error),
             },
         }

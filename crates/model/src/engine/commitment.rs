@@ -8,7 +8,7 @@ use std::ops::Range;
 use tollgate_merkle::{self as merkle, Root, Tree};
 use tollgate_vm::tokens_root;
 
-use super::placement::Placed;
+use super::device::Placed;
 use super::{Engine, Run};
 use crate::backend::Backend;
 use crate::spec::sampling::Sample;

@@ -9,6 +9,7 @@ mod batching;
 mod boundary;
 mod commitment;
 mod crews;
+mod device;
 mod history;
 mod merging;
 mod placement;
@@ -27,7 +28,8 @@ use tollgate_vm::Token;
 pub use self::boundary::Boundary;
 pub use self::commitment::Commitment;
 use self::crews::Crews;
-use self::placement::Device;
+use self::device::Device;
+use self::merging::Merger;
 use self::prefixes::Prefixes;
 pub use self::run::{Run, TaskError};
 pub use self::scoring::Score;
@@ -49,6 +51,8 @@ pub struct Engine {
     processor: Processor,
     crews: Option<Arc<Crews>>,
     device: Option<Arc<Device>>,
+    /// The short batches that wait for the device.
+    merger: Arc<Merger>,
     prefixes: Option<Arc<Prefixes>>,
     positions_run: Arc<AtomicU64>,
 }
@@ -56,11 +60,12 @@ pub struct Engine {
 impl Engine {
     /// An engine on the [`Processor`].
     pub fn new(model: Arc<Model>, kernels: Kernels, threads: usize) -> Self {
-        let (crews, device, prefixes, positions_run) = Default::default();
+        let (crews, device, merger, prefixes, positions_run) = Default::default();
         Self {
             processor: Processor::new(model, kernels, threads),
             crews,
             device,
+            merger,
             prefixes,
             positions_run,
         }
@@ -74,7 +79,7 @@ impl Engine {
     /// The same engine, with its work done by `device` for as long as that does not fail. The device
     /// must have been given the same model.
     pub fn with_device(self, device: Arc<dyn Backend>) -> Self {
-        Self { device: Some(Arc::new(Device::new(device))), ..self }
+        Self { device: Some(Arc::new(Device::new(device))), merger: Arc::default(), ..self }
     }
 
     /// The same engine, as if its device had failed for the reason `why`.

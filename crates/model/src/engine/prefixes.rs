@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tollgate_vm::Token;
 
-use super::placement::Placed;
+use super::device::Placed;
 use super::{Engine, Run};
 
 /// Fewer rows than this are made again about as quickly as they are found and copied.

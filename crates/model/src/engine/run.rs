@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tollgate_vm::{MAX_STEERING, MAX_STOP_TOKENS, Task, Token};
 
+use super::device::Placed;
 use super::history::History;
-use super::placement::Placed;
 use super::scoring::{Score, Scoring};
 use crate::backend::{DeviceError, Sampler, Slot};
 use crate::model::Model;

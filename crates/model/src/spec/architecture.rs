@@ -6,8 +6,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::shape::{MAX_CONTEXT, Shape};
-
 /// How a model's layers differ from Llama's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Architecture {
@@ -56,31 +54,5 @@ impl Architecture {
     /// Whether anything happens to the heads between their projection and RoPE.
     pub const fn adjusts_heads(&self) -> bool {
         self.biases || self.head_norms
-    }
-}
-
-impl Shape {
-    /// How many sets of RoPE frequencies there are: that of global layers, and perhaps that of local ones.
-    pub fn ropes(&self) -> usize {
-        1 + usize::from(self.architecture.windows.is_some())
-    }
-
-    /// Which of those sets `layer` uses.
-    pub fn rope(&self, layer: usize) -> usize {
-        self.windows_at(layer).is_some().into()
-    }
-
-    /// The most positions that a query of `layer` sees.
-    pub fn window(&self, layer: usize) -> usize {
-        self.windows_at(layer).map_or(MAX_CONTEXT, |windows| windows.positions)
-    }
-
-    /// The earliest position that a query of `layer` at `position` sees.
-    pub fn first_seen(&self, layer: usize, position: usize) -> usize {
-        (position + 1).saturating_sub(self.window(layer))
-    }
-
-    fn windows_at(&self, layer: usize) -> Option<Windows> {
-        self.architecture.windows.filter(|windows| !(layer + 1).is_multiple_of(windows.period))
     }
 }

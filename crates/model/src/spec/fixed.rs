@@ -4,7 +4,9 @@
 //! there is no input that "cannot happen". Values round half up and saturate. Sums wrap, because
 //! only wrapping gives the same result in every order of addition.
 
+pub use super::precise::round_shift;
 use super::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
+pub use super::tables::{SIGMOID_BITS, TABLE_BITS};
 
 /// The residual stream, projections and logits, in `i32`.
 pub const ACTIVATION_BITS: u32 = 14;
@@ -20,12 +22,8 @@ pub const KEY_BITS: u32 = 8;
 pub const SCORE_BITS: u32 = QUERY_BITS + KEY_BITS;
 /// Cached values, in `i16`.
 pub const VALUE_BITS: u32 = 9;
-/// The entries of every table, in `i32`.
-pub const TABLE_BITS: u32 = 30;
 /// The argument of [`exp2_minus`].
 pub const EXPONENT_BITS: u32 = EXP2_STEPS.ilog2();
-/// The argument of the sigmoid table, which so spans -16 to 16.
-pub const SIGMOID_BITS: u32 = 7;
 
 /// The magnitude of an `i16`, in bits.
 pub const NARROW_BITS: u32 = 15;
@@ -35,12 +33,6 @@ pub const NARROW_SUM_BITS: u32 = 23;
 pub const ATTENTION_SUM_BITS: u32 = 16;
 /// The reciprocal of that sum.
 pub const RECIPROCAL_BITS: u32 = 44;
-
-/// `value / 2^shift`, rounded half up. Every caller keeps `value` within 2^62 of zero.
-#[inline(always)]
-pub fn round_shift(value: i64, shift: u32) -> i64 {
-    value.wrapping_add(1 << shift >> 1) >> shift
-}
 
 /// The nearest `i32`.
 #[inline(always)]

@@ -8,12 +8,10 @@ use tollgate_merkle::LEAF_BYTES;
 
 use super::architecture::Architecture;
 use super::sampling::Sample;
+pub use super::shape::PANEL_ROWS;
 use super::shape::Shape;
 use super::spellings::{Spelling, trie_entries};
 use super::tables::Tables;
-
-/// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
-pub const PANEL_ROWS: usize = 32;
 
 /// Hands out consecutive regions, each starting on a leaf.
 struct Regions {

@@ -8,6 +8,7 @@ pub mod automaton;
 pub mod fixed;
 pub mod graph;
 pub mod layout;
+mod limits;
 pub mod memory;
 pub mod ops;
 pub(crate) mod precise;

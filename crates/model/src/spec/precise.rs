@@ -34,3 +34,9 @@ pub fn log2(x: u64) -> i64 {
     }
     logarithm
 }
+
+/// `value / 2^shift`, rounded half up. Every caller keeps `value` within 2^62 of zero.
+#[inline(always)]
+pub fn round_shift(value: i64, shift: u32) -> i64 {
+    value.wrapping_add(1 << shift >> 1) >> shift
+}

@@ -1,12 +1,13 @@
 //! The dimensions of a model.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
 use tollgate_vm::Token;
 
-use super::architecture::Architecture;
-use super::fixed::{EXPONENT_BITS, SCORE_BITS};
-use super::layout::{CacheLayout, PANEL_ROWS, WeightLayout};
+use super::architecture::{Architecture, Windows};
+use super::fixed::SCORE_BITS;
+
+/// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
+pub const PANEL_ROWS: usize = 32;
 
 /// The longest context. Attention shares 16 bits of weight among all positions, and beyond this
 /// an even share would round to nothing.
@@ -19,10 +20,7 @@ pub const MAX_VOCABULARY: usize = (1 << 18) + 64;
 /// The longest vector that a matrix may multiply.
 pub(crate) const MAX_COLUMNS: usize = 1 << 16;
 
-const MAX_LAYERS: usize = 256;
-
-/// The most that the weights, or a full cache, may take.
-const MAX_SEGMENT_BYTES: usize = LEAF_BYTES << MAX_DEPTH;
+pub(super) const MAX_LAYERS: usize = 256;
 
 /// The dimensions of a transformer as its authors state them, and all else that its program depends on.
 ///
@@ -111,42 +109,6 @@ impl Shape {
         architecture: Architecture::LLAMA,
     };
 
-    /// Checks the limits that the arithmetic's bounds rest on.
-    pub fn check(&self) -> Result<(), ShapeError> {
-        let within = |name, value, limit| match (1..=limit).contains(&value) {
-            true => Ok(()),
-            false => Err(ShapeError::OutOfRange { name, value, limit }),
-        };
-        within("layer count", self.layers, MAX_LAYERS)?;
-        within("width", self.width, MAX_COLUMNS)?;
-        within("feed-forward width", self.hidden, MAX_COLUMNS)?;
-        within("head size", self.head_size, MAX_COLUMNS)?;
-        within("head count", self.heads, MAX_COLUMNS / self.padded_head())?;
-        within("key head count", self.kv_heads, self.heads)?;
-        within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
-        within("context", self.context, MAX_CONTEXT)?;
-        let finest = (SCORE_BITS - EXPONENT_BITS) as usize;
-        within(
-            "precision of scores",
-            self.score_bits.saturating_sub(EXPONENT_BITS) as usize,
-            finest,
-        )?;
-        if let Some(windows) = self.architecture.windows {
-            within("sliding window", windows.positions, MAX_CONTEXT)?;
-            within("period of sliding windows", windows.period, MAX_LAYERS)?;
-        }
-        if !self.heads.is_multiple_of(self.kv_heads) {
-            return Err(ShapeError::UnevenGroups { heads: self.heads, kv_heads: self.kv_heads });
-        }
-        if !self.head_size.is_multiple_of(2) {
-            return Err(ShapeError::OddHeadSize(self.head_size));
-        }
-        if WeightLayout::new(self).bytes.max(CacheLayout::new(self).bytes) > MAX_SEGMENT_BYTES {
-            return Err(ShapeError::TooLarge);
-        }
-        Ok(())
-    }
-
     /// The residual stream's stored length.
     pub const fn padded_width(&self) -> usize {
         self.width.next_multiple_of(PANEL_ROWS)
@@ -195,5 +157,31 @@ impl Shape {
     /// A token outside the vocabulary counts as the last one in it, so that no prompt can trap a run.
     pub fn embedding_row(&self, token: Token) -> usize {
         (token as usize).min(self.vocabulary - 1)
+    }
+}
+
+impl Shape {
+    /// How many sets of RoPE frequencies there are: that of global layers, and perhaps that of local ones.
+    pub fn ropes(&self) -> usize {
+        1 + usize::from(self.architecture.windows.is_some())
+    }
+
+    /// Which of those sets `layer` uses.
+    pub fn rope(&self, layer: usize) -> usize {
+        self.windows_at(layer).is_some().into()
+    }
+
+    /// The most positions that a query of `layer` sees.
+    pub fn window(&self, layer: usize) -> usize {
+        self.windows_at(layer).map_or(MAX_CONTEXT, |windows| windows.positions)
+    }
+
+    /// The earliest position that a query of `layer` at `position` sees.
+    pub fn first_seen(&self, layer: usize, position: usize) -> usize {
+        (position + 1).saturating_sub(self.window(layer))
+    }
+
+    fn windows_at(&self, layer: usize) -> Option<Windows> {
+        self.architecture.windows.filter(|windows| !(layer + 1).is_multiple_of(windows.period))
     }
 }

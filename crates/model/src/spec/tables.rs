@@ -5,9 +5,13 @@ use std::sync::LazyLock;
 use bytemuck::{Pod, Zeroable};
 
 use super::architecture::Activation;
-use super::fixed::{SIGMOID_BITS, TABLE_BITS};
-use super::precise::{BITS, LN_2, ONE, TAU, divide, exp2_minus, times};
+use super::precise::{BITS, LN_2, ONE, TAU, divide, exp2_minus, round_shift, times};
 
+/// The entries of every table, in `i32`.
+pub const TABLE_BITS: u32 = 30;
+
+/// The argument of the sigmoid table, which so spans -16 to 16.
+pub const SIGMOID_BITS: u32 = 7;
 /// Entries of the exponential's table, over one halving.
 pub const EXP2_STEPS: usize = 1024;
 /// Entries of the sigmoid's table.
@@ -50,7 +54,7 @@ impl Tables {
     }
 
     fn make(gate: fn(i64) -> i64) -> Self {
-        let entry = |value: i64| super::fixed::round_shift(value, BITS - TABLE_BITS) as i32;
+        let entry = |value: i64| round_shift(value, BITS - TABLE_BITS) as i32;
         let middle = |step: i64, bits: u32| (2 * step + 1) << (BITS - bits - 1);
         Self {
             exp2: std::array::from_fn(|i| entry(exp2_minus(middle(i as i64, EXP2_STEPS.ilog2())))),

@@ -14,44 +14,20 @@ use rayon::prelude::*;
 use tollgate_merkle::{LEAF_BYTES, Root, Tree, depth_for};
 
 use super::Weights;
+use super::format::{FORMAT, ImportError, MAGIC};
 use super::import::Importer;
 use super::scales::Scales;
 use super::source::{Blueprint, Source};
 use crate::spec::layout::WeightLayout;
 use crate::spec::ops::Op;
-use crate::spec::shape::{Shape, ShapeError};
+use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
-
-/// The version of the model file. It changes whenever the same source would give other bytes.
-pub const FORMAT: u32 = 3;
-
-const MAGIC: [u8; 8] = *b"tollgate";
 
 /// The lowest stored level: a proof rehashes 8 KiB, and the tree weighs under 1% of the weights.
 const FLOOR: u8 = 6;
 
 /// The bytes that one thread hashes at a time.
 const HASHED_TOGETHER: usize = LEAF_BYTES << (FLOOR + 7);
-
-/// Why a model file could not be written or opened.
-#[derive(Debug, thiserror::Error)]
-pub enum ImportError {
-    /// The engine cannot run the model.
-    #[error(transparent)]
-    Shape(#[from] ShapeError),
-    /// The file is cut short, altered, or of another format.
-    #[error("the model file is damaged or from another version; delete it and import it again")]
-    Damaged,
-    /// The system refused.
-    #[error("cannot use the model file: {0}; check its directory's permissions and free space")]
-    System(io::Error),
-}
-
-impl From<io::Error> for ImportError {
-    fn from(error: io::Error) -> Self {
-        Self::System(error)
-    }
-}
 
 impl Weights {
     /// Quantises a model as it is into a file at `path`, which appears only once it is whole.
@@ -151,11 +127,6 @@ impl Weights {
             false => Err(ImportError::Damaged),
         }
     }
-}
-
-/// The first leaf of the weights.
-pub(super) fn preamble(shape: &Shape) -> Vec<u8> {
-    borsh::to_vec(&(MAGIC, FORMAT, shape)).expect("a vector takes any bytes")
 }
 
 /// Appends the stored level and the root to a file that holds a weights segment.

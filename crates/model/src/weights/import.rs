@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use tollgate_merkle::LEAF_BYTES;
 
 use super::axis::Axis;
-use super::file::{self, ImportError};
+use super::format::{ImportError, preamble};
 use super::scales::{Log, Scales};
 use super::source::{Blueprint, LayerTensor, SOURCE_BITS, Source, Tensor};
 use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, SCALE_BITS, round_shift, saturate_i32};
@@ -34,7 +34,7 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         let ropes = [&blueprint.rope, &blueprint.local_rope].into_iter().take(shape.ropes());
         let pairs = 0..shape.padded_head() / 2;
         let frequencies = ropes.flat_map(|rope| pairs.clone().map(|pair| rope.frequency(pair)));
-        self.write(&file::preamble(&shape))?;
+        self.write(&preamble(&shape))?;
         self.write(bytes_of(Tables::of(shape.architecture.activation)))?;
         self.write(cast_slice(&frequencies.collect::<Vec<_>>()))?;
 

@@ -2,6 +2,7 @@
 
 mod axis;
 mod file;
+mod format;
 mod import;
 mod rope;
 mod scales;
@@ -15,7 +16,7 @@ use memmap2::Mmap;
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::NodeIndex;
 
-pub use self::file::{FORMAT, ImportError};
+pub use self::format::{FORMAT, ImportError};
 pub use self::rope::{Rope, Yarn};
 pub(crate) use self::scales::{Log, Scales};
 pub use self::seeded::seeded_spelling;

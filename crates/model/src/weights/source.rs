@@ -1,6 +1,6 @@
 //! What an import is given: a description of the model, and its numbers.
 
-use super::file::ImportError;
+use super::format::ImportError;
 use super::rope::Rope;
 use crate::spec::shape::Shape;
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{AuditStatus, By, Deed, Name, News, Role, Side, Status};
-use crate::report::{Finding, require};
 
 /// A fair draw is further from its mean than this less than once in a hundred million runs.
 const MOST_DEVIATIONS: f64 = 6.0;

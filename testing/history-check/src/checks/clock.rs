@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
-use crate::report::{Finding, require};
+use crate::finding::{Finding, require};
 use crate::time::{HighWater, Micros};
 
 /// With this many of the five under a fault, nothing can be committed.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{AnswerNo, By, Deed, Game, Name, News, Refusal, Reply, Side};
-use crate::report::{Finding, require};
 use crate::time::{Micros, Span};
 
 /// One number has one receipt, one id has one number, and a receipt is for what was claimed.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{EventBatch, News};
-use crate::report::{Finding, require};
 
 /// Claims are numbered without holes, so they show what a feed has skipped.
 pub fn gap_free(evidence: &Evidence, finding: &mut Finding) {

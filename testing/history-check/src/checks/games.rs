@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{AnswerNo, By, Deed, EventBatch, Name, News, Refusal, Role, Sale, Side, Status};
-use crate::report::{Finding, require};
 use crate::time::LogTime;
 
 /// No honest party loses, unless by being away for longer than it is promised to survive.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{Measures, Probe};
-use crate::report::{Finding, require};
 
 const MOST_BYTES: u32 = 4096;
 const MOST_US: u64 = 1000;

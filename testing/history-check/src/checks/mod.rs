@@ -13,7 +13,7 @@ mod status;
 pub use self::limits::Readings;
 pub use self::overload::PATIENCE_US;
 use crate::evidence::Evidence;
-use crate::report::Finding;
+use crate::finding::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 

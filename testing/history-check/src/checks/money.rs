@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{Account, AuditStatus, By, Deed, Overview, Role, Sale, Side, Status, View};
-use crate::report::{Finding, require};
 
 /// The tokens that were delivered are the ones that can be challenged.
 pub fn delivery(evidence: &Evidence, finding: &mut Finding) {

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use super::limits::DOUBT;
 use crate::dossier::Attempt;
 use crate::evidence::{Absence, Evidence};
+use crate::finding::{Finding, require};
 use crate::line::{
     AnswerNo, Batch, Deed, GameParams, Name, Outcome, Refusal, Response, Role, Status,
 };
-use crate::report::{Finding, require};
 use crate::time::{LogTime, Micros, Span};
 
 /// What was sent this long before the run ended is not merely delayed.

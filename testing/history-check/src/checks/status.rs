@@ -1,8 +1,8 @@
 //! An answer goes from pending to final or overturned, once, and at the right time.
 
 use crate::evidence::Evidence;
+use crate::finding::{Finding, require};
 use crate::line::{Deed, News, Refusal, Side, Status};
-use crate::report::{Finding, require};
 
 /// Everyone is told the same settlement, and after it nobody finds the answer pending.
 pub fn forward(evidence: &Evidence, finding: &mut Finding) {

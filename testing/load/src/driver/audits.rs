@@ -15,7 +15,7 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, Economics, Event, MOST_SEATS, Topics,
 };
 
-use super::readback::READS_AT_ONCE;
+use super::READS_AT_ONCE;
 use super::{POLL, Run};
 use crate::plan::{Member, Ticket};
 

@@ -54,6 +54,8 @@ use crate::plan::{Cast, Plan, Split};
 use crate::site::Site;
 use crate::workload::{Harm, Workload};
 
+const READS_AT_ONCE: usize = 512;
+
 const POLL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Time for every share to hear when time 0 is.

@@ -153,7 +153,7 @@ impl Run {
         };
         record_overview().await;
         let members = stream::iter(self.members());
-        members.for_each_concurrent(super::readback::READS_AT_ONCE, record_account).await;
+        members.for_each_concurrent(super::READS_AT_ONCE, record_account).await;
         record_overview().await;
     }
 }

@@ -20,14 +20,13 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 
+use super::READS_AT_ONCE;
 use super::Run;
 use super::backlog::Backlog;
 use super::census::Census;
 use super::violations::Broken;
 use crate::control::{Purchased, Stub};
 use crate::plan::{Contest, Member, Ticket, Wish};
-
-pub const READS_AT_ONCE: usize = 512;
 
 /// The judge is given up on if it answers no read for this long.
 const TIMEOUT: Duration = Duration::from_secs(30);

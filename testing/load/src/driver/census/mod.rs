@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Overview, Query, Receipt, Reply, Scope};
 
-use super::readback::READS_AT_ONCE;
+use super::READS_AT_ONCE;
 use crate::control::Stub;
 
 const PAGERS: usize = 8;

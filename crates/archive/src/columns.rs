@@ -1,0 +1,29 @@
+//! Reads values that are stored in Borsh.
+
+use borsh::BorshDeserialize;
+use rusqlite::types::Type;
+use rusqlite::{Connection, OptionalExtension};
+
+use crate::checksums::checked;
+use crate::{Error, Result};
+
+/// The value that the table `singles` keeps under `name`.
+pub fn single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<T> {
+    let select = checked("SELECT value FROM singles WHERE name = ?");
+    db.query_row(&select, [name], |row| decoded(row, 0)).optional()?.ok_or(Error::Foreign)
+}
+
+/// A column that holds a value in Borsh.
+pub fn decoded<T: BorshDeserialize>(row: &rusqlite::Row, column: usize) -> rusqlite::Result<T> {
+    borsh::from_slice(row.get_ref(column)?.as_blob()?).map_err(|error| {
+        rusqlite::Error::FromSqlConversionFailure(column, Type::Blob, error.into())
+    })
+}
+
+/// The same, where it may be null.
+pub fn maybe_decoded<T: BorshDeserialize>(
+    row: &rusqlite::Row,
+    column: usize,
+) -> rusqlite::Result<Option<T>> {
+    row.get_ref(column)?.as_blob_or_null()?.map(|_| decoded(row, column)).transpose()
+}

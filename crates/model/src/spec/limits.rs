@@ -1,0 +1,48 @@
+//! Which shapes the engine can run.
+
+use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
+
+use super::fixed::{EXPONENT_BITS, SCORE_BITS};
+use super::layout::{CacheLayout, WeightLayout};
+use super::shape::{MAX_COLUMNS, MAX_CONTEXT, MAX_LAYERS, MAX_VOCABULARY, Shape, ShapeError};
+
+/// The most that the weights, or a full cache, may take.
+const MAX_SEGMENT_BYTES: usize = LEAF_BYTES << MAX_DEPTH;
+
+impl Shape {
+    /// Checks the limits that the arithmetic's bounds rest on.
+    pub fn check(&self) -> Result<(), ShapeError> {
+        let within = |name, value, limit| match (1..=limit).contains(&value) {
+            true => Ok(()),
+            false => Err(ShapeError::OutOfRange { name, value, limit }),
+        };
+        within("layer count", self.layers, MAX_LAYERS)?;
+        within("width", self.width, MAX_COLUMNS)?;
+        within("feed-forward width", self.hidden, MAX_COLUMNS)?;
+        within("head size", self.head_size, MAX_COLUMNS)?;
+        within("head count", self.heads, MAX_COLUMNS / self.padded_head())?;
+        within("key head count", self.kv_heads, self.heads)?;
+        within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
+        within("context", self.context, MAX_CONTEXT)?;
+        let finest = (SCORE_BITS - EXPONENT_BITS) as usize;
+        within(
+            "precision of scores",
+            self.score_bits.saturating_sub(EXPONENT_BITS) as usize,
+            finest,
+        )?;
+        if let Some(windows) = self.architecture.windows {
+            within("sliding window", windows.positions, MAX_CONTEXT)?;
+            within("period of sliding windows", windows.period, MAX_LAYERS)?;
+        }
+        if !self.heads.is_multiple_of(self.kv_heads) {
+            return Err(ShapeError::UnevenGroups { heads: self.heads, kv_heads: self.kv_heads });
+        }
+        if !self.head_size.is_multiple_of(2) {
+            return Err(ShapeError::OddHeadSize(self.head_size));
+        }
+        if WeightLayout::new(self).bytes.max(CacheLayout::new(self).bytes) > MAX_SEGMENT_BYTES {
+            return Err(ShapeError::TooLarge);
+        }
+        Ok(())
+    }
+}

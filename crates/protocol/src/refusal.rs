@@ -1,0 +1,149 @@
+//! Why the judge refuses a transaction.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::status::words;
+use crate::{AnswerId, Credits, Speed, Status, Tariff};
+
+/// Why a transaction changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// No state could make it acceptable.
+    #[error("malformed: {0}")]
+    Malformed(String),
+    /// The batch, or one of its transactions, is over its limit.
+    #[error("an act is over 4 KiB, or the batch over 32 KiB at 64 bytes or more an act; split it")]
+    Oversized,
+    /// A signature is wrong, or was made for another cluster.
+    #[error("a signature does not hold; check the key, and that it was made for this cluster")]
+    BadSignature,
+    /// The judge is overloaded.
+    #[error("the judge is busy; try again in {retry_after_ms} ms")]
+    Busy {
+        /// When to send it again.
+        retry_after_ms: u32,
+    },
+    /// It had taken effect before. To a party that is retrying, this is success.
+    #[error("this has been done already")]
+    Repeated,
+    /// Only the operator may do this.
+    #[error("only the operator may do this; sign it with the operator's key")]
+    NotOperator,
+    /// The signer has too little stake to claim, offer or challenge.
+    #[error("the signer is not bonded; stake at least {min_stake} credits first")]
+    NotBonded {
+        /// The stake that is needed.
+        min_stake: Credits,
+    },
+    /// Someone cannot pay.
+    #[error("{fund} holds {available} credits and {needed} are needed; add to it")]
+    Unfunded {
+        /// Where the credits are missing.
+        fund: Fund,
+        /// What the transaction takes.
+        needed: Credits,
+        /// What is there.
+        available: Credits,
+    },
+    /// The model is not registered.
+    #[error("no such model; ask the operator to register it")]
+    UnknownModel,
+    /// No claim has this number.
+    #[error("no such answer; take its number from a receipt or from the feed")]
+    UnknownAnswer,
+    /// The order was not claimed in time.
+    #[error("the order has expired; ask the user for a new one")]
+    Expired,
+    /// The purchase has been claimed otherwise, and is paid only once.
+    #[error("this purchase has been claimed already, as answer {by}")]
+    Superseded {
+        /// The answer that stands.
+        by: AnswerId,
+    },
+    /// The claimed root is not that of a finished run with these tokens.
+    #[error("the root does not open to a finished run with these tokens")]
+    WrongRoot,
+    /// The challenge window has closed, or the move's deadline has passed.
+    #[error("the time for this has run out")]
+    Late,
+    /// The answer is settled, and nothing can change that.
+    #[error("the answer is {0} already")]
+    Settled(Status),
+    /// The signer's game on this answer is over, and it gets no other.
+    #[error("this challenger has lost its game on this answer")]
+    GameOver,
+    /// The move is not one that is owed, or not by this signer.
+    #[error("this move is not due; ask the judge for your duties")]
+    OutOfTurn,
+    /// The proof is not of the agreed state.
+    #[error("the step proof does not open the agreed state")]
+    BadProof,
+    /// The excerpt agrees with the claim, or is about something else.
+    #[error("the excerpt does not contradict this answer's claim")]
+    NoContradiction,
+    /// The claim would take its server's load past what its speed gets through in the horizon.
+    #[error(
+        "the server has too much pending for its speed; \
+         declare at least {needed}, or wait until answers are settled"
+    )]
+    OverCap {
+        /// The least speed at which the claim would be taken.
+        needed: Speed,
+    },
+    /// Deadlines and fees rest on the signer's speed.
+    #[error("a speed cannot be lowered with an answer or a game open; declare at least {declared}")]
+    SpeedInUse {
+        /// The speed in force.
+        declared: Speed,
+    },
+    /// The offer's answers would be too cheap beside what it costs to dispute them.
+    #[error(
+        "at this model's cost and the declared speed, the tariff must be at least {} credits for a \
+         prompt token and {} for an output token",
+        least.prompt_token,
+        least.output_token
+    )]
+    Underpriced {
+        /// The lowest tariff that would be listed.
+        least: Tariff,
+    },
+    /// The two roots are not the children of the claim's cache root.
+    #[error(
+        "the pass does not open the claimed state; if the replay is right, challenge the answer"
+    )]
+    BadPass,
+    /// The model's seats are all taken, or the signer is barred from them, or has half a week of work in hand.
+    #[error("no seat is free for this key; ask the operator for a permit")]
+    NoSeat,
+    /// A key that has an offer or a pending answer can take no seat, and one with a seat cannot sell.
+    #[error("one key cannot both sell answers and hold a seat; use another key")]
+    SellerAndAuditor,
+    /// Another transaction has moved the total. No copy of this [raise](crate::Transaction::Raise)
+    /// has taken effect, or ever will.
+    #[error("another act has moved the total; read it again, and raise it from there")]
+    Overtaken,
+    /// The judge cannot tell whether a copy of this [raise](crate::Transaction::Raise) has taken
+    /// effect.
+    #[error("the judge cannot tell whether this was done before; look at the account")]
+    Forgotten,
+}
+
+impl Refusal {
+    /// A refusal of something that could never be accepted.
+    pub fn malformed(why: &str) -> Self {
+        Self::Malformed(why.to_owned())
+    }
+}
+
+/// Where credits are taken from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fund {
+    /// The balance of the user who signed the order, or of the party that stakes.
+    Balance,
+    /// The signer's stake that is not at risk.
+    Stake,
+}
+
+words!(Fund { Self::Balance => "the balance", Self::Stake => "the free stake" });

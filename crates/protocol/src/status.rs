@@ -1,0 +1,61 @@
+//! Where an answer stands, and how a game ended.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// One of the two players of a game.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Side {
+    /// Defends its claim, by dissecting.
+    Server,
+    /// Attacks it, by picking and at last by proving a step.
+    Challenger,
+}
+
+/// Where an answer stands. It only ever moves from pending to one of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    /// Its window is open, or a game on it is, or its audit is.
+    Pending,
+    /// Its window has closed with no game and no audit open. The server is paid.
+    Final,
+    /// The server has lost. The user is refunded.
+    Overturned(By),
+}
+
+/// How a game ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Verdict {
+    /// Who won. The first challenger to win does so for all that are still in play.
+    pub winner: Side,
+    /// What decided it.
+    pub by: By,
+}
+
+/// What decides a game.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum By {
+    /// The judge ran one instruction.
+    Step,
+    /// The loser missed a deadline.
+    Timeout,
+    /// The server signed a token that its claim does not hold.
+    Contradiction,
+}
+
+macro_rules! words {
+    ($type:ty { $($case:pat => $word:literal),* }) => {
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(match self { $($case => $word),* })
+            }
+        }
+    };
+}
+
+pub(crate) use words;
+
+words!(Side { Self::Server => "server", Self::Challenger => "challenger" });
+words!(By { Self::Step => "step", Self::Timeout => "timeout", Self::Contradiction => "contradiction" });
+words!(Status { Self::Pending => "pending", Self::Final => "final", Self::Overturned(_) => "overturned" });
