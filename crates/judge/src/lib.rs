@@ -34,7 +34,7 @@ mod solo;
 mod state_sync;
 
 pub use clock::Pause;
-pub use clock_driver::{ConnectionMonitor, PortProbes, Reader, SlotQueue};
+pub use clock_driver::{ConnectionMonitor, Padder, PortProbes, Reader, SlotQueue};
 pub use config::Config;
 pub use consensus::peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use daemon::{Daemon, Listeners, Setup};

@@ -41,7 +41,7 @@ pub use judge::{
 };
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
-pub use padding::{End, PADDED_HTTP2, Padded, Sign};
+pub use padding::{Echo, End, PADDED_HTTP2, Padded, Sign};
 pub use relocation::{Addresses, Relocation};
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};

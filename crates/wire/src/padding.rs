@@ -83,7 +83,8 @@ pub trait End: Unpin {
 }
 
 /// A party's end.
-pub(crate) struct Echo {
+#[derive(Default)]
+pub struct Echo {
     owed: Option<Sign>,
     /// None until the replica has shown that it listens.
     heard_at: Option<Instant>,
@@ -92,7 +93,7 @@ pub(crate) struct Echo {
 }
 
 impl Echo {
-    pub fn new(received: Received) -> Self {
+    pub(crate) fn new(received: Received) -> Self {
         Self { owed: None, heard_at: None, has_complained: false, received }
     }
 }

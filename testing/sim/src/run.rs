@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_judge::Replica;
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{AnswerNo, Batch, LogTime, Transaction, encode};
+use tollgate_wire::{Judge, Submission};
 
 use crate::cast::{Actor, Milestones};
 use crate::checks::{Promise, RunRecord, Survey, check_meters, require};
@@ -265,6 +267,7 @@ impl Run {
             }
             Fault::CorruptBlocks(_) => return,
             Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
+            Fault::StalledMove(node) => self.send_a_move(node),
             Fault::HandOver(heir) => self.hand_over(heir),
             Fault::Lose(node) => {
                 self.kill(node, Outage::Killed);
@@ -288,6 +291,22 @@ impl Run {
         {
             self.survey.freezes.handle_hand_over(self.world.now_ms());
             process.spawn(async move { drop(replica.hand_over(heir.replica()).await) });
+        }
+    }
+
+    /// Puts a move of the honest server's into `node`'s queue. It is for no game, and will be refused.
+    fn send_a_move(&self, node: Node) {
+        let scenario = &self.world.scenario;
+        let server = &scenario.identities(Node::SERVER)[0];
+        let pick = Transaction::Pick { answer: AnswerNo(1 << 40), round: 0, segment: 0 };
+        let batch = server.sign_batch(scenario.genesis.cluster, Batch { transactions: vec![pick] });
+        let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
+        if let Some(replica) = self.world.network.service::<Replica>(node)
+            && let Some(process) = &self.machines[node.index()].process
+        {
+            let replica = replica.as_party(server.key());
+            let submissions = stream::iter([submission]).boxed();
+            process.spawn(async move { _ = replica.submit(submissions).count().await });
         }
     }
 

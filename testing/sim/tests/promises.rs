@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 
+use tollgate_judge::Pause;
 use tollgate_sim::{Campaign, Kind, Summary};
 
 fn conduct(kind: Kind, runs: u64, threads: NonZeroUsize) -> Summary {
@@ -127,6 +128,13 @@ fn reads_that_take_many_seconds_cost_nobody_a_verdict() {
 }
 
 #[test]
+fn log_time_waits_while_parties_cannot_be_heard_and_the_leader_says_why() {
+    let reasons = Pause::ALL.into_iter().filter(|&it| it != Pause::PortCrowded).map(Pause::name);
+    let events = Vec::from_iter(reasons.chain(["final answers", "overturned by a step"]));
+    assert_holds_through(&conduct(Kind::Clock, 32, cores()), &events);
+}
+
+#[test]
 fn steered_orders_keep_every_promise() {
     let events = ["overturned by a step", "steered purchases"];
     assert_holds_through(&conduct(Kind::Steered, 24, cores()), &events);
@@ -165,6 +173,7 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Standby, 3),
         (Kind::Audits, 4),
         (Kind::Restores, 2),
+        (Kind::Clock, 2),
     ] {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
@@ -187,6 +196,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Steered, 1000),
         (Kind::Shortened, 1000),
         (Kind::Restores, 1000),
+        (Kind::Clock, 1000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

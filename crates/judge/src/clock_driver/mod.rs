@@ -6,11 +6,13 @@
 //! | `driver` | feeds the governor, and publishes the reason for each pause |
 //! | `path_probe` | the followers' large calls to the leader, which carry their reports |
 //! | `presence` | this replica's view of its parties, shared among the tasks that need it |
+//! | `padder` | large packets for each party to echo |
 //! | `follower_lag` | how far a follower is behind with its parties' moves |
 //! | `port` | probes of the parties' port |
 
 mod driver;
 mod follower_lag;
+mod padder;
 mod path_probe;
 mod port;
 mod presence;
@@ -18,6 +20,7 @@ mod presence;
 pub(crate) use self::driver::ClockDriver;
 pub use self::follower_lag::Reader;
 pub(crate) use self::follower_lag::WaitingBatch;
+pub use self::padder::Padder;
 pub(crate) use self::path_probe::PathProbe;
 pub use self::port::PortProbes;
 pub(crate) use self::port::watch_port;

@@ -29,7 +29,7 @@ use tollgate_protocol::{Side, Speed};
 use self::paced::Paced;
 use crate::checks::Knowledge;
 use crate::scenario::{Attack, Kind, MODEL, PartyMachine};
-use crate::world::{Cores, Disk, Drive, Interface, Node, Processor, WeakProcessor, World};
+use crate::world::{Cores, Disk, Drive, Interface, Node, Port, Processor, WeakProcessor, World};
 
 /// How far the roles have got. It outlives their processes.
 #[derive(Default)]
@@ -115,6 +115,7 @@ impl Actor {
         };
         let why = match Replica::start(config, host).await {
             Ok(replica) => {
+                Port::open(world, *node, &replica);
                 world.network.listen(*node, replica.clone());
                 replica.stopped().await
             }

@@ -81,6 +81,7 @@ fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
     let has_third = |a, b| able.iter().any(|&c| talk(a, c) && talk(b, c));
     able.iter().any(|&a| able.iter().any(|&b| talk(a, b) && has_third(a, b)))
         && !Node::REPLICAS.into_iter().any(is_slow)
+        && conditions.obstacle.is_none()
         && !conditions.is_noisy
         && !conditions.is_unnoticed
 }

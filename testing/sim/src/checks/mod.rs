@@ -7,6 +7,7 @@ mod answers;
 mod audits;
 mod freezes;
 mod history;
+mod pauses;
 mod record;
 mod settlement;
 mod survey;
@@ -37,7 +38,7 @@ pub enum Promise {
     Finality,
     /// An honest party whose cut-offs stay within the allowance never loses.
     Fairness,
-    /// Log time passes no faster than true time, and not while the judge cannot commit.
+    /// Log time passes no faster than true time, and not while the judge cannot commit or hear its parties.
     LogTime,
     /// No game outlasts the round bound.
     RoundBound,

@@ -5,6 +5,7 @@ use tollgate_meter::LIMIT_NS;
 use tollgate_protocol::LogTime;
 
 use super::freezes::Freezes;
+use super::pauses::Pauses;
 use super::require;
 use crate::world::{Conditions, Node, World};
 
@@ -28,6 +29,7 @@ pub struct Survey {
     /// Whether the judge has been restored, and has yet to elect a leader.
     is_restored: bool,
     pub freezes: Freezes,
+    pauses: Pauses,
 }
 
 impl Survey {
@@ -46,7 +48,9 @@ impl Survey {
         let statuses = Vec::from_iter(Node::REPLICAS.into_iter().filter_map(status));
         let serving = statuses.iter().filter(|(_, status)| status.role != Role::Rejoining);
         self.serving = serving.map(|(node, _)| *node).collect();
-        self.follow_leader(world, &statuses);
+        let leaders = statuses.iter().filter(|(_, status)| status.role == Role::Leader);
+        let leader = leaders.max_by_key(|(_, status)| status.term);
+        leader.inspect(|(node, status)| self.follow_leader(world, *node, status));
         statuses.iter().for_each(|(node, status)| check_meters(world, *node, status));
 
         let shown = statuses.iter().map(|(_, status)| status.now).max().unwrap_or_default();
@@ -58,6 +62,7 @@ impl Survey {
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
         let conditions = world.conditions.lock().clone();
         self.check_pace(world, &conditions, passed_ms);
+        self.pauses.check(world, leader, passed_ms);
         self.freezes.check(world, &conditions, now, &self.serving);
 
         let history = &mut *world.history.lock();
@@ -79,11 +84,7 @@ impl Survey {
         }
     }
 
-    fn follow_leader(&mut self, world: &World, statuses: &[(Node, Status)]) {
-        let leaders = statuses.iter().filter(|(_, status)| status.role == Role::Leader);
-        let Some(&(node, ref status)) = leaders.max_by_key(|(_, status)| status.term) else {
-            return;
-        };
+    fn follow_leader(&mut self, world: &World, node: Node, status: &Status) {
         if self.leader.replace(node) != Some(node) {
             let story = &mut world.history.lock().story;
             story.tell(format_args!("{node} leads in term {} at {}", status.term, status.now));

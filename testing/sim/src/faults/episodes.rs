@@ -6,7 +6,7 @@
 use super::{Fault, Loss, Spell};
 use crate::rng::SharedRng;
 use crate::scenario::{Kind, SLOWEST_READ_MS, Scenario};
-use crate::world::{Node, Outage};
+use crate::world::{Node, Obstacle, Outage};
 
 /// The most that a fault lasts: longer than a response window and an allowance together.
 const LONGEST_MS: u64 = 12_000;
@@ -53,6 +53,25 @@ const OUTAGES: [Episode; 7] = [
     |script| script.add(0, script.duration_ms(), Fault::Noise),
 ];
 
+/// Longer than a response window.
+const OBSTACLE_MS: u64 = 7000;
+/// How long a buyer waits for each turn at a slow port. A turn pays for 400 ms of log time.
+const BUYERS_TURN_MS: u64 = 2000;
+
+/// Faults of the judge's own, for which log time must wait. One strikes at a time.
+const OBSTACLES: [Episode; 10] = [
+    HAND_OVER,
+    |script| script.slow_every_disk(),
+    |script| script.deafen_the_leader_to_its_peers(),
+    |script| script.jam_the_leaders_port(),
+    |script| script.keep_buyers_waiting(),
+    |script| script.stall_a_move_at_the_leader(),
+    |script| script.stall_moves_at_most_followers(),
+    |script| script.cut_the_parties_off(),
+    |script| script.lose_replicas_with_the_parties(),
+    |script| script.restart_the_judge_in_an_outage(),
+];
+
 /// Decides a run's faults.
 pub struct Nemesis {
     rng: SharedRng,
@@ -63,6 +82,8 @@ pub struct Nemesis {
     gap_ms: u64,
     next_ms: u64,
     last_ms: u64,
+    /// Whether each episode is aimed at the leader of a judge that has got over the last.
+    strikes_alone: bool,
 }
 
 impl Nemesis {
@@ -73,6 +94,7 @@ impl Nemesis {
             Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
             Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
             Kind::Retries => unreachable!("such a run has no market"),
+            Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {
@@ -87,7 +109,9 @@ impl Nemesis {
             }
         };
         let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));
-        let next_ms = now_ms + rng.within(0..=gap_ms);
+        // Only parties that have staked and connected can be missed.
+        let strikes_alone = scenario.kind == Kind::Clock;
+        let next_ms = now_ms + rng.within(0..=gap_ms) + if strikes_alone { NOTICING_MS } else { 0 };
         let mut script = Script { rng: &rng, replicas: Node::REPLICAS, now_ms, spells: vec![] };
         if scenario.kind == Kind::Siege {
             Node::HONEST_PLAYERS
@@ -98,7 +122,15 @@ impl Nemesis {
             script.slow_the_reads(scenario);
         }
         let planned = script.spells;
-        Self { rng, episodes, planned, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
+        Self {
+            rng,
+            episodes,
+            planned,
+            gap_ms,
+            next_ms,
+            last_ms: now_ms + scenario.trouble_ms,
+            strikes_alone,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -113,7 +145,7 @@ impl Nemesis {
         let (rng, mut replicas) = (&self.rng, Node::REPLICAS);
         self.next_ms += rng.within(0..=self.gap_ms);
         rng.shuffle(&mut replicas);
-        if !rng.one_in(3) {
+        if self.strikes_alone || !rng.one_in(3) {
             replicas.sort_by_key(|&replica| Some(replica) != leader);
         }
         let mut script =
@@ -123,6 +155,9 @@ impl Nemesis {
             |it: &Spell| matches!(it.fault, Fault::Unnoticed | Fault::NarrowForParties(_));
         if script.spells.iter().any(stands_alone) {
             self.next_ms += LONGEST_MS + NOTICING_MS;
+        }
+        if self.strikes_alone {
+            self.next_ms += OBSTACLE_MS + NOTICING_MS;
         }
         script.spells
     }
@@ -322,5 +357,87 @@ impl Script<'_> {
         let for_ms = self.duration_ms();
         self.add(0, for_ms, Fault::Flood);
         self.add(0, for_ms, Fault::SlowCpu(self.replicas[0], self.rng.choose(&[10, 30, 100])));
+    }
+}
+
+/// The episodes of [`OBSTACLES`].
+impl Script<'_> {
+    /// An obstacle that lasts only while the present leader leads, and lets no log time pass once it has
+    /// been noticed.
+    fn at_leader(&self, what: &'static str, noticing_ms: u64) -> Obstacle {
+        Obstacle { what, at: Some(self.replicas[0]), noticing_ms, pace_percent: 0 }
+    }
+
+    fn strike(&mut self, faults: impl IntoIterator<Item = Fault>, obstacle: Obstacle) {
+        for fault in faults.into_iter().chain([Fault::Obstacle(obstacle)]) {
+            self.add(0, OBSTACLE_MS, fault);
+        }
+    }
+
+    /// A commit takes about ten ticks' time.
+    fn slow_every_disk(&mut self) {
+        let obstacle =
+            Obstacle { what: "commits are slow", at: None, noticing_ms: 0, pace_percent: 40 };
+        self.strike(self.replicas.map(|it| Fault::SlowDisk(it, 1600)), obstacle);
+    }
+
+    fn deafen_the_leader_to_its_peers(&mut self) {
+        let obstacle = self.at_leader("no follower can call the leader", 900);
+        self.strike([Fault::DeafToPeers(self.replicas[0])], obstacle);
+    }
+
+    fn jam_the_leaders_port(&mut self) {
+        let obstacle = self.at_leader("no party can connect to the leader", 500);
+        self.strike([Fault::JammedPort(self.replicas[0])], obstacle);
+    }
+
+    /// One turn may have been paid in advance, and 600 ms are tolerated.
+    fn keep_buyers_waiting(&mut self) {
+        let obstacle = self.at_leader("buyers wait to be read at the leader", 400 + 600);
+        let fault = Fault::SlowPort(self.replicas[0], BUYERS_TURN_MS);
+        self.strike([fault], Obstacle { pace_percent: 100 * 400 / BUYERS_TURN_MS, ..obstacle });
+    }
+
+    /// The party's earlier moves may have paid for a quarter of a response window.
+    fn stall_a_move_at_the_leader(&mut self) {
+        let obstacle = self.at_leader("a move waits at the leader", 1000);
+        self.strike([Fault::StalledMove(self.replicas[0])], obstacle);
+    }
+
+    /// Besides that quarter, 600 ms are tolerated, and a follower reports every 200 ms.
+    fn stall_moves_at_most_followers(&mut self) {
+        let obstacle = self.at_leader("moves wait at most followers", 1000 + 600 + 200);
+        let followers = self.replicas[self.rng.within(1..=2) as usize..].to_vec();
+        self.strike(followers.into_iter().map(Fault::StalledMove), obstacle);
+    }
+
+    /// The cheater may still get in.
+    fn cut_the_parties_off(&mut self) {
+        let mut parties = vec![Node::SERVER, Node::GATEWAY, Node::MOB];
+        parties.extend(Node::WATCHERS);
+        parties.extend(self.rng.one_in(2).then_some(Node::CHEATER));
+        // A lost replica's report stays fresh for a second, and followers report every 200 ms.
+        let obstacle = Obstacle {
+            what: "the parties are cut off",
+            at: None,
+            noticing_ms: 1200,
+            pace_percent: 0,
+        };
+        self.strike([self.cut(parties, self.replicas.to_vec())], obstacle);
+    }
+
+    fn lose_replicas_with_the_parties(&mut self) {
+        self.cut_the_parties_off();
+        self.rng.shuffle(&mut self.replicas);
+        for replica in self.first(2) {
+            self.add(0, OBSTACLE_MS, Fault::Crash(replica, Outage::PowerCut, Loss::Unflushed));
+        }
+    }
+
+    fn restart_the_judge_in_an_outage(&mut self) {
+        self.cut_the_parties_off();
+        for replica in self.replicas {
+            self.add(2000, 200, self.crash(replica, Loss::Unflushed));
+        }
     }
 }

@@ -5,7 +5,7 @@ mod episodes;
 use std::fmt;
 
 pub use self::episodes::Nemesis;
-use crate::world::{Conditions, Node, Outage};
+use crate::world::{Conditions, Node, Obstacle, Outage};
 
 /// A fault, and when it is in force.
 #[derive(Clone)]
@@ -35,6 +35,16 @@ pub enum Fault {
     HungDisk(Node),
     /// The time that the judge has to notice one of those.
     Unnoticed,
+    /// Its peers cannot call this replica. Parties can.
+    DeafToPeers(Node),
+    /// No new connection gets through its port for parties.
+    JammedPort(Node),
+    /// A buyer waits so long for each turn to be read there.
+    SlowPort(Node, u64),
+    /// It checks no signature, and the honest server has sent it a move.
+    StalledMove(Node),
+    /// What the other faults in force mean for log time.
+    Obstacle(Obstacle),
     ClockJump(Node, u64),
     ClockDrift(Node, i64),
     SlowCpu(Node, u64),
@@ -97,6 +107,11 @@ impl Spell {
                 Node::REPLICAS.into_iter().for_each(|it| conditions[it].transcript_delay_ms = ms);
             }
             Fault::Unnoticed => conditions.is_unnoticed = true,
+            Fault::DeafToPeers(node) => conditions[node].is_deaf_to_peers = true,
+            Fault::JammedPort(node) => conditions[node].is_port_jammed = true,
+            Fault::SlowPort(node, ms) => conditions[node].buyers_turn_ms = ms,
+            Fault::StalledMove(node) => conditions[node].are_signatures_stalled = true,
+            Fault::Obstacle(obstacle) => conditions.obstacle = Some(obstacle),
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
             Fault::ClockJump(..)
@@ -124,6 +139,8 @@ impl Fault {
                 has_replica(some) && has_replica(others)
             }
             Self::Noise | Self::Unnoticed | Self::Restore => true,
+            Self::DeafToPeers(_) | Self::JammedPort(_) | Self::SlowPort(..) => true,
+            Self::StalledMove(_) | Self::Obstacle(_) => true,
             Self::NarrowForParties(_) => false,
             Self::HungDisk(_) | Self::SlowReads(..) | Self::SlowTranscripts(_) => false,
             Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
@@ -140,7 +157,11 @@ impl Fault {
             Self::Crash(_, _, Loss::Everything) => "disks wiped",
             Self::OneWayCut(..) => "one-way partitions",
             Self::Cut(..) => "partitions",
-            Self::Deaf(_) => "deaf replicas",
+            Self::Deaf(_) | Self::DeafToPeers(_) => "deaf replicas",
+            Self::JammedPort(_) => "jammed ports",
+            Self::SlowPort(..) => "slow ports",
+            Self::StalledMove(_) => "stalled moves",
+            Self::Obstacle(_) => "obstacles to log time",
             Self::NarrowIn(_) | Self::NarrowOut(_) => "narrow links",
             Self::NarrowForParties(_) => "narrow ways from parties",
             Self::HungDisk(_) => "hung disks",
@@ -179,6 +200,11 @@ impl fmt::Display for Fault {
             }
             Self::Cut(some, others) => write!(f, "[{}] is cut from [{}]", list(some), list(others)),
             Self::Deaf(node) => write!(f, "nobody can call {node}"),
+            Self::DeafToPeers(node) => write!(f, "no replica can call {node}"),
+            Self::JammedPort(node) => write!(f, "no party can connect to {node}"),
+            Self::SlowPort(node, ms) => write!(f, "buyers wait {ms} ms for each turn at {node}"),
+            Self::StalledMove(node) => write!(f, "a move waits for its signature check at {node}"),
+            Self::Obstacle(it) => write!(f, "log time must wait while {}", it.what),
             Self::NarrowIn(node) => write!(f, "large messages to {node} are lost"),
             Self::NarrowOut(node) => write!(f, "large messages from {node} are lost"),
             Self::NarrowForParties(node) => write!(f, "parties' large batches to {node} are lost"),

@@ -60,6 +60,8 @@ pub enum Kind {
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
     /// Only when asked for.
     Restores,
+    /// One fault at a time keeps parties from being heard, and log time must wait. Only when asked for.
+    Clock,
 }
 
 /// What the servers' standby is like.
@@ -92,7 +94,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -106,6 +108,7 @@ impl Kind {
         Self::Steered,
         Self::Shortened,
         Self::Restores,
+        Self::Clock,
     ];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
@@ -134,7 +137,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened and restores",
+             reads, retries, steered, shortened, restores and clock",
         )
     }
 }
@@ -268,6 +271,15 @@ impl Scenario {
         settings.allowance_ms += 3 * SLOWEST_READ_MS;
         settings.challenge_window_ms += 3 * SLOWEST_READ_MS;
         self.step_ms = 20;
+        self.plays.retain(|&play| play != Play::LastMoment);
+        self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+    }
+
+    /// Short ticks make the checks sharp. Purchases go on through three faults or so.
+    pub(super) fn watch_the_clock(&mut self) {
+        self.genesis.settings.max_tick_ms = 80;
+        self.trouble_ms *= 3;
+        self.errands.iter_mut().for_each(|errand| errand.at_ms *= 3);
         self.plays.retain(|&play| play != Play::LastMoment);
         self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
     }

@@ -157,6 +157,7 @@ impl Scenario {
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
+            Kind::Clock => scenario.watch_the_clock(),
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
             Kind::Overload => scenario.overload_the_judge(&rng),

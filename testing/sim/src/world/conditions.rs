@@ -24,6 +24,19 @@ pub struct Conditions {
     pub is_judge_impaired: bool,
     /// Whether the judge may have yet to notice that a replica is half broken.
     pub is_unnoticed: bool,
+    pub obstacle: Option<Obstacle>,
+}
+
+/// A fault of the judge's, for which log time must wait.
+#[derive(Clone, Copy)]
+pub struct Obstacle {
+    pub what: &'static str,
+    /// It is an obstacle only while this replica leads.
+    pub at: Option<Node>,
+    /// How much log time may pass before the leader knows of it.
+    pub noticing_ms: u64,
+    /// How fast log time may run after that, as a percentage of true time.
+    pub pace_percent: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -46,6 +59,12 @@ pub struct Health {
     pub transcript_delay_ms: u64,
     /// Whether nobody can call it. Its own calls work.
     pub is_deaf: bool,
+    pub is_deaf_to_peers: bool,
+    /// Whether no new connection gets through its port for parties.
+    pub is_port_jammed: bool,
+    /// How long a buyer waits for each turn to be read there.
+    pub buyers_turn_ms: u64,
+    pub are_signatures_stalled: bool,
     /// Whether large messages to it, and from it, are lost.
     pub is_narrow_in: bool,
     pub is_narrow_out: bool,
@@ -60,6 +79,15 @@ impl Conditions {
 
     pub fn is_cut(&self, from: Node, to: Node) -> bool {
         self[from].cut_at_ms[to.index()].is_some()
+    }
+
+    pub fn is_deaf_to(&self, callee: Node, caller: Node) -> bool {
+        self[callee].is_deaf || (self[callee].is_deaf_to_peers && caller.replica().is_some())
+    }
+
+    /// Whether `from`'s machine can tell `to` that a connection has ended.
+    pub fn can_reset(&self, from: Node, to: Node) -> bool {
+        self[from].outage != Some(Outage::PowerCut) && !self.is_cut(from, to) && !self[to].is_deaf
     }
 
     /// Whether either can ask the other something and get an answer.

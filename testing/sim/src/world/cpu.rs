@@ -48,6 +48,15 @@ impl Cpu for Processor {
         let (delay_ms, world) = (self.delay_ms(), &self.world);
         match pool {
             Pool::Rules => drop(self.rules.send((delay_ms, job))),
+            Pool::Signatures if world.conditions.lock()[self.node].are_signatures_stalled => {
+                let (world, node) = (world.clone(), self.node);
+                tokio::spawn(async move {
+                    while world.conditions.lock()[node].are_signatures_stalled {
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                    }
+                    job();
+                });
+            }
             // A signature is a small part of what an entry takes.
             Pool::Signatures | Pool::Entries => drop(tokio::spawn(run_after(delay_ms / 64, job))),
             Pool::Disk | Pool::Log => {

@@ -23,6 +23,8 @@ pub struct Disk {
     pub(super) log: Log,
     pub(super) state: State,
     pub(super) files: BTreeMap<String, Vec<u8>>,
+    /// Which parties its replica misses.
+    pub(super) presence: Vec<u8>,
     outbox: BTreeMap<AnswerId, Vec<u8>>,
     /// Whether it has corrupt blocks. They have checksums, so reading one is an error.
     pub is_damaged: bool,

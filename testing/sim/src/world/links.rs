@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -21,6 +22,7 @@ use tollgate_wire::{
 };
 
 use super::network::Broken;
+use super::port::{Frame, keep_connected, serve_connection};
 use super::{Node, World};
 use crate::checks::Tap;
 use crate::scenario::Kind;
@@ -44,6 +46,8 @@ struct Line {
     world: Arc<World>,
     ends: [Node; 2],
     owner: Option<PartyKey>,
+    /// If it was dialled, the connection stays open until the last clone is dropped.
+    _connection: Option<Arc<oneshot::Sender<()>>>,
 }
 
 impl Interface {
@@ -59,15 +63,37 @@ impl Interface {
 
     /// A replica as a party sees it. All that passes is checked.
     pub fn judge(&self, replica: Node) -> Arc<dyn Judge> {
-        Arc::new(Tap::new(&self.world, [self.node, replica], Arc::new(self.line(replica))))
+        self.line(replica).tapped()
     }
 
     fn line(&self, to: Node) -> Line {
-        Line { world: self.world.clone(), ends: [self.node, to], owner: self.owner }
+        Line {
+            world: self.world.clone(),
+            ends: [self.node, to],
+            owner: self.owner,
+            _connection: None,
+        }
     }
 }
 
 impl Line {
+    fn tapped(self) -> Arc<dyn Judge> {
+        Arc::new(Tap::new(&self.world.clone(), self.ends, Arc::new(self)))
+    }
+
+    /// The same with a connection of its own, by which the replica knows that the party is there.
+    fn connected(self) -> Self {
+        let line = self.clone();
+        let call = move |frames| {
+            let Line { world, ends, owner, .. } = line.clone();
+            let frames = line.narrowed(ends, frames, Frame::bytes);
+            line.world.call(ends, frames, move |replica: &Replica, frames| {
+                serve_connection(world, ends, replica, owner, frames)
+            })
+        };
+        Self { _connection: Some(Arc::new(keep_connected(call))), ..self }
+    }
+
     /// A large message waits until neither end is narrow, and those behind it wait too.
     fn narrowed<T: Send + 'static>(
         &self,
@@ -166,9 +192,10 @@ impl Dial for Interface {
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
         let replica = Node::REPLICAS[replica as usize];
-        let greeting = self.line(replica).ask(|_: &Replica| stream::iter([()]).boxed());
-        let judge = self.judge(replica);
-        only(greeting).map(|greeted| greeted.map(|()| judge)).boxed()
+        let (line, world) = (self.line(replica), self.world.clone());
+        let accepted = async move { world.wait_while_port_is_jammed(replica).await };
+        let greeting = line.ask(|_: &Replica| accepted.into_stream().boxed());
+        only(greeting).map(|greeted| greeted.map(|()| line.connected().tapped())).boxed()
     }
 }
 
@@ -189,7 +216,9 @@ impl Judge for Line {
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let health = self.world.conditions.lock()[self.ends[1]];
         let is_long = matches!(query, Query::Transcripts(_));
-        let delay_ms = health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
+        let turn_ms = if self.ends[0] == Node::GATEWAY { health.buyers_turn_ms } else { 0 };
+        let delay_ms =
+            turn_ms + health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
         let delay = async move |reply| {
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;

@@ -108,7 +108,7 @@ impl Network {
         let (now_ms, to) = (world.now_ms(), 1 - from);
         let (sender, receiver) = (call.ends[from].node, call.ends[to].node);
         while call.ends[from].sent.front().is_some_and(|(due_ms, _)| *due_ms <= now_ms)
-            && !conditions[call.ends[CALLEE].node].is_deaf
+            && !conditions.is_deaf_to(call.ends[CALLEE].node, call.ends[CALLER].node)
             && gets_through(sender, receiver, conditions, now_ms)
             && let Some((_, packet)) = call.ends[from].sent.pop_front()
         {
@@ -142,7 +142,7 @@ impl Call {
         let [caller, callee] = &self.ends;
         let is_clear =
             !caller.is_dead && !callee.is_dead && conditions.can_talk(caller.node, callee.node);
-        let is_clear = is_clear && !conditions[callee.node].is_deaf;
+        let is_clear = is_clear && !conditions.is_deaf_to(callee.node, caller.node);
         self.stuck_ms = if is_clear { 0 } else { self.stuck_ms + step_ms };
         // A ping's interval and its timeout, as each service sets them.
         let patience_ms = match (caller.node.replica(), callee.node.replica()) {

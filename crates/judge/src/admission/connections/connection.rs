@@ -17,10 +17,11 @@ use tollgate_protocol::{PartyKey, Query, Reply};
 use tollgate_wire::{Opening, PADDED_HTTP2, Padded, Ticket};
 
 use super::caller::Caller;
-use super::hearing::{Heard, Padder};
+use super::hearing::Heard;
 use super::shares::Place;
 use super::slots::Slot;
 use super::{PartyPort, calls};
+use crate::clock_driver::Padder;
 use crate::consensus::reads::Asker;
 use crate::state::Machine;
 

@@ -1,50 +1,13 @@
-//! Tells a [`ConnectionMonitor`] whenever anything arrives on its connection, and sends the party padding to echo.
+//! Tells a [`ConnectionMonitor`] whenever anything arrives on its connection.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Instant;
-use tollgate_wire::{End, Sign};
 
 use crate::clock_driver::ConnectionMonitor;
-
-/// Padding goes as often as pings may, but no more often than this.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
-
-/// The replica's end of a padded connection. One padding is on its way at a time, so a slow link gets fewer.
-pub(super) struct Padder {
-    monitor: Arc<ConnectionMonitor>,
-    sent_at: Option<Instant>,
-    is_echoed: bool,
-}
-
-impl Padder {
-    pub fn new(monitor: Arc<ConnectionMonitor>) -> Self {
-        Self { monitor, sent_at: None, is_echoed: true }
-    }
-}
-
-impl End for Padder {
-    const IS_PARTY: bool = false;
-
-    fn handle_sign(&mut self, sign: Sign) {
-        self.is_echoed |= matches!(sign, Sign::FirstPadding | Sign::Padding);
-        self.monitor.handle_sign(sign);
-    }
-
-    fn poll_sign(&mut self) -> Option<Sign> {
-        let pause = self.monitor.ping_period.max(SHORTEST_PAUSE);
-        if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
-            return None;
-        }
-        self.is_echoed = false;
-        Some(self.sent_at.replace(Instant::now()).map_or(Sign::FirstPadding, |_| Sign::Padding))
-    }
-}
 
 pub(super) struct Heard<S> {
     pub socket: S,

@@ -1,0 +1,44 @@
+//! Sends a party [padding](tollgate_wire::Padded) to echo, and passes its replies to the clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tollgate_wire::{End, Sign};
+
+use crate::clock::presence::ConnectionMonitor;
+
+/// Padding goes as often as pings may, but no more often than this.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// The replica's end of a padded connection. One padding is on its way at a time, so a slow link gets fewer.
+pub struct Padder {
+    monitor: Arc<ConnectionMonitor>,
+    sent_at: Option<Instant>,
+    is_echoed: bool,
+}
+
+impl Padder {
+    /// For the connection that `monitor` watches.
+    pub fn new(monitor: Arc<ConnectionMonitor>) -> Self {
+        Self { monitor, sent_at: None, is_echoed: true }
+    }
+}
+
+impl End for Padder {
+    const IS_PARTY: bool = false;
+
+    fn handle_sign(&mut self, sign: Sign) {
+        self.is_echoed |= matches!(sign, Sign::FirstPadding | Sign::Padding);
+        self.monitor.handle_sign(sign);
+    }
+
+    fn poll_sign(&mut self) -> Option<Sign> {
+        let pause = self.monitor.ping_period.max(SHORTEST_PAUSE);
+        if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
+            return None;
+        }
+        self.is_echoed = false;
+        Some(self.sent_at.replace(Instant::now()).map_or(Sign::FirstPadding, |_| Sign::Padding))
+    }
+}
