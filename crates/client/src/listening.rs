@@ -90,6 +90,10 @@ pub(crate) async fn listen(
                 patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
                 vigil.heartbeat_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
                 vigil.handle_heartbeat(heartbeat, trip.grace(), router);
+                // On a slow link every echo is late, and more connections would only add to that.
+                if trip.if_slow().is_none() && vigil.is_missed(heartbeat.now) {
+                    router.handle_being_missed();
+                }
                 line.forget_neglected(heartbeat.now, settings.response_window_ms);
             }
             Some(heartbeat) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
@@ -217,6 +221,8 @@ struct Vigil<'a> {
     /// How many more heartbeats should be quick because an answer is late.
     quick_heartbeats: u32,
     timekeeping: Timekeeping,
+    /// Since when the replica has said that it cannot hear this party, and its log time then.
+    unheard_since: Option<(Instant, LogTime)>,
 }
 
 /// Holds a replica's log time against the others'. One whose disk hangs may report no lag.
@@ -279,6 +285,7 @@ impl<'a> Vigil<'a> {
             latest: (0, LogTime(0)),
             quick_heartbeats: 0,
             timekeeping: Timekeeping::new(settings),
+            unheard_since: None,
         }
     }
 
@@ -312,6 +319,15 @@ impl<'a> Vigil<'a> {
         if is_late && Duration::from_millis(heartbeat.lag_ms) > self.beat * 2 / 3 {
             router.want_witness();
         }
+    }
+
+    /// Whether log time has stood still since an earlier heartbeat, while the replica could not hear
+    /// this party. The clock then waits for the party, whose hedging would wait for the clock.
+    fn is_missed(&mut self, now: LogTime) -> bool {
+        let earlier = self.unheard_since.filter(|&(_, then)| then == now);
+        let since = earlier.unwrap_or((Instant::now(), now));
+        self.unheard_since = self.line.judge.is_unheard().then_some(since);
+        self.unheard_since.is_some_and(|(since, _)| since.elapsed() >= self.rest / 2)
     }
 
     fn handle_word(&mut self) {

@@ -12,6 +12,7 @@
 //! | Work is late, and [goes another way](crate::hedging) | That replica |
 //! | It has lately made a move | The leader |
 //! | It is busy, or shows every replica's standing | All |
+//! | Log time stands still, and a replica says that it cannot hear this party | All |
 //! | It was driven from the follower that it prefers | That one, now and then |
 
 use std::time::Duration;
@@ -60,6 +61,7 @@ pub(crate) struct Needs {
     pub wants_leader: bool,
     pub wants_witness: bool,
     pub wants_glance: bool,
+    pub is_missed: bool,
     pub wants_all: bool,
     /// By replica, how many spares are to go there.
     pub spares: Vec<usize>,
@@ -78,6 +80,7 @@ pub(crate) struct Pool {
     witness_until: Instant,
     glance_at: Option<Instant>,
     busy_until: Instant,
+    missed_until: Instant,
     /// When the requests were last counted, and how many there were.
     counted: (Instant, u64),
     homing_at: Instant,
@@ -122,6 +125,7 @@ impl Pool {
             witness_until: now,
             glance_at: None,
             busy_until: now,
+            missed_until: now,
             counted: (now, 0),
             homing_at: now + HOMING,
             again_at: None,
@@ -189,6 +193,7 @@ impl Pool {
             let is_wanted = needs.wants_all
                 || needs.spares[replica as usize] > 0
                 || self.is_busy(now)
+                || now < self.missed_until
                 || (Some(replica) == needs.leader && now < self.leader_until)
                 || (Some(replica) == favourite && is_homing)
                 || Some(replica) == home
@@ -211,6 +216,9 @@ impl Pool {
         }
         if needs.wants_witness {
             self.witness_until = now + LINGER;
+        }
+        if needs.is_missed {
+            self.missed_until = now + LINGER;
         }
         if needs.wants_glance {
             self.glance_at = Some(now + self.around(2 * self.rest));

@@ -97,6 +97,7 @@ pub(crate) struct Router {
     wants_leader: AtomicBool,
     wants_witness: AtomicBool,
     wants_glance: AtomicBool,
+    is_missed: AtomicBool,
     pub(crate) wants_all: AtomicBool,
     /// Whether requests go to each follower in turn, and not to the best.
     pub(crate) is_spreading: AtomicBool,
@@ -148,6 +149,7 @@ impl Router {
             wants_leader: false.into(),
             wants_witness: false.into(),
             wants_glance: false.into(),
+            is_missed: false.into(),
             wants_all: false.into(),
             is_spreading: false.into(),
             detours: Hedging::new(replicas, &settings),
@@ -310,6 +312,12 @@ impl Router {
         self.changed.notify_one();
     }
 
+    /// Log time may be waiting for this very party. It connects to every replica, in case one can hear it.
+    pub(crate) fn handle_being_missed(&self) {
+        self.is_missed.store(true, Relaxed);
+        self.changed.notify_one();
+    }
+
     pub(crate) fn want(&self, replica: ReplicaId) -> Wanted<'_> {
         lock(&self.known).spares[replica as usize] += 1;
         self.changed.notify_one();
@@ -393,6 +401,7 @@ impl Router {
             wants_leader: self.wants_leader.swap(false, Relaxed),
             wants_witness: self.wants_witness.swap(false, Relaxed),
             wants_glance: self.wants_glance.swap(false, Relaxed),
+            is_missed: self.is_missed.swap(false, Relaxed),
             wants_all: self.wants_all.load(Relaxed),
             spares: known.spares.clone(),
             requests: self.requests.load(Relaxed),

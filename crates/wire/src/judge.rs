@@ -45,6 +45,12 @@ pub trait Judge: Send + Sync + 'static {
     fn received_bytes(&self) -> u64 {
         0
     }
+
+    /// Whether the replica says that nothing from this party reaches it on this connection, as when
+    /// large packets are lost in that direction alone.
+    fn is_unheard(&self) -> bool {
+        false
+    }
 }
 
 /// The network, as a client sees it.

@@ -10,16 +10,23 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-/// Counts the bytes that arrive on a party's connection.
-pub(crate) type Received = Arc<AtomicU64>;
+/// What has arrived on a party's connection.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    pub bytes: AtomicU64,
+    /// Whether the replica has said that it hears nothing, and has sent no padding since.
+    pub is_unheard: AtomicBool,
+}
+
+pub(crate) type Received = Arc<Arrivals>;
 
 /// The protocol's name in a TLS handshake.
 pub const PADDED_HTTP2: &[u8] = b"tollgate-h2";
@@ -41,7 +48,7 @@ pub enum Sign {
     FirstPadding,
     /// Fills an ordinary packet.
     Padding,
-    /// The party has long heard nothing from the replica.
+    /// The sender has long heard nothing from the other end.
     Deaf,
     /// The sender is closing the line by its own choice.
     Goodbye,
@@ -96,6 +103,11 @@ impl Echo {
     pub(crate) fn new(received: Received) -> Self {
         Self { owed: None, heard_at: None, has_complained: false, received }
     }
+
+    /// See [`Judge::is_unheard`](crate::Judge::is_unheard).
+    pub fn is_unheard(&self) -> bool {
+        self.received.is_unheard.load(Relaxed)
+    }
 }
 
 impl End for Echo {
@@ -107,12 +119,13 @@ impl End for Echo {
     }
 
     fn handle_sign(&mut self, sign: Sign) {
+        self.received.is_unheard.store(sign == Sign::Deaf, Relaxed);
         if matches!(sign, Sign::FirstPadding | Sign::Padding) {
             self.owed = Some(sign);
             self.heard_at = Some(Instant::now());
             // It must not pass for a long message that is on its way.
             let without = |bytes: u64| Some(bytes.saturating_sub(sign.frame().len() as u64));
-            let _ = self.received.fetch_update(Relaxed, Relaxed, without);
+            let _ = self.received.bytes.fetch_update(Relaxed, Relaxed, without);
         }
     }
 
@@ -287,11 +300,12 @@ mod tests {
     async fn a_party_echoes_between_its_frames_complains_of_silence_and_says_goodbye() {
         let test = async {
             let (socket, mut replica) = tokio::io::duplex(1 << 16);
-            let (received, mut frames) = (Received::new(9100.into()), Frames::new(true));
+            let (received, mut frames) = (Received::default(), Frames::new(true));
+            received.bytes.store(9100, Relaxed);
             let mut party = Padded::new(socket, Some(Echo::new(received.clone())));
             replica.write_all(Sign::FirstPadding.frame()).await.unwrap();
             party.read_exact(&mut [0; 9000]).await.unwrap();
-            assert_eq!(received.load(Relaxed), 100);
+            assert_eq!(received.bytes.load(Relaxed), 100);
 
             party.write_all(&[0; PREFACE_BYTES]).await.unwrap();
             party.write_all(&[SETTINGS, frame(HEADERS)].concat()).await.unwrap();

@@ -227,6 +227,10 @@ impl Judge for Remote {
     }
 
     fn received_bytes(&self) -> u64 {
-        self.received.load(Relaxed)
+        self.received.bytes.load(Relaxed)
+    }
+
+    fn is_unheard(&self) -> bool {
+        self.received.is_unheard.load(Relaxed)
     }
 }

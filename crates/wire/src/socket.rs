@@ -204,7 +204,7 @@ impl AsyncRead for Socket {
         let before = into.filled().len();
         ready!(ready!(self.poll_opened(cx))?.poll_read(cx, into))?;
         if let Some(received) = &self.received {
-            received.fetch_add((into.filled().len() - before) as u64, Relaxed);
+            received.bytes.fetch_add((into.filled().len() - before) as u64, Relaxed);
         }
         Poll::Ready(Ok(()))
     }
@@ -249,7 +249,7 @@ async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_ackno
     let mut socket = Socket::open(address.into(), 0, None, Some(received.clone())).await.unwrap();
     port.accept().await.unwrap().0.write_all(&[0; 100]).await.unwrap();
     socket.read_exact(&mut [0; 100]).await.unwrap();
-    assert_eq!(received.load(Relaxed), 100);
+    assert_eq!(received.bytes.load(Relaxed), 100);
     assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket.stream), Ok(UNACKNOWLEDGED_MS));
 }
 

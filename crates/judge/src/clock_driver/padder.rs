@@ -16,12 +16,13 @@ pub struct Padder {
     monitor: Arc<ConnectionMonitor>,
     sent_at: Option<Instant>,
     is_echoed: bool,
+    has_complained: bool,
 }
 
 impl Padder {
     /// For the connection that `monitor` watches.
     pub fn new(monitor: Arc<ConnectionMonitor>) -> Self {
-        Self { monitor, sent_at: None, is_echoed: true }
+        Self { monitor, sent_at: None, is_echoed: true, has_complained: false }
     }
 }
 
@@ -34,11 +35,17 @@ impl End for Padder {
     }
 
     fn poll_sign(&mut self) -> Option<Sign> {
+        // A party whose echo is lost still hears this replica, and would see no reason to try another.
+        if !self.is_echoed && !self.has_complained && self.monitor.is_silent() {
+            self.has_complained = true;
+            return Some(Sign::Deaf);
+        }
         let pause = self.monitor.ping_period.max(SHORTEST_PAUSE);
         if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
             return None;
         }
         self.is_echoed = false;
+        self.has_complained = false;
         Some(self.sent_at.replace(Instant::now()).map_or(Sign::FirstPadding, |_| Sign::Padding))
     }
 }

@@ -153,6 +153,10 @@ impl Judge for Tapped {
         self.judge.received_bytes()
     }
 
+    fn is_unheard(&self) -> bool {
+        self.judge.is_unheard()
+    }
+
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         self.judge.heartbeats(pace)
     }

@@ -81,6 +81,10 @@ impl Judge for Tap {
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
         self.judge.log(request)
     }
+
+    fn is_unheard(&self) -> bool {
+        self.judge.is_unheard()
+    }
 }
 
 /// One stream of submissions. Once it has ended, its party knows to send them again.

@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -22,7 +22,7 @@ use tollgate_wire::{
 };
 
 use super::network::Broken;
-use super::port::{Frame, keep_connected, serve_connection};
+use super::port::{Connection, Frame, keep_connected, serve_connection};
 use super::{Node, World};
 use crate::checks::Tap;
 use crate::scenario::Kind;
@@ -47,7 +47,7 @@ struct Line {
     ends: [Node; 2],
     owner: Option<PartyKey>,
     /// If it was dialled, the connection stays open until the last clone is dropped.
-    _connection: Option<Arc<oneshot::Sender<()>>>,
+    connection: Option<Arc<Connection>>,
 }
 
 impl Interface {
@@ -71,7 +71,7 @@ impl Interface {
             world: self.world.clone(),
             ends: [self.node, to],
             owner: self.owner,
-            _connection: None,
+            connection: None,
         }
     }
 }
@@ -91,7 +91,7 @@ impl Line {
                 serve_connection(world, ends, replica, owner, frames)
             })
         };
-        Self { _connection: Some(Arc::new(keep_connected(call))), ..self }
+        Self { connection: Some(Arc::new(keep_connected(call))), ..self }
     }
 
     /// A large message waits until neither end is narrow, and those behind it wait too.
@@ -236,6 +236,10 @@ impl Judge for Line {
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
         self.ask(move |replica: &Replica| replica.log(request))
+    }
+
+    fn is_unheard(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.is_unheard.load(Relaxed))
     }
 }
 

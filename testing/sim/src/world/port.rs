@@ -4,6 +4,7 @@
 //! transport slips in between its frames: pings, padding and goodbyes. Both ends run the shipped code.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -21,7 +22,7 @@ const POLL: Duration = Duration::from_millis(50);
 const SAVING_PERIOD: Duration = Duration::from_millis(500);
 /// How long a party takes to notice that a connection has broken, and to dial again.
 const REDIAL: Duration = Duration::from_millis(100);
-/// How often a party's end is driven while nothing arrives.
+/// How often each end is driven while nothing arrives.
 const IDLE_POLL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
@@ -93,14 +94,22 @@ impl World {
     }
 }
 
+/// A party's hold on a connection.
+pub(super) struct Connection {
+    pub is_unheard: Arc<AtomicBool>,
+    _open: oneshot::Sender<()>,
+}
+
 /// Runs the party's end of a connection until the result is dropped. `call` opens the call that carries
 /// its frames. Whenever that breaks, the party connects again.
 pub(super) fn keep_connected(
     call: impl Fn(BoxStream<'static, Frame>) -> BoxStream<'static, Result<Frame, Broken>>
     + Send
     + 'static,
-) -> oneshot::Sender<()> {
-    let (open, mut closed) = oneshot::channel();
+) -> Connection {
+    let (_open, mut closed) = oneshot::channel();
+    let is_unheard = Arc::new(AtomicBool::new(false));
+    let connection = Connection { is_unheard: is_unheard.clone(), _open };
     tokio::spawn(async move {
         loop {
             let (outgoing, frames) = mpsc::unbounded();
@@ -123,6 +132,7 @@ pub(super) fn keep_connected(
                     Some(Frame::Sign(sign)) => echo.handle_sign(sign),
                     None => {}
                 }
+                is_unheard.store(echo.is_unheard(), Relaxed);
                 std::iter::from_fn(|| echo.poll_sign()).map(Frame::Sign).for_each(send);
                 if is_closed {
                     send(Frame::Sign(Sign::Goodbye));
@@ -135,7 +145,7 @@ pub(super) fn keep_connected(
             }
         }
     });
-    open
+    connection
 }
 
 /// Runs the replica's end of a connection, on which `owner`'s ticket has been shown.
@@ -162,6 +172,8 @@ pub(super) fn serve_connection(
             let frame = tokio::select! {
                 biased;
                 frame = incoming.next() => frame,
+                // The real end is driven by every heartbeat that it sends.
+                () = sleep(IDLE_POLL), if ping_at.is_none() => continue,
                 () = sleep_until(ping_at.unwrap_or_else(Instant::now)), if ping_at.is_some() => {
                     let _ = outgoing.unbounded_send(Frame::Ping);
                     ping_at = None;

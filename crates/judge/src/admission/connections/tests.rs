@@ -963,6 +963,18 @@ async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_re
 }
 
 #[tokio::test]
+async fn a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it() {
+    let (bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let line = strait.dial(&bench, &party).await;
+    tokio::spawn(line.heartbeats(Pace::Resting).count());
+    let presence = &bench.doors[0].replica.clock.path_probe.presence;
+    until(|| presence.tracker.lock().settled_connections() == 1 && !line.is_unheard()).await;
+    strait.is_narrow_in.store(true, Relaxed);
+    until(|| line.is_unheard()).await;
+}
+
+#[tokio::test]
 async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party() {
     let (bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
     bench.bond(std::slice::from_ref(&party)).await;

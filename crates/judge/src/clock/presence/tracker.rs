@@ -69,6 +69,7 @@ pub struct ConnectionMonitor {
     /// How long the connection may be quiet before the transport must ping it.
     pub ping_period: Duration,
     has_spoken: AtomicBool,
+    is_silent: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -90,6 +91,11 @@ impl ConnectionMonitor {
     /// Anything has come from the party, even if only the news that it has hung up.
     pub fn handle_bytes(&self) {
         self.has_spoken.store(true, Relaxed);
+    }
+
+    /// Whether the last sweep found that the party has fallen silent here.
+    pub fn is_silent(&self) -> bool {
+        self.is_silent.load(Relaxed)
     }
 
     /// The party has sent `sign`.
@@ -131,7 +137,12 @@ impl PresenceTracker {
         let ping_period = (self.silence / 3 * crowding).min(LONGEST_PING_PERIOD);
         let silence = ping_period + self.silence * 2 / 3 + round_trip.min(LONGEST_PING_PERIOD);
         let state = Mutex::new(if echoes_padding { State::Calling } else { State::Plain });
-        let monitor = Arc::new(ConnectionMonitor { ping_period, has_spoken: true.into(), state });
+        let monitor = Arc::new(ConnectionMonitor {
+            ping_period,
+            has_spoken: true.into(),
+            is_silent: false.into(),
+            state,
+        });
         self.connections.push(Watched {
             party,
             monitor: monitor.clone(),
@@ -256,5 +267,6 @@ impl Watched {
         self.sweeps = self.sweeps.saturating_add(1);
         self.quiet_sweeps = if has_spoken { 0 } else { self.quiet_sweeps.saturating_add(1) };
         self.is_settled |= has_spoken && self.sweeps > self.silent_after;
+        self.monitor.is_silent.store(self.is_silent(), Relaxed);
     }
 }
