@@ -27,10 +27,7 @@ use crate::consensus::reads::{Asker, Reads};
 use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
-use crate::leadership::fast_election::FastElection;
-use crate::leadership::leader_transfer::LeaderTransfer;
-use crate::leadership::pings::Pings;
-use crate::leadership::step_down::StepDown;
+use crate::leadership::{LeaderTransfer, Monitor};
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
 use crate::recovery::stall_guard::StallGuard;
@@ -106,16 +103,14 @@ pub struct Parts {
     pub(crate) admission: Arc<Admission>,
     pub(crate) comparison: HashCheck,
     pub(crate) witness: Witness,
-    pub(crate) handover: LeaderTransfer,
+    pub(crate) leader_transfer: LeaderTransfer,
     pub(crate) reads: Reads,
-    pub(crate) fast_election: FastElection,
-    pub(crate) pings: Arc<Pings>,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) clock: Arc<ClockDriver>,
     pub(crate) publisher: Arc<Publisher>,
     pub(crate) append_validation: AppendValidation,
     pub(crate) pacing: Arc<AdminRateLimit>,
     heartbeats: Heartbeats,
-    block: raft::OutboundBlock,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -141,15 +136,16 @@ impl Replica {
         // Only now is the disk known to be this judge's, and fit to be written to.
         roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
-        let block = raft::OutboundBlock::default();
-        let raft = raft::start(id, &host, machine.clone(), transfers.clone(), block.clone(), &halt)
-            .await?;
+        let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
+        let monitor = Monitor::new(id, machine.clone(), votes);
+        let raft =
+            raft::start(id, &host, machine.clone(), transfers.clone(), monitor.clone(), &halt)
+                .await?;
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
         let contradictions = UndoneEntries::new(id, &host, raft.clone(), machine.clone(), &halt);
         let clock = ClockDriver::start(id, host.boot, machine.clone(), leadership.clone(), &halt);
-        let pings = Pings::new(machine.clone(), clock.ping_observer());
         let admission = Arc::new(Admission::new(
             &config,
             &host,
@@ -159,7 +155,7 @@ impl Replica {
             clock.clone(),
             halt.clone(),
         ));
-        admission.start(raft.clone(), peers.clone(), pings.clone());
+        admission.start(raft.clone(), peers.clone(), monitor.clone());
         let (reads, reading) = Reads::new(
             id,
             config.identity.clone(),
@@ -170,19 +166,19 @@ impl Replica {
             leadership.clone(),
         );
         halt.spawn(reading);
-        let handover = LeaderTransfer {
+        let leader_transfer = LeaderTransfer {
             id,
             raft: raft.clone(),
             peers: peers.clone(),
             rejoin: rejoin.clone(),
-            machine: machine.clone(),
             leadership: leadership.clone(),
         };
-        halt.spawn(handover.clone().give_way_if_slow());
-        halt.spawn(handover.clone().give_way_if_out_of_reach(pings.clone()));
-        let fast_election = FastElection { handover: handover.clone(), pings: pings.clone() };
-        let heartbeats =
-            Heartbeats::new(machine.clone(), admission.clone(), pings.clone(), leadership.clone());
+        let heartbeats = Heartbeats::new(
+            machine.clone(),
+            admission.clone(),
+            monitor.clone(),
+            leadership.clone(),
+        );
         halt.spawn(heartbeats.clone().run());
         let publisher = Publisher::new(
             &config,
@@ -215,13 +211,11 @@ impl Replica {
             admission,
             reads,
             comparison,
-            handover,
-            fast_election,
-            pings,
+            leader_transfer,
+            monitor,
             clock,
             publisher,
             heartbeats,
-            block,
             leadership,
         });
         let replica = Self { parts, party: None };
@@ -249,20 +243,18 @@ impl Replica {
         ));
         halt.spawn(raft::order_checkpoints(raft.clone(), machine.clone(), retention_bytes));
         let peers = Peers::new(host.network.clone());
-        let step_down = StepDown {
-            id: self.id,
-            raft: raft.clone(),
-            peers: peers.clone(),
-            path_probe: self.clock.path_probe.clone(),
-            leadership: self.leadership.clone(),
-            block: self.block.clone(),
-        };
-        halt.spawn(step_down.run());
-        halt.spawn(self.clock.path_probe.clone().run(peers.clone()));
-        halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
-        let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
-        halt.spawn(self.append_validation.clone().keep_time(raft.clone(), pings, leadership));
-        halt.spawn(self.fast_election.clone().run());
+        let path_probe = self.clock.path_probe.clone();
+        halt.spawn(path_probe.clone().run(peers));
+        let monitor = self.monitor.clone();
+        halt.spawn(monitor.clone().ping(self.leader_transfer.clone(), self.clock.ping_observer()));
+        let quorum_called_at = move || path_probe.quorum_probed_at();
+        halt.spawn(monitor.clone().run(self.leader_transfer.clone(), quorum_called_at));
+        let lag = move || monitor.lag();
+        halt.spawn(self.append_validation.clone().keep_time(
+            raft.clone(),
+            lag,
+            self.leadership.clone(),
+        ));
         halt.spawn(self.ceiling.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
@@ -333,7 +325,7 @@ impl Replica {
     /// Passes the lead to `heir`, or else to the first peer that is fit for it, and says who leads
     /// then. If none is fit, this replica goes on leading undisturbed.
     pub async fn hand_over(&self, heir: Option<ReplicaId>) -> io::Result<ReplicaId> {
-        self.handover.hand_over(heir).await
+        self.leader_transfer.hand_over(heir).await
     }
 
     /// How it sees itself.
@@ -355,8 +347,8 @@ impl Replica {
             term,
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),
-            is_cut_off: self.block.is_cut_off(),
-            lag: self.pings.lag(),
+            is_cut_off: self.monitor.is_cut_off(),
+            lag: self.monitor.lag(),
             applied,
             now,
             clock_pause,

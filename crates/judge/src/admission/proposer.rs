@@ -22,7 +22,7 @@ use crate::ReplicaId;
 use crate::clock_driver::ClockDriver;
 use crate::consensus::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::host::Job;
-use crate::leadership::pings::Pings;
+use crate::leadership::Monitor;
 use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 
 /// An entry that is not full goes at once if none is in flight. Otherwise it follows the last no sooner
@@ -127,7 +127,7 @@ impl Proposer {
         self,
         id: ReplicaId,
         raft: Raft,
-        pings: Arc<Pings>,
+        monitor: Arc<Monitor>,
         clock: Arc<ClockDriver>,
         mut leadership: watch::Receiver<Leadership>,
     ) {
@@ -135,7 +135,7 @@ impl Proposer {
             draws: Draws::new(self.0.draw_secret),
             shared: self.0,
             raft,
-            pings,
+            monitor,
             clock,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
@@ -177,7 +177,7 @@ impl Drop for Closing {
 struct ProposerTask {
     shared: Arc<Shared>,
     raft: Raft,
-    pings: Arc<Pings>,
+    monitor: Arc<Monitor>,
     clock: Arc<ClockDriver>,
     draws: Draws,
     flights: VecDeque<Flight>,
@@ -286,7 +286,7 @@ impl ProposerTask {
         }
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
-        let step_ms = self.clock.poll_tick(oldest, self.pings.distance());
+        let step_ms = self.clock.poll_tick(oldest, self.monitor.distance());
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
             && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
         let chore_ticks =

@@ -24,7 +24,7 @@ use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
 use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
-use crate::leadership::pings::Pings;
+use crate::leadership::Monitor;
 use crate::metrics::Reading;
 use crate::recovery::Rejoin;
 use crate::state::{Effects, Machine};
@@ -82,13 +82,13 @@ impl Admission {
     }
 
     /// Starts to forward and to propose, on the calling runtime.
-    pub fn start(&self, raft: Raft, peers: Peers, pings: Arc<Pings>) {
+    pub fn start(&self, raft: Raft, peers: Peers, monitor: Arc<Monitor>) {
         let Self { id, halt, leadership, .. } = self;
         halt.spawn(self.forwarder.clone().run(peers, leadership.clone()));
         halt.spawn(self.proposer.clone().run(
             *id,
             raft,
-            pings,
+            monitor,
             self.clock.clone(),
             leadership.clone(),
         ));

@@ -12,7 +12,7 @@ use tollgate_wire::{Heartbeat, Pace};
 
 use crate::admission::Admission;
 use crate::consensus::raft::Leadership;
-use crate::leadership::pings::Pings;
+use crate::leadership::Monitor;
 use crate::state::Machine;
 
 /// How soon parties hear that this replica has rejoined, or is not heard by its leader.
@@ -24,7 +24,7 @@ const GRID_MS: u128 = 20;
 pub(crate) struct Heartbeats {
     machine: Arc<Machine>,
     admission: Arc<Admission>,
-    pings: Arc<Pings>,
+    monitor: Arc<Monitor>,
     leadership: watch::Receiver<Leadership>,
     /// What parties were last told.
     told: watch::Sender<Leadership>,
@@ -35,11 +35,11 @@ impl Heartbeats {
     pub fn new(
         machine: Arc<Machine>,
         admission: Arc<Admission>,
-        pings: Arc<Pings>,
+        monitor: Arc<Monitor>,
         leadership: watch::Receiver<Leadership>,
     ) -> Self {
         let told = watch::Sender::default();
-        Self { machine, admission, pings, leadership, told, epoch: Instant::now() }
+        Self { machine, admission, monitor, leadership, told, epoch: Instant::now() }
     }
 
     /// Wakes the streams whenever the term or the leader that they name changes.
@@ -74,7 +74,7 @@ impl Heartbeats {
         let now = self.machine.now();
         let leader =
             self.admission.leader().filter(|_| !self.admission.clock.path_probe.is_unheard(now));
-        let lag_ms = self.pings.lag().as_millis() as u64;
+        let lag_ms = self.monitor.lag().as_millis() as u64;
         Heartbeat { term, leader, now, lag_ms, history: Some(self.machine.history()) }
     }
 }

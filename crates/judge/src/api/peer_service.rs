@@ -23,7 +23,7 @@ use crate::proto::snapshot_part::End;
 use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote};
 use crate::state::Command;
 use crate::state_sync::snapshot_quorum::{Arrival, Inquiry};
-use crate::{Position, Replica, ReplicaId};
+use crate::{Position, Replica, ReplicaId, leadership};
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
 const UNAPPLIED_ENTRIES: u64 = 256;
@@ -125,9 +125,11 @@ impl Replica {
             }
             Asked::Succession(it) => {
                 self.pacing.handle_succession();
-                self.handover.succeed(it).await.map(|()| Answer::Done(Nothing {}))?
+                self.leader_transfer.take_over(it).await.map(|()| Answer::Done(Nothing {}))?
             }
-            Asked::Doubt(leader) => Answer::Candidacy(self.fast_election.candidacy(leader).await?),
+            Asked::Doubt(leader) => {
+                Answer::Candidacy(self.monitor.candidacy(&self.leader_transfer, leader).await?)
+            }
             Asked::Campaign(campaign) => self.vote(campaign).await?,
             Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
             Asked::RollCall(_) => {
@@ -158,9 +160,9 @@ impl Replica {
                 Answer::IsSure(self.stall_guard.is_sure() && self.rejoin.is_serving())
             }
             Asked::Sounding(it) => Answer::Echo(self.clock.path_probe.handle_probe(it)?),
-            Asked::Survey(_) => Answer::Reached(
-                crate::leadership::pings::survey(self.id, &self.handover.peers).await,
-            ),
+            Asked::Survey(_) => {
+                Answer::Reached(leadership::survey(self.id, &self.leader_transfer.peers).await)
+            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 Answer::Committed(raft::log_id(self.commit_hash().await?).encode())

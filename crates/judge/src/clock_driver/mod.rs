@@ -21,7 +21,6 @@ pub(crate) use self::driver::ClockDriver;
 pub use self::follower_lag::Reader;
 pub(crate) use self::follower_lag::WaitingBatch;
 pub use self::padder::Padder;
-pub(crate) use self::path_probe::PathProbe;
 pub use self::port::PortProbes;
 pub(crate) use self::port::watch_port;
 pub use crate::clock::budgets::SlotQueue;

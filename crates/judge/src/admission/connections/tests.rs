@@ -445,7 +445,7 @@ async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
     let (bench, party) = (Bench::new().await, new_identity());
     bench.bond(std::slice::from_ref(&party)).await;
     let Bench { mut judge, doors, _directory, .. } = bench;
-    let (leader, peers) = (judge.ready().await, doors[0].replica.handover.peers.clone());
+    let (leader, peers) = (judge.ready().await, doors[0].replica.leader_transfer.peers.clone());
     peers.state_hash(0, peers.hash_state(leader).await.unwrap()).await.unwrap();
     drop((peers, doors));
     judge.stop(0);

@@ -25,7 +25,6 @@ use self::clock::{Limit, SAMPLE_PAUSE};
 use crate::consensus::peer::{Peers, others, refuse};
 use crate::consensus::raft::{self, Leadership, Raft, Types};
 use crate::host::{Cpu, Pool};
-use crate::leadership::pings::Pings;
 use crate::state::{Command, Machine};
 use crate::{Host, ReplicaId};
 
@@ -116,7 +115,7 @@ impl AppendValidation {
     pub async fn keep_time(
         self,
         raft: Raft,
-        pings: Arc<Pings>,
+        lag: impl Fn() -> Duration,
         leadership: watch::Receiver<Leadership>,
     ) {
         loop {
@@ -126,7 +125,7 @@ impl AppendValidation {
             let keeps_pace = leader.is_some()
                 && progress.applied.term == term
                 && progress.applied.index + PACE_ENTRIES > raft::committed(&raft)
-                && pings.lag() < PACE_LAG;
+                && lag() < PACE_LAG;
             self.limit.lock().handle_sample(Instant::now(), progress.now, keeps_pace);
         }
     }

@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::stall::OutboundBlock;
+use super::supervisor::Supervisor;
 use crate::consensus::peer::snapshot::Chosen;
 use crate::consensus::peer::{Footing, Peers, QUORUM, others};
 use crate::host::{Export, LogDisk};
@@ -37,7 +37,7 @@ pub struct Chooser {
     pub peers: Peers,
     pub log: Arc<dyn LogDisk>,
     pub machine: Arc<Machine>,
-    pub block: OutboundBlock,
+    pub supervisor: Arc<dyn Supervisor>,
     /// Asks for an entry at which all hash their rows.
     pub hash_wanted: Arc<Notify>,
 }
@@ -82,7 +82,7 @@ impl Chooser {
         });
         loop {
             let rows = timeout(STANDSTILL, &mut rows).await;
-            self.block.set_hung(rows.is_err() && self.machine.is_hashing_hung());
+            self.supervisor.set_snapshot_hung(rows.is_err() && self.machine.is_hashing_hung());
             if let Ok(rows) = rows {
                 return rows;
             }

@@ -11,7 +11,7 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use tokio::time::Instant;
 
 use super::convert::{entry, log_id, position, stored_entry, stored_vote, vote};
-use super::patience::Patience;
+use super::supervisor::Supervisor;
 use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, LogDisk, Pool};
@@ -29,13 +29,13 @@ pub struct LogStore {
     cpu: Arc<dyn Cpu>,
     /// The term and the candidate of the last vote that this run has flushed.
     promised: Option<(u64, ReplicaId)>,
-    patience: Patience,
+    supervisor: Arc<dyn Supervisor>,
     halt: Halt,
 }
 
 impl LogStore {
-    pub fn new(host: &Host, patience: Patience, halt: Halt) -> Self {
-        Self { disk: host.log.clone(), cpu: host.cpu.clone(), promised: None, patience, halt }
+    pub fn new(host: &Host, supervisor: Arc<dyn Supervisor>, halt: Halt) -> Self {
+        Self { disk: host.log.clone(), cpu: host.cpu.clone(), promised: None, supervisor, halt }
     }
 
     /// What a lagging peer needs may be on the disk, and heartbeats must not wait for that.
@@ -107,14 +107,16 @@ impl RaftLogStorage<Types> for LogStore {
 
     /// That its candidate has won is no new promise, and can reach the disk with the first entry.
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
-        let (vote, started) = (stored_vote(vote), Instant::now());
-        let (promise, written) = (Some((vote.term, vote.replica)), self.patience.save_vote(vote));
+        let started = Instant::now();
+        let vote = stored_vote(vote);
+        let promise = Some((vote.term, vote.replica));
+        let written = self.supervisor.votes().save(vote);
         if promise == self.promised {
             return self.halt.disk(written);
         }
         self.durably(written).await?;
         self.promised = promise;
-        self.patience.handle_vote(started);
+        self.supervisor.handle_vote_flush(started.elapsed());
         Ok(())
     }
 

@@ -11,11 +11,10 @@ mod handle;
 mod leadership;
 mod log;
 mod network;
-mod patience;
 mod piggyback;
 mod responder;
 mod runtime;
-mod stall;
+mod supervisor;
 mod types;
 
 use std::fmt;
@@ -31,10 +30,10 @@ pub(crate) use self::handle::{Raft, committed, is_replicating};
 use self::leadership::LEASE;
 pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
 use self::log::LogStore;
-use self::patience::Patience;
 pub(crate) use self::responder::{Delays, Landing, Responder};
 use self::runtime::Seeded;
-pub(crate) use self::stall::OutboundBlock;
+use self::supervisor::SupervisedNetwork;
+pub(crate) use self::supervisor::{Supervisor, VoteStore};
 pub(crate) use self::types::{Commands, Types};
 use crate::consensus::peer::Peers;
 use crate::halt::{Halt, Stopped};
@@ -47,24 +46,24 @@ pub(crate) async fn start(
     host: &Host,
     machine: Arc<Machine>,
     transfers: Transfers,
-    block: OutboundBlock,
+    supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
     let applier = Applier::new(machine.clone());
-    let patience = Patience::new(host.log.clone(), halt.clone());
-    let log = LogStore::new(host, patience.clone(), halt.clone());
-    let network = Arc::new(stall::Muffled { network: host.network.clone(), block: block.clone() });
+    let log = LogStore::new(host, supervisor.clone(), halt.clone());
+    let is_silent = supervisor.is_silent();
+    let network = Arc::new(SupervisedNetwork { network: host.network.clone(), is_silent });
     let chooser = choosing::Chooser {
         id,
         peers: Peers::new(network),
         log: host.log.clone(),
         machine: machine.clone(),
-        block: block.clone(),
+        supervisor,
         hash_wanted: transfers.hash_wanted.clone(),
     };
-    let peers = network::Connector::new(chooser, host, transfers, patience, halt);
+    let peers = network::Connector::new(chooser, host, transfers, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {
@@ -73,8 +72,6 @@ pub(crate) async fn start(
     })?;
     // Raft has now dropped a log that does not reach the state.
     machine.open_anchor().await.map_err(|error| Stopped::disk(&error))?;
-    let _consensus = host.consensus.enter();
-    halt.spawn(stall::watch_state(raft.clone(), machine.progress(), block));
     Ok(raft)
 }
 
@@ -83,7 +80,7 @@ fn settings() -> openraft::Config {
     openraft::Config {
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
-        // One is in flight at a time, so this and two round trips must fit in the lease: see X29.
+        // One is in flight at a time, so this and two round trips must fit in the lease.
         heartbeat_interval: 100,
         enable_pre_vote: Some(true),
         // A leader that can send but not hear must fall silent, or nobody would replace it.

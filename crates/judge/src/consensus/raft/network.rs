@@ -25,7 +25,6 @@ use super::applier::SnapshotData;
 use super::choosing::Chooser;
 use super::compaction::Transfers;
 use super::convert::{Wire, log_id};
-use super::patience::Patience;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::consensus::peer::snapshot::Chosen;
@@ -41,20 +40,13 @@ pub struct Connector {
     chooser: Chooser,
     cpu: Arc<dyn Cpu>,
     transfers: Transfers,
-    patience: Patience,
     halt: Halt,
 }
 
 impl Connector {
-    pub fn new(
-        chooser: Chooser,
-        host: &Host,
-        transfers: Transfers,
-        patience: Patience,
-        halt: &Halt,
-    ) -> Self {
+    pub fn new(chooser: Chooser, host: &Host, transfers: Transfers, halt: &Halt) -> Self {
         let peers = chooser.peers.clone();
-        Self { peers, chooser, cpu: host.cpu.clone(), transfers, patience, halt: halt.clone() }
+        Self { peers, chooser, cpu: host.cpu.clone(), transfers, halt: halt.clone() }
     }
 }
 
@@ -183,7 +175,7 @@ impl NetVote<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if !self.via.patience.admits_election() {
+        if !self.via.chooser.supervisor.may_campaign() {
             return Err(unreachable(io::Error::other("the last election may yet succeed")));
         }
         self.campaign(proto::Campaign { binding: false, ..request.encode() })

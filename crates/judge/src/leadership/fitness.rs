@@ -1,0 +1,424 @@
+//! The one decision about leadership. It reads no clock and sends nothing.
+//!
+//! | Symptom | Confirmed by | Remedy |
+//! |---|---|---|
+//! | Committed entries are not applied for 2 s, or a snapshot cannot be read | | Fall silent |
+//! | No quorum calls the leader, or nothing commits, for 2 s | Only another replica reaches a quorum | Fall silent |
+//! | The leader applies entries slowly | A peer has applied them | Transfer the lead |
+//! | Only two followers answer the leader | Both reach everyone | Transfer the lead |
+//! | The leader answers no ping and sends nothing | A quorum agrees | The longest log campaigns |
+//! | A vote was slow to flush | The disk is still slow | Put off the next election |
+//!
+//! A replica that **falls silent** lets its Raft call nobody. To the others that is a partition, which
+//! they know how to survive, and it still votes and stores entries. Every remedy ends in an ordinary
+//! election, so a wrong guess costs only time.
+
+use std::cmp::Reverse;
+use std::mem::replace;
+use std::time::{Duration, Instant};
+
+use tollgate_wire::REPLICAS;
+
+use super::links::{Answer, LinkTable, Probe, Question, ReplicaSet};
+use crate::ReplicaId;
+use crate::consensus::peer::others;
+use crate::proto::Vote;
+
+/// How often to decide, and how often while a ping of the leader is unanswered. A longer gap counts
+/// as one period of that wait, so a follower that was itself paused does not blame its leader.
+const PERIOD: Duration = Duration::from_millis(25);
+const QUICK_PERIOD: Duration = Duration::from_millis(10);
+/// Several times the longest save, and the stores' longest write stall.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A longer gap between decisions counts as this much of a stall, so that a process that was paused
+/// does not blame its disk or its links.
+const MAX_STALL_STEP: Duration = Duration::from_millis(100);
+/// How often a replica that is cut off checks whether its links have been mended.
+const SURVEY_PAUSE: Duration = Duration::from_secs(2);
+/// A leader proposes only a few milliseconds' work ahead of its rules. So however busy it is, only a
+/// fault of its own makes it take this long to apply what is committed.
+const SLOW_APPLY: Duration = Duration::from_millis(250);
+/// It gives up the lead once it has been slow this many times more often than not.
+const MAX_SLOW_APPLIES: u32 = 6;
+/// How often a leader counts the followers that answer it.
+const COUNT_PERIOD: Duration = Duration::from_secs(1);
+const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(300);
+/// A ping is overdue after this long, plus twice the slowest recent round trip.
+const MIN_PING_TIMEOUT: Duration = Duration::from_millis(125);
+/// A leader that has sent anything within this time is not gone. It is over two heartbeats.
+const MIN_SILENCE: Duration = Duration::from_millis(240);
+/// How many flushes an election may take: the candidate's, its voters', and up to six more for the
+/// three leases that Raft makes a slow winner wait.
+const ELECTION_FLUSHES: u32 = 8;
+/// Without this limit, one flush that hung would keep its replica from campaigning for hours.
+const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
+/// How many peers make a quorum with this replica.
+const QUORUM_PEERS: usize = REPLICAS / 2;
+
+/// What a replica observes about itself.
+#[derive(Clone, Copy, Default)]
+pub struct Facts {
+    /// Whether it leads, and a quorum has lately acknowledged that.
+    pub leads: bool,
+    pub committed: u64,
+    pub applied: u64,
+    /// Whether its log holds entries that it has not applied.
+    pub is_replicating: bool,
+    /// When a quorum last called it on the connections that carry batches.
+    pub quorum_called_at: Option<Instant>,
+    /// The vote that elected its leader, and how long ago that leader last sent anything.
+    pub leader_contact: Option<(Vote, Duration)>,
+    /// Whether it cannot read the rows that a follower needs as a snapshot.
+    pub is_snapshot_hung: bool,
+    /// Whether an earlier [`Action`] is still being carried out.
+    pub is_acting: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Decision {
+    /// Its state machine has stopped applying entries.
+    pub is_stuck: bool,
+    /// It cannot exchange large messages with a quorum, and another replica can.
+    pub is_cut_off: bool,
+    pub is_silent: bool,
+    pub action: Option<Action>,
+    /// The probes whose answers it is using or waiting for.
+    pub probes: Vec<Probe>,
+    /// When to decide again, unless a probe is answered first.
+    pub again_after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    TransferToFaster(ReplicaId),
+    TransferToBetterConnected(ReplicaId),
+    /// Against the leader that this vote elected.
+    Campaign(Vote),
+}
+
+/// All that the decision remembers.
+pub struct Fitness {
+    id: ReplicaId,
+    decided_at: Instant,
+    applying: Stall<u64>,
+    connectivity: Connectivity,
+    speed: Speed,
+    coverage: Coverage,
+    failover: Failover,
+    election_delay: ElectionDelay,
+}
+
+/// One decision in the making.
+struct Context<'a> {
+    id: ReplicaId,
+    now: Instant,
+    /// Since the last decision.
+    elapsed: Duration,
+    facts: Facts,
+    links: &'a LinkTable,
+    decision: Decision,
+}
+
+impl Fitness {
+    pub fn new(id: ReplicaId, now: Instant) -> Self {
+        Self {
+            id,
+            decided_at: now,
+            applying: Stall::default(),
+            connectivity: Connectivity::default(),
+            speed: Speed { due_at: now, committed: 0, slow_applies: 0, search: None },
+            coverage: Coverage {
+                due_at: now,
+                followers: ReplicaSet::new(),
+                asked_at: None,
+                transfers: 0,
+                backoff: COUNT_PERIOD,
+            },
+            failover: Failover::default(),
+            election_delay: ElectionDelay::default(),
+        }
+    }
+
+    pub fn decide(&mut self, now: Instant, facts: Facts, links: &LinkTable) -> Decision {
+        let elapsed = now - replace(&mut self.decided_at, now);
+        let mut cx = Context { id: self.id, now, elapsed, facts, links, decision: <_>::default() };
+        let is_stuck = self.applying.check(&cx, facts.applied, facts.applied < facts.committed);
+        let is_cut_off = self.connectivity.check(&mut cx);
+        self.election_delay.check(&mut cx);
+        self.failover.time_ping(&cx);
+        if !facts.is_acting {
+            cx.decision.action = (self.speed.check(&mut cx))
+                .or_else(|| self.coverage.check(&mut cx))
+                .or_else(|| self.failover.check(&mut cx));
+        }
+        Decision {
+            is_stuck,
+            is_cut_off,
+            is_silent: is_stuck || is_cut_off || facts.is_snapshot_hung,
+            again_after: if links.awaited_ping().is_some() { QUICK_PERIOD } else { PERIOD },
+            ..cx.decision
+        }
+    }
+
+    /// The vote that elected this replica's leader, if that leader seems to be gone.
+    pub fn lost_leader(&self, facts: Facts, links: &LinkTable) -> Option<Vote> {
+        self.failover.lost_leader(facts, links)
+    }
+
+    /// A vote has just reached the disk, which `took` so long.
+    pub fn handle_vote_flush(&mut self, now: Instant, took: Duration) {
+        self.election_delay.until = Some(end_of_election(now, took));
+    }
+
+    /// Whether Raft may start the election that it wants. If not, the disk will be timed again.
+    pub fn may_campaign(&mut self, now: Instant) -> bool {
+        let is_over = self.election_delay.until.is_none_or(|until| until <= now);
+        if !is_over {
+            self.election_delay.refused_at.get_or_insert(now);
+        }
+        is_over
+    }
+}
+
+impl<'a> Context<'a> {
+    /// The answer and its time, once it has come. The probe is sent if it is due.
+    fn ask(&mut self, replica: ReplicaId, question: Question, asked_at: Instant) -> Reply<'a> {
+        let probe = Probe { replica, question, asked_at };
+        self.decision.probes.extend((asked_at <= self.now).then_some(probe));
+        self.links.answer(probe)
+    }
+
+    /// Whom each of `replicas` reaches, once all have answered or failed to.
+    fn survey(
+        &mut self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+        asked_at: Instant,
+    ) -> Option<Vec<(Instant, ReplicaSet)>> {
+        let ask = |replica| match self.ask(replica, Question::Reach, asked_at)? {
+            (at, Answer::Reach(reached)) => Some((at, reached.clone())),
+            (at, _) => Some((at, ReplicaSet::new())),
+        };
+        // Every probe is sent before the first missing answer ends the search.
+        Vec::from_iter(replicas.into_iter().map(ask)).into_iter().collect()
+    }
+}
+
+type Reply<'a> = Option<(Instant, &'a Answer)>;
+
+/// Times how long a value has stood still while it should have moved.
+#[derive(Default)]
+struct Stall<T> {
+    value: T,
+    lasted: Duration,
+}
+
+impl<T: Copy + PartialEq> Stall<T> {
+    fn check(&mut self, cx: &Context, value: T, should_move: bool) -> bool {
+        let is_stalled = replace(&mut self.value, value) == value && should_move;
+        let lasted = self.lasted + cx.elapsed.min(MAX_STALL_STEP);
+        self.lasted = if is_stalled { lasted } else { Duration::ZERO };
+        self.lasted >= STALL_TIMEOUT
+    }
+}
+
+/// Finds a leader whose own links are broken. An overload or five slow disks have the same symptoms,
+/// and no election cures those. So it falls silent only if it lacks a quorum that another replica has.
+#[derive(Default)]
+struct Connectivity {
+    calls: Stall<Option<Instant>>,
+    commits: Stall<u64>,
+    survey_at: Option<Instant>,
+    is_cut_off: bool,
+}
+
+impl Connectivity {
+    fn check(&mut self, cx: &mut Context) -> bool {
+        let Facts { leads, quorum_called_at, committed, is_replicating, .. } = cx.facts;
+        let is_watching = leads && self.survey_at.is_none();
+        let is_uncalled = self.calls.check(cx, quorum_called_at, is_watching);
+        let is_uncommitted = self.commits.check(cx, committed, is_watching && is_replicating);
+        if is_uncalled || is_uncommitted {
+            self.survey_at = Some(cx.now);
+        }
+        if let Some(rows) = self.survey_at.and_then(|at| cx.survey(0..REPLICAS as ReplicaId, at)) {
+            let reaches = |from: ReplicaId, to| rows[from as usize].1.contains(&to);
+            let has_quorum = |replica| {
+                let linked =
+                    others(replica).filter(|&it| reaches(replica, it) && reaches(it, replica));
+                linked.count() >= QUORUM_PEERS
+            };
+            self.is_cut_off = !has_quorum(cx.id) && others(cx.id).any(has_quorum);
+            self.survey_at = self.is_cut_off.then_some(cx.now + SURVEY_PAUSE);
+        }
+        self.is_cut_off
+    }
+}
+
+/// Finds a leader that applies entries more slowly than a peer does.
+struct Speed {
+    /// When the entries up to `committed` should have been applied.
+    due_at: Instant,
+    committed: u64,
+    slow_applies: u32,
+    /// The search for a faster peer: when it began, and who has been offered the lead.
+    search: Option<(Instant, ReplicaSet)>,
+}
+
+impl Speed {
+    fn check(&mut self, cx: &mut Context) -> Option<Action> {
+        let is_slow = cx.facts.leads && cx.facts.applied < self.committed;
+        if self.search.is_none() {
+            if cx.now < self.due_at {
+                return None;
+            }
+            self.slow_applies =
+                self.slow_applies.saturating_add_signed(if is_slow { 1 } else { -1 });
+            if self.slow_applies >= MAX_SLOW_APPLIES {
+                self.slow_applies = 0;
+                self.search = Some((cx.now, ReplicaSet::new()));
+            }
+        }
+        if let Some((asked_at, offered)) = self.search.as_mut().filter(|_| is_slow) {
+            let mut is_waiting = false;
+            for peer in others(cx.id) {
+                match cx.ask(peer, Question::Applied, *asked_at) {
+                    Some((_, &Answer::Applied(index))) if index >= self.committed => {
+                        if offered.insert(peer) {
+                            return Some(Action::TransferToFaster(peer));
+                        }
+                    }
+                    reply => is_waiting |= reply.is_none(),
+                }
+            }
+            if is_waiting {
+                return None;
+            }
+        }
+        self.search = None;
+        self.due_at = cx.now + SLOW_APPLY;
+        self.committed = cx.facts.committed;
+        None
+    }
+}
+
+/// Finds a leader that reaches a bare quorum, while both of those followers reach everyone. Raft would
+/// keep it, and the other two replicas would serve nobody. That happens to a replacement whose name
+/// still resolves to its predecessor on two hosts. No single replica can fake it.
+struct Coverage {
+    due_at: Instant,
+    /// Those that answered at the last count.
+    followers: ReplicaSet,
+    asked_at: Option<Instant>,
+    transfers: usize,
+    /// A slow successor gives the lead back, so each transfer waits twice as long as the last.
+    backoff: Duration,
+}
+
+impl Coverage {
+    fn check(&mut self, cx: &mut Context) -> Option<Action> {
+        if cx.now < self.due_at {
+            return None;
+        }
+        let followers = cx.links.answering();
+        let is_bare = followers.len() == QUORUM_PEERS && followers == self.followers;
+        let is_worse = is_bare && self.is_worse_than_followers(cx)?;
+        self.asked_at = None;
+        if !is_worse {
+            self.followers = followers;
+            self.due_at = cx.now + COUNT_PERIOD;
+            return None;
+        }
+        self.followers.clear();
+        self.due_at = cx.now + self.backoff;
+        self.backoff = MAX_TRANSFER_BACKOFF.min(2 * self.backoff);
+        let successor = followers.into_iter().nth(self.transfers % QUORUM_PEERS);
+        self.transfers += 1;
+        successor.map(Action::TransferToBetterConnected)
+    }
+
+    /// None until the probes have been answered.
+    fn is_worse_than_followers(&mut self, cx: &mut Context) -> Option<bool> {
+        let theirs = cx.survey(self.followers.clone(), *self.asked_at.get_or_insert(cx.now))?;
+        if theirs.iter().any(|(_, reached)| reached.len() < REPLICAS - 1) {
+            return Some(false);
+        }
+        // The leader asks last, since the missing two may have come back a moment ago.
+        let own = cx.survey([cx.id], theirs.iter().map(|(at, _)| *at).max()?)?;
+        Some(own[0].1.len() == QUORUM_PEERS)
+    }
+}
+
+/// Replaces a leader that is gone, sooner than Raft would. Raft's timeouts must outlast a slow disk,
+/// but a leader that answers no ping either is not merely slow.
+#[derive(Default)]
+struct Failover {
+    /// When the unanswered ping was sent, and for how long this replica has run since.
+    ping: Option<(Instant, Duration)>,
+    /// The leader that the followers are being asked about, and from when.
+    poll: Option<(Vote, Instant)>,
+}
+
+impl Failover {
+    fn time_ping(&mut self, cx: &Context) {
+        self.ping = cx.links.awaited_ping().map(|(sent_at, _)| {
+            let waited = self.ping.filter(|it| it.0 == sent_at).map_or(Duration::ZERO, |it| it.1);
+            (sent_at, waited + cx.elapsed.min(cx.now - sent_at).min(PERIOD))
+        });
+    }
+
+    fn lost_leader(&self, facts: Facts, links: &LinkTable) -> Option<Vote> {
+        let (sent_at, slowest) = links.awaited_ping()?;
+        let (_, waited) = self.ping.filter(|it| it.0 == sent_at)?;
+        let (leader, silence) = facts.leader_contact?;
+        (waited >= MIN_PING_TIMEOUT + 2 * slowest && silence >= MIN_SILENCE).then_some(leader)
+    }
+
+    fn check(&mut self, cx: &mut Context) -> Option<Action> {
+        let lost = self.lost_leader(cx.facts, cx.links);
+        self.poll.take_if(|(leader, _)| Some(*leader) != lost);
+        let (leader, asked_at) = *self.poll.get_or_insert((lost?, cx.now));
+        let question = Question::Candidacy(leader);
+        let own = cx.ask(cx.id, question, asked_at);
+        let followers = others(cx.id).filter(|&peer| peer != leader.replica);
+        let replies = Vec::from_iter(followers.map(|it| (it, cx.ask(it, question, asked_at))));
+        let mut rivals = Vec::from_iter(replies.iter().filter_map(|&(peer, reply)| match reply? {
+            (at, &Answer::Candidacy { last, agrees }) => Some((at, (last, Reverse(peer)), agrees)),
+            _ => None,
+        }));
+        rivals.sort_unstable();
+        // One follower may be gone too, so the last gets only about as long again as a quorum took.
+        let deadline = rivals.get(QUORUM_PEERS - 1).map(|&(at, ..)| at + (at - asked_at));
+        let is_late = deadline.is_some_and(|deadline| cx.now >= deadline + 2 * QUICK_PERIOD);
+        let (_, own) = own.filter(|_| is_late || replies.iter().all(|(_, it)| it.is_some()))?;
+        self.poll = Some((leader, cx.now + QUICK_PERIOD));
+        let &Answer::Candidacy { last, .. } = own else { return None };
+        // Every follower ranks the candidates alike, so only one stands and the vote is not split.
+        let is_best = rivals.iter().all(|&(_, rank, _)| (last, Reverse(cx.id)) > rank);
+        let has_quorum = rivals.iter().filter(|&&(.., agrees)| agrees).count() >= QUORUM_PEERS;
+        (is_best && has_quorum).then_some(Action::Campaign(leader))
+    }
+}
+
+/// Gives an election as long as its votes take to flush. Raft's timeouts are fixed and short, so with
+/// slower disks each election would be cut short by the next.
+#[derive(Default)]
+struct ElectionDelay {
+    until: Option<Instant>,
+    /// When Raft was first refused an election since the disk was last timed.
+    refused_at: Option<Instant>,
+}
+
+impl ElectionDelay {
+    /// One slow flush does not show that the disk is still slow, so a new timing may shorten the delay.
+    fn check(&mut self, cx: &mut Context) {
+        let reply = self.refused_at.and_then(|at| cx.ask(cx.id, Question::FlushTime, at));
+        if let Some((at, &Answer::FlushTime(took))) = reply {
+            self.until = self.until.min(Some(end_of_election(at, took)));
+            self.refused_at = None;
+        }
+    }
+}
+
+fn end_of_election(flushed_at: Instant, flush_time: Duration) -> Instant {
+    flushed_at + (ELECTION_FLUSHES * flush_time).min(MAX_ELECTION_DELAY)
+}
