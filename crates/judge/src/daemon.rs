@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
-use crate::admission::connections::{PARTIES_ROOM_BYTES, PartyPort};
+use crate::admission::connections::{PARTIES_MEMORY_BYTES, PartyPort};
 use crate::host::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_presence,
     report_footprint, serve_peers, touch_program,
@@ -178,7 +178,7 @@ fn run(
     let (consensus, parties) =
         (runtime("consensus", workers.min(2))?, runtime("parties", workers)?);
     // A flood at either of these ports must not take the time of the task that ticks.
-    let (lobby, operators) = (runtime("lobby", 1)?, runtime("http", 1)?);
+    let (acceptor, operators) = (runtime("lobby", 1)?, runtime("http", 1)?);
     let book = consensus.block_on(async { AddressBook::new(&cluster, &secrets) });
     let book = Arc::new(book.map_err(misconfigured)?);
     let (state, log) = (data.join("state"), data.join("log"));
@@ -208,13 +208,13 @@ fn run(
 
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
-    let open_door = async {
-        let door = PartyPort::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
+    let open_port = async {
+        let port = PartyPort::new(&replica, directory.clone(), &secrets, PARTIES_MEMORY_BYTES)?;
         replica.halt.spawn(keep_presence(&replica, data.join("attendance")));
-        door.take_presence();
-        door.open(listeners.parties, lobby.handle())
+        port.take_presence();
+        port.open(listeners.parties, acceptor.handle())
     };
-    parties.block_on(open_door).map_err(misconfigured)?;
+    parties.block_on(open_port).map_err(misconfigured)?;
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),

@@ -33,6 +33,7 @@ mod replica;
 mod solo;
 mod state_sync;
 
+pub use admission::connections::{Gate, HandshakePlace, MustWait, Slot};
 pub use clock::Pause;
 pub use clock_driver::{ConnectionMonitor, Padder, PortProbes, Reader, SlotQueue};
 pub use config::Config;

@@ -55,9 +55,9 @@ pub(super) fn answer(
             REQUESTS.charge(uri.path(), frames, decoder.clone()).boxed()
         })
     });
-    let directory = caller.door.directory.clone();
-    let encodings = caller.door.encodings.clone();
-    let reception = Reception { replica: caller.replica().clone(), caller };
+    let directory = caller.port.directory.clone();
+    let encodings = caller.port.encodings.clone();
+    let reception = CallHandler { replica: caller.replica().clone(), caller };
     let response =
         tollgate_wire::service(Arc::new(reception), directory, encodings).oneshot(request);
     response.map_ok(|response| charge_response(response, tab, (decoder, call)))
@@ -105,12 +105,12 @@ fn drain(
 }
 
 /// The replica, as one connection sees it.
-struct Reception {
+struct CallHandler {
     replica: Replica,
     caller: Arc<Caller>,
 }
 
-impl Judge for Reception {
+impl Judge for CallHandler {
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         self.replica.heartbeats(pace)
     }
@@ -152,14 +152,14 @@ impl Judge for Reception {
 async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     caller.replica().reads.become_current().await?;
     let share = caller.share();
-    let _in_line = share.queries.acquire_many(query.weight()).await;
+    let _share = share.queries.acquire_many(query.weight()).await;
     let reply_bytes = REPLY_BYTES * query.weight() as usize / Query::PAGE_WEIGHT as usize;
     let asker = match share.owner {
         Owner::Party(party) => Asker::Party(Some(party)),
         Owner::Holder(holder) => Asker::Holder(holder),
         _ => Asker::Stranger,
     };
-    // In a task of its own, since the line for the rules must not wait for this owner's turn.
+    // In a task of its own, since the queue for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {
         let reply = caller.replica().reads.ask_rules(query, asker).await;
         (reply, caller.tab.charge(reply_bytes))

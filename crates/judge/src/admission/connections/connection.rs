@@ -8,22 +8,18 @@ use std::time::Duration;
 
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
-use tollgate_listener::{Connection, Owner, charge_tables, in_one_task};
-use tollgate_protocol::{PartyKey, Query, Reply};
+use tollgate_listener::{Connection, Owner, Turn, charge_tables, in_one_task};
 use tollgate_wire::{Opening, PADDED_HTTP2, Padded, Ticket};
 
 use super::caller::Caller;
+use super::gate::HandshakePlace;
 use super::hearing::Heard;
-use super::shares::Place;
-use super::slots::Slot;
+use super::shares::Limits;
 use super::{PartyPort, calls};
 use crate::clock_driver::Padder;
-use crate::consensus::reads::Asker;
-use crate::state::Machine;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -33,41 +29,46 @@ const PING_TIMEOUT: Duration = Duration::from_secs(60);
 /// Half of what a client waits for a dial, so that a handshake which is begun is still wanted.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
-/// A connection as the lobby hands it over.
+/// A connection as the acceptor hands it over.
 pub(super) struct Arrival {
     pub stream: std::net::TcpStream,
     pub address: Owner,
+    pub owner: Owner,
     pub opening: Opening,
-    pub place: Place,
+    pub place: HandshakePlace,
+    pub arrived_at: Instant,
+    /// A holder has already waited for its turn on the processor.
+    pub turn: Option<Turn>,
 }
 
 impl PartyPort {
     pub(super) async fn serve(self: Arc<Self>, arrival: Arrival) -> Option<()> {
-        let Arrival { stream, address, opening: Opening { ticket, rest }, place } = arrival;
-        let (share, unseated) = (place.share.clone(), Arc::default());
-        let seat = match share.owner {
-            Owner::Party(party) => self.seat(party, &stream, &unseated).await?,
-            _ => None,
+        let Arrival { stream, address, owner, opening, place, arrived_at, turn } = arrival;
+        let Opening { ticket, rest } = opening;
+        let slot_lost = Arc::default();
+        let Ok(slot) = self.gate.admit(owner, &slot_lost).await else {
+            let _ = (&stream).write(tollgate_wire::WAIT_ALERT);
+            return None;
         };
-        if !share.owner.is_stranger() {
-            self.wait_in_line(&stream, place.since).await?;
+        if !owner.is_stranger() {
+            self.wait_in_line(&stream, arrived_at).await?;
         }
-        let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
-        let mut connection = match place.turn {
+        let admit = async { Some(self.memory.admit(stream.try_into().ok()?, owner)) };
+        let mut connection = match turn {
             Some(_) => admit.await?,
-            None => self.scheduler.run(|| share.owner, admit).await?,
+            None => self.scheduler.run(|| owner, admit).await?,
         };
-        drop(place);
-        let key = ticket.as_ref().filter(|_| share.owner != address).map(|ticket| ticket.party);
+        drop((place, turn));
+        let key = ticket.as_ref().filter(|_| owner != address).map(|ticket| ticket.party);
         let caller = Arc::new(Caller {
-            door: self.clone(),
+            port: self.clone(),
             tab: connection.tab().clone(),
             origin: self.replica.admission.origin(),
             address,
             key: key.into(),
-            share: share.into(),
-            seat: seat.into(),
-            unseated,
+            share: self.shares.get(owner, Limits::default).into(),
+            slot: slot.into(),
+            slot_lost,
         });
         let evicted = connection.evicted();
         connection.put_back(rest);
@@ -76,39 +77,14 @@ impl PartyPort {
         tokio::select! {
             biased;
             () = evicted => None,
-            () = caller.unseated.notified() => None,
+            () = caller.slot_lost.notified() => None,
             ended = self.scheduler.run(|| caller.share().owner, conversation) => ended,
         }
     }
 
-    /// None if `party` has been told to wait. The judge's own probe and the operator need no seat.
-    async fn seat(
-        &self,
-        party: PartyKey,
-        mut stream: &std::net::TcpStream,
-        unseated: &Arc<Notify>,
-    ) -> Option<Option<Slot>> {
-        let Machine { genesis, meters, .. } = &*self.replica.machine;
-        let needs_seat = !genesis.replicas.contains(&party) && party != genesis.operator;
-        if needs_seat && !self.seats.make_room(party, |party| self.is_in_dispute(party)).await {
-            meters.parties_told_to_wait.add(1);
-            let _ = stream.write(tollgate_wire::WAIT_ALERT);
-            return None;
-        }
-        Some(needs_seat.then(|| self.seats.take(party, unseated)))
-    }
-
-    /// Whether `party` owes a move, or has a game in which it may at any moment. If this replica is
-    /// behind it may say no, but the party keeps asking them all.
-    async fn is_in_dispute(&self, party: PartyKey) -> bool {
-        let reply = self.replica.reads.ask_rules(Query::Account(party), Asker::Party(None)).await;
-        let Ok(Reply::Account(Some(account))) = reply else { return false };
-        account.owed_moves > 0 || account.obligations.iter().any(|on| on.games > 0)
-    }
-
     /// Starts only a few parties' handshakes in each round of the runtime, so those under way finish
     /// first. Thousands that took turns would all finish too late, and their callers would call again.
-    /// Strangers need no line, since they have one turn between them.
+    /// Strangers need no such limit, since they have one turn between them.
     async fn wait_in_line(&self, stream: &std::net::TcpStream, since: Instant) -> Option<()> {
         let Ok(_turn) = timeout_at(since + LONGEST_WAIT, self.handshakes.acquire()).await else {
             self.replica.machine.meters.parties_refused.add(1);
@@ -139,17 +115,18 @@ impl PartyPort {
         let is_counted = !is_probe && self.takes_presence.load(Ordering::Relaxed);
         let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
         let watch = || self.replica.watch_connection(party, began.elapsed(), is_padded);
-        let line = is_counted.then(watch).flatten();
-        let ping_period = line.as_ref().map(|line| line.ping_period);
-        let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
+        let monitor = is_counted.then(watch).flatten();
+        let ping_period = monitor.as_ref().map(|it| it.ping_period);
+        let (stream, open_calls) = charge_tables(stream, &caller.tab);
+        let caller = caller.clone();
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
         let (executor, calls) = in_one_task();
         let mut http2 = tollgate_wire::http2_server(executor);
         if ping_period.is_some() {
             http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
         }
-        let padder = line.clone().filter(|_| is_padded).map(Padder::new);
-        let stream = Padded::new(Heard { socket: stream, monitor: line }, padder);
+        let padder = monitor.clone().filter(|_| is_padded).map(Padder::new);
+        let stream = Padded::new(Heard { socket: stream, monitor }, padder);
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
         Some(())
     }

@@ -1,17 +1,17 @@
-//! The parties' port. Anyone may call, bonded parties come first, and log time waits for them.
+//! The port for parties. Anyone may call, bonded parties come first, and log time waits for them.
 //!
 //! ```text
-//! lobby (a thread of its own) -> connection (TLS, HTTP/2) -> calls -> the replica
+//! acceptor (a thread of its own) -> connection (TLS, HTTP/2) -> calls -> the replica
 //! ```
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `lobby` | accepts every connection, and learns from its first bytes whose it is |
-//! | `tickets` | checks those bytes |
-//! | `shares` | divides handshakes and queries among owners |
-//! | `holders` | says which accounts must wait for a handshake when there are too many |
-//! | `seats` | says which parties must wait when there are too many |
-//! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `handshakes` | which new connections may wait for a handshake (pure) |
+//! | `slots` | which bonded parties may stay connected when there are too many (pure) |
+//! | `gate` | applies those two policies, without a socket |
+//! | `acceptor`, `tickets` | accept every connection, and learn from its first bytes whose it is |
+//! | `connection`, `caller`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `shares` | limits each owner's queries and streams |
 //! | `hearing` | tells the clock what arrives on each connection |
 //! | `probe` | lets the clock try this port as a party would |
 
@@ -19,10 +19,9 @@ mod acceptor;
 mod caller;
 mod calls;
 mod connection;
-#[cfg(test)]
-mod crowding;
+mod gate;
+mod handshakes;
 mod hearing;
-mod holders;
 mod probe;
 mod shares;
 mod slots;
@@ -40,22 +39,19 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::{MemoryBudget, Scheduler};
+use tollgate_listener::{ByOwner, MemoryBudget, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
+pub use self::gate::{Gate, HandshakePlace, MustWait, Slot};
 use self::probe::Probes;
-use self::shares::Shares;
-use self::slots::Slots;
+use self::shares::Limits;
 use self::tickets::Tickets;
 use crate::Replica;
 
 /// Half of a replica's gibibyte.
-pub(crate) const PARTIES_ROOM_BYTES: usize = 512 << 20;
-/// Strangers can count on one part in so many, and may use whatever bonded parties leave.
+pub(crate) const PARTIES_MEMORY_BYTES: usize = 512 << 20;
+/// Strangers can count on an eighth of that, and may use whatever bonded parties leave.
 const STRANGERS_PART: usize = 8;
-/// Parties have seats for this many eighths of the connections that would fit if they made no calls.
-/// That is 2,047, which leaves a third of the room for those that are busy and for strangers.
-const SEATS_EIGHTHS: usize = 3;
 const HANDSHAKES_A_ROUND: usize = 8;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
@@ -65,9 +61,9 @@ pub(crate) struct PartyPort {
     directory: Directory,
     encodings: Encodings,
     tls: TlsAcceptor,
-    room: MemoryBudget,
-    shares: Shares,
-    seats: Slots,
+    memory: MemoryBudget,
+    gate: Gate,
+    shares: ByOwner<Limits>,
     scheduler: Scheduler,
     /// Turns to begin a party's handshake.
     handshakes: Semaphore,
@@ -78,14 +74,14 @@ pub(crate) struct PartyPort {
 }
 
 impl PartyPort {
-    /// A door whose connections hold at most `room_bytes`, and are served on the calling runtime.
+    /// A port whose connections hold at most `memory_bytes`, and are served on the calling runtime.
     pub fn new(
         replica: &Replica,
         directory: Directory,
         secrets: &ReplicaSecrets,
-        room_bytes: usize,
+        memory_bytes: usize,
     ) -> io::Result<Arc<Self>> {
-        let room = MemoryBudget::new(room_bytes, room_bytes / STRANGERS_PART);
+        let memory = MemoryBudget::new(memory_bytes, memory_bytes / STRANGERS_PART);
         let id = replica.id;
         let leadership = replica.leadership.clone();
         Ok(Arc::new(Self {
@@ -93,11 +89,11 @@ impl PartyPort {
             directory,
             encodings: Encodings::default(),
             tls: secrets.party_tls()?,
-            shares: Shares::new(room.capacity()),
-            seats: Slots::new(room.capacity() * SEATS_EIGHTHS / 8),
+            gate: Gate::new(replica, memory.capacity()),
+            shares: ByOwner::default(),
             scheduler: Scheduler::new(move || leadership.borrow().leader == Some(id)),
             handshakes: Semaphore::new(HANDSHAKES_A_ROUND),
-            room,
+            memory,
             tickets: Tickets::new(replica),
             takes_presence: false.into(),
             runtime: Handle::current(),
@@ -105,33 +101,33 @@ impl PartyPort {
     }
 
     /// Serves whoever comes to `socket`, until the replica stops. Connections are accepted on the
-    /// runtime `lobby`, which should have nothing else to do.
-    pub fn open(self: &Arc<Self>, socket: TcpListener, lobby: &Handle) -> io::Result<()> {
+    /// runtime `acceptor`, which should have nothing else to do.
+    pub fn open(self: &Arc<Self>, socket: TcpListener, acceptor: &Handle) -> io::Result<()> {
         let halt = &self.replica.halt;
         halt.spawn(self.clone().report());
         self.replica.watch_port(Probes::new(self.clone(), socket.local_addr()?));
         socket.set_nonblocking(true)?;
-        let _lobby = lobby.enter();
+        let _lobby = acceptor.enter();
         #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
         let socket = AsyncFd::new(socket)?;
         halt.spawn(self.clone().accept_all(socket));
         Ok(())
     }
 
-    /// Makes this the door by whose lines the replica knows that parties can get in. It has one such,
-    /// since silence is counted on the runtime that reads the lines.
+    /// Makes the replica judge by this port's connections whether parties can get in. Only one port
+    /// may, since silence is timed on the runtime that reads the connections.
     pub fn take_presence(self: &Arc<Self>) {
         self.takes_presence.store(true, Ordering::Relaxed);
         self.replica.track_presence();
     }
 
-    /// Keeps the replica told of what the connections hold.
+    /// Keeps the metrics of connections current.
     async fn report(self: Arc<Self>) {
         let meters = &self.replica.machine.meters;
         loop {
-            meters.connection_bytes.set(self.room.held_bytes() as u64);
-            meters.seats_taken.set(self.seats.taken() as u64);
-            meters.parties_crowded_out.set(self.room.parties_crowded_out());
+            meters.connection_bytes.set(self.memory.held_bytes() as u64);
+            meters.seats_taken.set(self.gate.slots_taken() as u64);
+            meters.parties_crowded_out.set(self.memory.parties_crowded_out());
             tokio::time::sleep(REPORT_PAUSE).await;
         }
     }

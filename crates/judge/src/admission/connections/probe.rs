@@ -65,6 +65,6 @@ impl PortProbes for Probes {
     }
 
     fn slot_queue(&self) -> SlotQueue {
-        self.port.seats.queue(self.port.room.parties_crowded_out())
+        self.port.gate.slot_queue(self.port.memory.parties_crowded_out())
     }
 }

@@ -11,6 +11,7 @@ use tollgate_listener::Owner;
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Ticket, TicketKey};
 
+use super::gate;
 use crate::Replica;
 
 /// How many of a party's serial numbers are kept. Tickets that it makes together may arrive in any order.
@@ -48,19 +49,6 @@ impl Tickets {
         Self { replica: replica.clone(), known: Mutex::default(), forgers: Forgers::new().into() }
     }
 
-    /// Whether `party` comes before strangers. The replica's own key is for the [probe](super::probe).
-    pub fn has_priority(&self, party: PartyKey) -> bool {
-        self.replica.machine.was_bonded(party) || party == self.replica.identity.key()
-    }
-
-    /// Who answers for a connection with `party`'s ticket. Keys cost nothing, so None without an account.
-    pub fn owner(&self, party: PartyKey) -> Option<Owner> {
-        if self.has_priority(party) {
-            return Some(Owner::Party(party));
-        }
-        self.replica.machine.hints.has_account(party).then_some(Owner::Holder(party))
-    }
-
     /// Whether to give `ticket`, which has come `from` an address, a place in its party's line while
     /// it is [admitted](Self::admit). That costs one hash, and changes nothing.
     pub fn looks_good(&self, ticket: &Ticket, from: Owner) -> bool {
@@ -79,7 +67,7 @@ impl Tickets {
     }
 
     /// A ticket that looked good was not admitted. Its address gets no more signatures checked for
-    /// that party for a while, or a flood of bad ones would hold up the lobby.
+    /// that party for a while, or a flood of bad ones would hold up the acceptor.
     pub fn handle_forgery(&self, ticket: &Ticket, from: Owner) {
         self.forgers.lock().seen.entry(ticket.party).or_default().push(from);
     }
@@ -106,7 +94,7 @@ impl Tickets {
         if !key.accepts(ticket, self.replica.id) || !is_sound(ticket) {
             return None;
         }
-        if self.owner(ticket.party).is_some() {
+        if gate::owner(&self.replica, ticket.party).is_some() {
             self.with_known(ticket, |known| {
                 known.handle_sound(ticket);
                 known.serials = [ticket.serial].into();
@@ -117,7 +105,7 @@ impl Tickets {
 
     /// None unless the party can be an owner, the MAC is good, and no signature is missing.
     fn with_known<T>(&self, ticket: &Ticket, work: impl FnOnce(&mut Known) -> T) -> Option<T> {
-        self.owner(ticket.party)?;
+        gate::owner(&self.replica, ticket.party)?;
         let mut known = self.known.lock();
         let known = known.entry(ticket.party).or_insert_with(|| Known {
             key: TicketKey::of_replica(&self.replica.identity, ticket.party),

@@ -1,0 +1,231 @@
+//! How many connections bonded parties may keep, and who must wait when there are more. It reads no clock.
+//!
+//! Each connection takes a **slot**. While all are taken a newcomer is told to wait, before any
+//! cryptography has been done for it. There are four exceptions:
+//!
+//! - A party that is in a dispute always gets in, in place of one that is not.
+//! - Whoever has more than a few slots gives one up.
+//! - Slots change hands at a slow, steady rate.
+//! - Whoever is told to wait is given a **turn**, which is a time. It gets in when it next asks after that.
+//!
+//! A party that waits may be a watcher or a standby, whose time runs out though it owes no move. So the
+//! leader slows log time while anyone is in the [queue](Slots::queue).
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use tollgate_protocol::PartyKey;
+
+use crate::clock_driver::SlotQueue;
+
+/// A key may have a few processes, and connections that have died unnoticed.
+const SLOTS_PER_PARTY: usize = 4;
+/// How often a slot goes to a party that is in no dispute, while all are taken.
+const TURNOVER: Duration = Duration::from_millis(100);
+/// A party that has no slot anywhere asks each replica again well within this.
+const RETURN: Duration = Duration::from_secs(12);
+/// How many occupants are looked up for one newcomer.
+const MAX_CANDIDATES: usize = 8;
+
+/// `T` is what it takes to close a connection.
+pub struct Slots<T> {
+    capacity: usize,
+    /// By number, and so oldest first.
+    taken: BTreeMap<u64, (PartyKey, T)>,
+    by_party: BTreeMap<PartyKey, BTreeSet<u64>>,
+    /// The parties that have more than [`SLOTS_PER_PARTY`].
+    greedy: BTreeSet<PartyKey>,
+    issued: u64,
+    /// Slots are considered for eviction in sweeps. This is the last that was, and the sweep's end.
+    considered: u64,
+    sweep_end: u64,
+    /// When a party was last told to wait, or lost its slot to another.
+    turned_away_at: Option<Instant>,
+    next_turnover_at: Instant,
+    /// Only bonded keys get in here, which bounds it.
+    turns: BTreeMap<PartyKey, Instant>,
+    last_turn: Instant,
+    /// When each party last got a slot after waiting. No dispute evicts it for a while.
+    had_turn_at: BTreeMap<PartyKey, Instant>,
+}
+
+/// How far a request for a slot has got.
+pub enum Step<T> {
+    /// The party may [take](Slots::take) a slot. The connection that made room for it must be closed.
+    Admit(Option<T>),
+    Wait,
+    /// [Resume](Slots::resume) the request, with whether this party is in a dispute.
+    LookUp(PartyKey, Request),
+}
+
+/// A request for a slot while all are taken.
+pub struct Request {
+    party: PartyKey,
+    has_turn: bool,
+    is_disputing: bool,
+    /// The slot whose occupant is being looked up. None while the newcomer itself is.
+    candidate: Option<u64>,
+    candidates_left: usize,
+    /// Whether a slot that it could have had went to another newcomer meanwhile.
+    has_lost_a_race: bool,
+}
+
+impl<T> Slots<T> {
+    pub fn new(capacity: usize, now: Instant) -> Self {
+        Self {
+            capacity,
+            taken: BTreeMap::new(),
+            by_party: BTreeMap::new(),
+            greedy: BTreeSet::new(),
+            issued: 0,
+            considered: 0,
+            sweep_end: 0,
+            turned_away_at: None,
+            next_turnover_at: now,
+            turns: BTreeMap::new(),
+            last_turn: now,
+            had_turn_at: BTreeMap::new(),
+        }
+    }
+
+    pub fn taken(&self) -> usize {
+        self.taken.len()
+    }
+
+    /// Who is waiting, for the clock. `evictions` is passed through.
+    pub fn queue(&self, now: Instant, evictions: u64) -> SlotQueue {
+        let is_recent = |at: &Instant| now < *at + RETURN;
+        SlotQueue {
+            evictions,
+            is_awaited: self.turned_away_at.as_ref().is_some_and(is_recent),
+            first_turn: self.turns.values().copied().filter(is_recent).min(),
+            last_turn: self.last_turn,
+            retry_within: RETURN,
+        }
+    }
+
+    pub fn request(&mut self, now: Instant, party: PartyKey) -> Step<T> {
+        if self.taken.len() < self.capacity {
+            return Step::Admit(None);
+        }
+        if let Some(evicted) = self.evict_greedy(party) {
+            return Step::Admit(Some(evicted));
+        }
+        self.turned_away_at = Some(now);
+        let request = Request {
+            party,
+            has_turn: self.turns.get(&party).is_some_and(|&turn| turn <= now),
+            is_disputing: false,
+            candidate: None,
+            candidates_left: MAX_CANDIDATES,
+            has_lost_a_race: false,
+        };
+        Step::LookUp(party, request)
+    }
+
+    /// A party that must get in does so even if no slot can be freed. If that goes on, the memory
+    /// budget evicts connections.
+    pub fn resume(&mut self, now: Instant, mut request: Request, is_in_dispute: bool) -> Step<T> {
+        let party = request.party;
+        match request.candidate {
+            None if is_in_dispute => request.is_disputing = true,
+            None if request.has_turn || self.take_turnover(now) => {}
+            None => return self.give_turn(now, party),
+            Some(_) if is_in_dispute => {}
+            Some(slot) => match self.release(slot) {
+                Some(evicted) => return self.admit(now, party, Some(evicted)),
+                None => request.has_lost_a_race = true,
+            },
+        }
+        while request.candidates_left > 0
+            && let Some((slot, occupant)) = self.next_candidate()
+        {
+            request.candidates_left -= 1;
+            let had_turn = self.had_turn_at.get(&occupant).is_some_and(|&at| now < at + RETURN);
+            if !(request.is_disputing && had_turn) {
+                return Step::LookUp(occupant, Request { candidate: Some(slot), ..request });
+            }
+        }
+        // The loser of a race keeps its turn and asks again, or a rush would overfill the slots.
+        match request.is_disputing || (request.has_turn && !request.has_lost_a_race) {
+            true => self.admit(now, party, None),
+            false => self.give_turn(now, party),
+        }
+    }
+
+    /// Gives `party` a slot, free or not, and returns its number.
+    pub fn take(&mut self, party: PartyKey, connection: T) -> u64 {
+        self.turns.remove(&party);
+        self.issued += 1;
+        self.taken.insert(self.issued, (party, connection));
+        let own = self.by_party.entry(party).or_default();
+        own.insert(self.issued);
+        if own.len() > SLOTS_PER_PARTY {
+            self.greedy.insert(party);
+        }
+        self.issued
+    }
+
+    /// None if the slot has been released already.
+    pub fn release(&mut self, slot: u64) -> Option<T> {
+        let (party, connection) = self.taken.remove(&slot)?;
+        let own = self.by_party.get_mut(&party).expect("every slot is listed under its party");
+        own.remove(&slot);
+        if own.len() <= SLOTS_PER_PARTY {
+            self.greedy.remove(&party);
+        }
+        if own.is_empty() {
+            self.by_party.remove(&party);
+        }
+        Some(connection)
+    }
+
+    fn admit(&mut self, now: Instant, party: PartyKey, evicted: Option<T>) -> Step<T> {
+        if self.turns.remove(&party).is_some() {
+            self.had_turn_at.insert(party, now);
+        }
+        Step::Admit(evicted)
+    }
+
+    /// A party has one turn at a time, so nobody waits for more turns than there are keys. Only turns
+    /// that are still to come count, or two keys that passed a slot to and fro could put off all others.
+    fn give_turn(&mut self, now: Instant, party: PartyKey) -> Step<T> {
+        if !self.turns.contains_key(&party) {
+            let ahead = self.turns.values().filter(|&&turn| turn > now).count();
+            let turn = self.last_turn.clamp(now, now + TURNOVER * ahead as u32) + TURNOVER;
+            self.last_turn = self.last_turn.max(turn);
+            self.turns.insert(party, turn);
+        }
+        Step::Wait
+    }
+
+    /// Evicts the oldest connection of a party that has too many. The newcomer's own goes first.
+    fn evict_greedy(&mut self, newcomer: PartyKey) -> Option<T> {
+        let has_enough = self.by_party.get(&newcomer).is_some_and(|it| it.len() >= SLOTS_PER_PARTY);
+        let party = has_enough.then_some(newcomer).or(self.greedy.first().copied())?;
+        self.release(*self.by_party[&party].first()?)
+    }
+
+    fn take_turnover(&mut self, now: Instant) -> bool {
+        let is_due = self.next_turnover_at <= now;
+        if is_due {
+            self.next_turnover_at = now + TURNOVER;
+        }
+        is_due
+    }
+
+    fn next_candidate(&mut self) -> Option<(u64, PartyKey)> {
+        // A sweep ends with the slots that it began with, so those that were passed over come up again.
+        let next = self.taken.range(self.considered + 1..).next();
+        if next.is_none_or(|(&slot, _)| slot > self.sweep_end) {
+            self.considered = 0;
+            self.sweep_end = self.issued;
+        }
+        let (&slot, &(party, _)) = self.taken.range(self.considered + 1..).next()?;
+        self.considered = slot;
+        Some((slot, party))
+    }
+}
