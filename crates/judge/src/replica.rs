@@ -96,7 +96,7 @@ pub struct Parts {
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
     pub(crate) contradictions: UndoneEntries,
-    pub(crate) ceiling: Arc<TermLimit>,
+    pub(crate) term_limit: Arc<TermLimit>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) stall_guard: Arc<StallGuard>,
@@ -109,7 +109,7 @@ pub struct Parts {
     pub(crate) clock: Arc<ClockDriver>,
     pub(crate) publisher: Arc<Publisher>,
     pub(crate) append_validation: AppendValidation,
-    pub(crate) pacing: Arc<AdminRateLimit>,
+    pub(crate) admin_rate_limit: Arc<AdminRateLimit>,
     heartbeats: Heartbeats,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
@@ -129,7 +129,7 @@ impl Replica {
         let (leading, leadership) = watch::channel(Leadership::default());
         let roster = Roster::open(&config, &host, &halt, leadership.clone())?;
         host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
-        let ceiling = TermLimit::put_over(&mut host);
+        let term_limit = TermLimit::install(&mut host);
         let peers = Peers::new(host.network.clone());
         let machine = Arc::new(open_machine(config.clone(), host.clone(), halt.clone()).await?);
         refuse_empty_source(&machine, &host, &roster)?;
@@ -197,7 +197,7 @@ impl Replica {
             id,
             identity: config.identity,
             append_validation: AppendValidation::new(id, machine.clone(), &host),
-            pacing: AdminRateLimit::new().into(),
+            admin_rate_limit: AdminRateLimit::new().into(),
             stall_guard: StallGuard::new(host.wall_clock_s),
             witness: Witness::new(machine.clone(), halt.clone()),
             host,
@@ -205,7 +205,7 @@ impl Replica {
             raft,
             machine,
             contradictions,
-            ceiling,
+            term_limit,
             roster,
             rejoin,
             admission,
@@ -255,7 +255,7 @@ impl Replica {
             lag,
             self.leadership.clone(),
         ));
-        halt.spawn(self.ceiling.clone().follow_peers(self.id));
+        halt.spawn(self.term_limit.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
         halt.spawn(self.stall_guard.clone().run(self.id, Peers::new(host.network.clone())));
@@ -270,7 +270,7 @@ impl Replica {
     async fn order_hashes(self, transfers: raft::Transfers) {
         loop {
             transfers.hash_wanted.notified().await;
-            self.pacing.wait_to_hash(&self.machine).await;
+            self.admin_rate_limit.wait_to_hash(&self.machine).await;
             let commands = raft::Commands(encode(&Command::HashState).into());
             let _ = self.raft.client_write(commands).await;
         }

@@ -1,4 +1,4 @@
-//! What goes from a replica that has screened a batch to the leader, and what comes back.
+//! What a follower forwards to the leader after checking a batch, and what comes back.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ pub(crate) struct Checked {
     pub flow: Flow,
     /// The [full cost](tollgate_protocol::Batch::full_cost) of the batch as it was sent.
     pub full_cost: u64,
-    /// Four answers of a challenge of many count as one.
+    /// How many transactions it holds. Four answers of a bulk challenge count as one.
     pub transactions: usize,
     pub command: Vec<u8>,
     /// What the batch was sent with, to show the leader that it was not copied from the log.
@@ -25,12 +25,13 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    /// What [`transactions`](Self::transactions) should be.
+    /// The right value of [`transactions`](Self::transactions) for `batch`.
     pub fn count(batch: &Batch, skipped: &[u16]) -> usize {
         batch.without(skipped).flatten().map(|transaction| transaction.checks().div_ceil(4)).sum()
     }
 
-    /// The leader takes nothing on a follower's word but the flow, which only decides the order.
+    /// Repeats the follower's checks at the leader. Only the flow is trusted, and it decides
+    /// nothing but the order.
     pub fn check_again(&self, machine: &Machine) -> Result<(), Refusal> {
         let mut commands = Command::all_in(&self.command);
         match (commands.next().transpose()?, commands.next()) {
@@ -56,7 +57,7 @@ impl Checked {
     }
 }
 
-/// What the rules made of a checked batch. [`read_fate`] decodes it.
+/// What the rules made of a checked batch. [`decode_result`] decodes it.
 #[derive(BorshSerialize)]
 pub(crate) struct Applied {
     pub effects: Effects,
@@ -70,17 +71,17 @@ pub(crate) struct Applied {
 pub(crate) struct Logged {
     pub entry: Position,
     pub trip: Duration,
-    /// The cost of as many such batches as would fit.
+    /// How much more cost its payer's quota has room for, in batches like this one.
     pub room: u64,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.
 pub(crate) type ApplyResult = Option<Applied>;
 
-/// Decodes the leader's word on a batch that has so many [`transactions`](Checked::transactions),
-/// unless it says more than those could bring about. An outcome of two bytes takes over a hundred
-/// in memory.
-pub(crate) fn read_fate(mut bytes: &[u8], transactions: usize) -> Option<ApplyResult> {
+/// Decodes the leader's result for a batch of so many [`transactions`](Checked::transactions). None
+/// if it holds more outcomes than those could have: an outcome of two bytes takes over a hundred in
+/// memory.
+pub(crate) fn decode_result(mut bytes: &[u8], transactions: usize) -> Option<ApplyResult> {
     const MOST_OUTCOME_BYTES: usize = 256;
     let (rest, mut outcomes_left) = (&mut bytes, 4 * transactions);
     (rest.len() <= MOST_OUTCOME_BYTES * (outcomes_left + 1)).then_some(())?;
@@ -105,10 +106,10 @@ fn a_leaders_reply_may_hold_no_more_outcomes_than_the_batch_could_have() {
     let is_read = |effects: Effects, transactions| {
         let applied = Applied { effects, entry: Position { term: 3, index: 9 }, trip_us: 7 };
         let bytes = encode(&Some(applied));
-        read_fate(&bytes, transactions).is_some_and(|fate| encode(&fate) == bytes)
+        decode_result(&bytes, transactions).is_some_and(|fate| encode(&fate) == bytes)
     };
     let each = |parts| Ok(Effect::Each(vec![Err(Refusal::Late); parts]));
-    assert!(matches!(read_fate(&encode(&ApplyResult::None), 1), Some(None)));
+    assert!(matches!(decode_result(&encode(&ApplyResult::None), 1), Some(None)));
     assert!(is_read(vec![each(Answers::MOST), Ok(Effect::Accepted)], Answers::MOST / 4 + 1));
     assert!(!is_read(vec![Ok(Effect::Accepted); 5], 1));
     assert!(!is_read(vec![each(4); 2], 1));

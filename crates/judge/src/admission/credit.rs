@@ -1,4 +1,4 @@
-//! How much a session may have unanswered in one lane.
+//! How much a session may have unanswered in one traffic class.
 //!
 //! The rest waits at its sender, who can still merge it, withdraw it or send it to a new leader.
 //! Credit grows while batches pass the queues quickly and shrinks while they do not, so the queues

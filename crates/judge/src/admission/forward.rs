@@ -1,4 +1,4 @@
-//! A follower's side: checked batches go to the leader, over one stream.
+//! A follower's stage: it sends checked batches to the leader, over one stream.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use tokio::sync::{Notify, oneshot, watch};
 use tollgate_protocol::encode;
 
-use super::checked::{ApplyResult, Checked, read_fate};
+use super::checked::{ApplyResult, Checked, decode_result};
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::BatchQueue;
 use crate::ReplicaId;
@@ -18,31 +18,31 @@ use crate::consensus::raft::Leadership;
 use crate::host::Link;
 use crate::proto::{Forward, request, response};
 
-/// The most [weight](Checked::weight) that the leader has from one follower. It cannot be withdrawn
-/// from there, so its sessions' credit does not bound it.
+/// The most [weight](Checked::weight) that one follower may have waiting at the leader. A batch
+/// cannot be withdrawn from there, so its session's credit does not bound this.
 const FORWARDED_WEIGHT: u64 = 8 << 20;
-/// The most batches that this comes to.
+/// The most batches that can fit in that weight.
 pub const MOST_FORWARDED: usize = (FORWARDED_WEIGHT / BATCH_WEIGHT) as usize + 1;
 
-pub type Errand = (Checked, oneshot::Sender<ApplyResult>, Option<WaitingBatch>);
+pub type Queued = (Checked, oneshot::Sender<ApplyResult>, Option<WaitingBatch>);
 
 #[derive(Clone, Default)]
 pub struct Forwarder {
-    queue: BatchQueue<Errand>,
+    queue: BatchQueue<Queued>,
     pushed: Arc<Notify>,
 }
 
 impl Forwarder {
-    pub(super) fn queue(&self) -> &BatchQueue<Errand> {
+    pub(super) fn queue(&self) -> &BatchQueue<Queued> {
         &self.queue
     }
 
     /// `wait` ends as the batch is sent. The leader then takes a hold of its own.
     pub async fn forward(&self, batch: Checked, wait: Option<WaitingBatch>) -> ApplyResult {
-        let (fate, told) = oneshot::channel();
-        let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate, wait));
+        let (result_to, answer) = oneshot::channel();
+        let _place = self.queue.push(batch.flow, batch.weight(), (batch, result_to, wait));
         self.pushed.notify_one();
-        told.await.ok()?
+        answer.await.ok()?
     }
 
     /// Passes batches on to whoever leads.
@@ -59,7 +59,7 @@ impl Forwarder {
                     _ = self.relay(&peers, leader) => {}
                 }
             }
-            // However that ended, whoever is still waiting learns that their fate is unknown.
+            // Whoever is still waiting learns that the result is unknown.
             self.queue.clear();
         }
     }
@@ -71,22 +71,22 @@ impl Forwarder {
         let (mut waiting, mut ids, mut weight) = (BTreeMap::new(), 0.., 0);
         loop {
             while weight < FORWARDED_WEIGHT
-                && let Some((batch, fate, wait)) = self.queue.pop()
+                && let Some((batch, result_to, wait)) = self.queue.pop()
             {
                 wait.iter().for_each(WaitingBatch::note_progress);
                 let id = ids.next()?;
                 let forward = Forward { id, batch: encode(&batch).into() };
                 requests.unbounded_send(request::Kind::Forward(forward)).ok()?;
                 weight += batch.weight();
-                waiting.insert(id, (batch.weight(), batch.transactions, fate));
+                waiting.insert(id, (batch.weight(), batch.transactions, result_to));
             }
             tokio::select! {
                 biased;
                 response = responses.next() => {
-                    let response::Kind::Forwarded(told) = response?.ok()? else { return None };
-                    let (freed, transactions, fate) = waiting.remove(&told.id)?;
+                    let response::Kind::Forwarded(answer) = response?.ok()? else { return None };
+                    let (freed, transactions, result_to) = waiting.remove(&answer.id)?;
                     weight -= freed;
-                    let _ = fate.send(read_fate(&told.fate, transactions)?);
+                    let _ = result_to.send(decode_result(&answer.fate, transactions)?);
                 }
                 () = self.pushed.notified() => {}
             }

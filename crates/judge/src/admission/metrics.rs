@@ -1,4 +1,4 @@
-//! How much waits in the admission, and for how long.
+//! How many batches wait before the log, and for how long.
 
 use std::time::Duration;
 
@@ -28,8 +28,8 @@ impl Default for Latencies {
 }
 
 impl Latencies {
-    pub fn observe(&self, lane: TrafficClass, waited: Duration, took: Duration) {
-        let name = match lane {
+    pub fn observe(&self, class: TrafficClass, waited: Duration, took: Duration) {
+        let name = match class {
             TrafficClass::Moves => "moves",
             TrafficClass::Challenges => "challenges",
             TrafficClass::Claims => "claims",

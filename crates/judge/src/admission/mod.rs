@@ -1,16 +1,21 @@
-//! The way of a batch, from a party's stream to its acknowledgement.
+//! Takes a batch of transactions from a party's stream to the log, and answers it.
 //!
 //! ```text
-//! session -> screen -> (forward and check again, from a follower) -> proposer -> log -> rules
+//! connections -> session -> precheck -> (forward, from a follower) -> proposer -> log -> rules
 //! ```
 //!
-//! Under overload the queue is at the sender, and no batch is refused for want of room. Everything
-//! is counted in a batch's [cost](Batch::cost), and charged to the [owner](origin) of its connection:
+//! Under overload a batch waits at its sender, and none is refused for lack of room. Work is counted
+//! in a batch's [cost](tollgate_protocol::Batch::cost), and is charged to the [owner](origin) of its
+//! connection.
 //!
-//! - [`credit`] says how much a session may have unanswered, and so keeps the queues here short;
-//! - the fair [`queue`] before each stage says whose batch goes next;
-//! - the [`guarantee`] says for which batches log time waits;
-//! - a [`quota`] bounds how much of the log goes to transactions that are refused.
+//! | Module | What it decides |
+//! |---|---|
+//! | [`connections`] | Who may connect |
+//! | [`credit`] | How much a session may have unanswered, which keeps the queues here short |
+//! | [`queue`] | Whose batch goes next, at each stage |
+//! | [`guarantee`] | For which batches log time waits |
+//! | [`quota`] | How much of the log goes to transactions that are refused |
+//! | [`pipeline`] | How much the leader may have proposed and not yet applied |
 //!
 //! A sender that learns of a new term sends its transactions again. So a batch is fenced by the
 //! term in which it was sent, and is dropped wherever a later term finds it.

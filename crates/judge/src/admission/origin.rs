@@ -3,7 +3,7 @@
 //! Until its signature has been checked a batch could be anyone's, so the name on it cannot decide
 //! its place in a queue. Its connection does. A connection belongs to the party whose ticket it has
 //! shown, and while that party is bonded, all that it carries comes out of that party's share.
-//! If it only has an account, its contradictions do.
+//! If it has an account and no stake, only its proofs of equivocation do.
 
 use parking_lot::Mutex;
 use tollgate_protocol::{Batch, PartyKey, Transaction};

@@ -1,5 +1,5 @@
-//! All that is decided about a batch before the log, on the replica that it was sent to. The
-//! cheapest questions come first.
+//! The checks that a batch gets before the log, on the replica that it was sent to. The cheapest
+//! come first.
 
 use tollgate_protocol::{
     Batch, Outcome, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
@@ -10,7 +10,7 @@ use super::checked::Checked;
 use super::queue::Flow;
 use crate::state::{Command, Machine};
 
-/// The transactions of a batch that the rules need not hear of, by their places in it.
+/// The transactions of a batch that were refused before the log, each with its index in the batch.
 pub struct Refusals(Vec<(usize, Refusal)>);
 
 impl Refusals {
@@ -20,8 +20,8 @@ impl Refusals {
             return others;
         }
         let (mut all, mut others) = (vec![], others.into_iter());
-        for (place, refusal) in self.0 {
-            all.extend(others.by_ref().take(place - all.len()));
+        for (index, refusal) in self.0 {
+            all.extend(others.by_ref().take(index - all.len()));
             all.push(Err(refusal));
         }
         all.extend(others);
@@ -35,12 +35,12 @@ pub struct Prechecked {
     pub rest: Option<Checked>,
 }
 
-/// The refusals of a batch whose every transaction has come too late. A verdict is no secret, so
-/// there is no call to see the signature.
+/// Refuses a batch whose transactions are all about answers that are already settled. Verdicts are
+/// public, so its signature need not be checked.
 pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
     let transactions = batch.transactions.iter().enumerate();
     let moot = transactions
-        .map(|(place, transaction)| Some((place, machine.hints.moot(transaction)?)))
+        .map(|(index, transaction)| Some((index, machine.hints.moot(transaction)?)))
         .collect::<Option<_>>()?;
     machine.meters.moot_acts.add(batch.transactions.len() as u64);
     Some(Prechecked { refusals: Refusals(moot), rest: None })
@@ -49,11 +49,11 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
 /// Marks the transactions that are refused. They go to the log with the others, since one signature
 /// covers all.
 pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Prechecked, Refusal> {
-    let refusals = sift(machine, &batch)?;
+    let refusals = refusals_of(machine, &batch)?;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
     let full_cost = batch.body.full_cost();
-    let skipped = Vec::from_iter(refusals.iter().map(|(place, _)| *place as u16));
+    let skipped = Vec::from_iter(refusals.iter().map(|(index, _)| *index as u16));
     let transactions = Checked::count(&batch.body, &skipped);
     let rest = (skipped.len() < batch.body.transactions.len()).then(|| Checked {
         flow,
@@ -68,7 +68,7 @@ pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Preche
     Ok(Prechecked { refusals: Refusals(refusals), rest })
 }
 
-/// A vector that doubled its way up to a full batch would copy it twice over.
+/// Allocates once. A vector that grew by doubling would copy a full batch twice over.
 fn encode_exactly(command: &Command) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(encoded_len(command));
     borsh::to_writer(&mut bytes, command).expect("writing to memory cannot fail");
@@ -76,7 +76,7 @@ fn encode_exactly(command: &Command) -> Vec<u8> {
 }
 
 /// Checks the signature, and then each transaction.
-fn sift(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>, Refusal> {
+fn refusals_of(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>, Refusal> {
     let Machine { hints, genesis, .. } = machine;
     let mut stopwatch = machine.stopwatch("the signature of a batch");
     let verified = batch.verify(genesis.cluster);
@@ -84,17 +84,17 @@ fn sift(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>,
     verified?;
     stopwatch.subject = "an act before the log";
     let mut refusals = vec![];
-    for (place, transaction) in batch.body.transactions.iter().enumerate() {
+    for (index, transaction) in batch.body.transactions.iter().enumerate() {
         let refusal = hints
             .moot(transaction)
             .or_else(|| transaction.check(genesis.cluster, batch.signer).err());
-        refusals.extend(refusal.map(|refusal| (place, refusal)));
-        // Moves have nothing to check here, and reading the clock would be all their cost.
+        refusals.extend(refusal.map(|refusal| (index, refusal)));
+        // Moves have nothing to check here, so timing each would cost more than the check.
         let is_trivial = matches!(
             transaction,
             Transaction::Challenge { .. } | Transaction::ChallengeMany { .. }
         ) || transaction.lane() == TrafficClass::Moves;
-        if !is_trivial || place + 1 == batch.body.transactions.len() {
+        if !is_trivial || index + 1 == batch.body.transactions.len() {
             stopwatch.lap();
         }
     }

@@ -1,4 +1,4 @@
-//! The leader's side: admitted batches and ticks become entries.
+//! The leader's stage: it packs batches and ticks into log entries, and proposes them.
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -20,21 +20,22 @@ use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{BatchQueue, Flow};
 use crate::ReplicaId;
 use crate::clock_driver::ClockDriver;
-use crate::consensus::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
+use crate::consensus::raft::{Commands, Completion, Leadership, Raft, Responder, Types};
 use crate::host::Job;
 use crate::leadership::Monitor;
 use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 
-/// An entry that is not full goes at once if none is in flight. Otherwise it follows the last no sooner
-/// than this, or twice this behind several. Each costs four round trips and five flushes, whatever it
-/// holds, and would only wait for the flushes before it.
+/// The least gap between a partly filled entry and the one in flight before it. It doubles if
+/// several are in flight. An entry costs four round trips and five flushes whatever it holds, and
+/// an earlier one would only wait for the flushes ahead of it.
 const SPACING: Duration = Duration::from_millis(2);
 /// How often the clock is asked for a tick when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
-/// What a tick of no length takes the rules while they have chores. An entry carries as much of
-/// those as it may of batches.
-const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
-/// The longest that batches wait for a late tick. The clock may be standing still for other reasons.
+/// The rules do deferred work in ticks of no length. This is the weight of one such tick. An entry
+/// may carry as much weight of them as of batches.
+const DEFERRED_WEIGHT: u64 = ENTRY_WEIGHT / 8;
+/// The longest that batches give way to a late tick, since log time may be paused for other
+/// reasons.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Log time may crawl, and a party that has been served ahead of its guarantee waits for log time. So
 /// after each tick, one batch that has waited this long in real time goes first.
@@ -45,7 +46,7 @@ pub struct Proposer(Arc<Shared>);
 
 struct Shared {
     queue: BatchQueue<Waiting>,
-    /// The stage before, where batches can hold the clock too.
+    /// The queue for signature checks. Batches that wait there can hold log time back too.
     signatures: BatchQueue<Job>,
     guarantees: Guarantees,
     admitted: Notify,
@@ -54,19 +55,19 @@ struct Shared {
     draw_secret: [u8; 32],
 }
 
-/// When the proposer wants to be woken by a batch that is not the first to wait.
+/// When a new batch should wake the proposer, if others are waiting already.
 #[derive(Clone, Copy)]
 struct Alarm {
-    /// Its own timer can be over a millisecond late.
+    /// The proposer's next deadline. Its own timer can fire over a millisecond late.
     at: Instant,
-    /// As much as fills an entry.
+    /// The queued weight that fills an entry.
     weight: u64,
 }
 
 pub struct Waiting {
     command: Vec<u8>,
     weight: u64,
-    fate: oneshot::Sender<Applied>,
+    result_to: oneshot::Sender<Applied>,
     _hold: Option<Hold>,
 }
 
@@ -102,20 +103,21 @@ impl Proposer {
         batch: Checked,
         hold: Option<Hold>,
     ) -> impl Future<Output = ApplyResult> + use<> {
-        let (weight, Checked { flow, full_cost, command, .. }) = (batch.weight(), batch);
-        let (fate, told) = oneshot::channel();
+        let weight = batch.weight();
+        let Checked { flow, full_cost, command, .. } = batch;
+        let (result_to, result) = oneshot::channel();
         let _hold = hold.or_else(|| self.hold(flow, full_cost));
-        let place = self.0.queue.push(flow, weight, Waiting { command, weight, fate, _hold });
+        let place = self.0.queue.push(flow, weight, Waiting { command, weight, result_to, _hold });
         let queued = self.0.queue.cost();
         let alarm = *self.0.alarm.lock();
-        // Otherwise the proposer knows of the others and is waiting its turn, and waking it costs
-        // more than a claim.
+        // In other cases the proposer will wake by itself, and waking it costs more than a claim
+        // does.
         if queued <= weight || queued >= alarm.weight || Instant::now() >= alarm.at {
             self.0.admitted.notify_one();
         }
         async {
             let _place = place;
-            told.await.ok()
+            result.await.ok()
         }
     }
 
@@ -137,7 +139,7 @@ impl Proposer {
             raft,
             monitor,
             clock,
-            flights: VecDeque::new(),
+            in_flight: VecDeque::new(),
             proposed_at: Instant::now(),
             refused_at: None,
             ticked_at: None,
@@ -157,7 +159,7 @@ impl Proposer {
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
-                landed = landing(&mut proposer.flights) => proposer.land(landed),
+                completed = completion(&mut proposer.in_flight) => proposer.complete(completed),
                 () = proposer.shared.admitted.notified() => {}
                 () = sleep_until(again_at), if leading => {}
             }
@@ -180,7 +182,7 @@ struct ProposerTask {
     monitor: Arc<Monitor>,
     clock: Arc<ClockDriver>,
     draws: Draws,
-    flights: VecDeque<Flight>,
+    in_flight: VecDeque<Proposal>,
     proposed_at: Instant,
     /// When Raft last refused an entry.
     refused_at: Option<Instant>,
@@ -189,23 +191,23 @@ struct ProposerTask {
     pipeline: Pipeline,
 }
 
-type Landed = Landing<ClientWriteResult<Types>>;
+type Completed = Completion<ClientWriteResult<Types>>;
 
 /// An entry that has been proposed and not yet applied.
-struct Flight {
-    landing: oneshot::Receiver<Landed>,
-    /// One for each of its first commands.
-    fates: Vec<oneshot::Sender<Applied>>,
+struct Proposal {
+    completion: oneshot::Receiver<Completed>,
+    /// Where to send the result of each batch. The batches are the entry's first commands.
+    results_to: Vec<oneshot::Sender<Applied>>,
     weight: u64,
     /// The log time that its tick leads to, if it has one.
     ticks_to: Option<LogTime>,
-    chore_ticks: u64,
+    deferred_ticks: u64,
     has_draw: bool,
 }
 
-async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
-    match flights.front_mut() {
-        Some(flight) => (&mut flight.landing).await.ok(),
+async fn completion(in_flight: &mut VecDeque<Proposal>) -> Option<Completed> {
+    match in_flight.front_mut() {
+        Some(proposal) => (&mut proposal.completion).await.ok(),
         None => pending().await,
     }
 }
@@ -213,12 +215,13 @@ async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
 impl ProposerTask {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
-        // A leader that is handing over refuses each entry at once, and chores always make another.
+        // During a transfer of the lead, Raft refuses each entry at once. Deferred work would then
+        // make this a busy loop.
         if let Some(at) = self.refused_at.filter(|at| at.elapsed() < POLL) {
             return at + POLL;
         }
         while self.weight_in_flight() < self.pipeline.room() {
-            let spaced_at = self.proposed_at + SPACING * self.flights.len().min(2) as u32;
+            let spaced_at = self.proposed_at + SPACING * self.in_flight.len().min(2) as u32;
             if Instant::now() < spaced_at && self.shared.queue.cost() < self.pipeline.entry_weight()
             {
                 return spaced_at;
@@ -231,7 +234,7 @@ impl ProposerTask {
     }
 
     fn weight_in_flight(&self) -> u64 {
-        self.flights.iter().map(|flight| flight.weight).sum()
+        self.in_flight.iter().map(|proposal| proposal.weight).sum()
     }
 
     /// Whether the next tick should have been proposed by now. Moves and challenges beyond the
@@ -245,7 +248,7 @@ impl ProposerTask {
 
     /// The log time at which an entry that is proposed now will be applied.
     fn log_time(&self) -> LogTime {
-        let ticks_to = self.flights.iter().rev().find_map(|flight| flight.ticks_to);
+        let ticks_to = self.in_flight.iter().rev().find_map(|proposal| proposal.ticks_to);
         ticks_to.unwrap_or_else(|| self.shared.machine.now())
     }
 
@@ -253,13 +256,13 @@ impl ProposerTask {
         self.shared.guarantees.arrears(self.log_time())
     }
 
-    /// A draw, if the claims that have been applied need one. It rides in an entry that goes anyway,
-    /// unless the clock is standing still and there has been none for a tick.
-    fn draw(&mut self, has_ride: bool) -> Option<Entry> {
+    /// The entropy for audits, if applied claims are waiting for some. It joins an entry that is
+    /// being proposed anyway, and gets one of its own only if none has been proposed for a tick.
+    fn draw(&mut self, has_entry: bool) -> Option<Entry> {
         let before = self.shared.machine.progress().borrow().awaits_draw?;
         let tick = Duration::from_millis(self.shared.machine.genesis.settings.max_tick_ms);
-        let is_due = (has_ride || self.proposed_at.elapsed() > tick)
-            && !self.flights.iter().any(|flight| flight.has_draw);
+        let is_due = (has_entry || self.proposed_at.elapsed() > tick)
+            && !self.in_flight.iter().any(|proposal| proposal.has_draw);
         is_due.then(|| self.draws.next(before))
     }
 
@@ -278,20 +281,20 @@ impl ProposerTask {
         }
         let mut commands =
             Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
-        let mut fates = Vec::with_capacity(batches.len());
-        // Each hold ends here, with its batch ahead of any tick.
+        let mut results_to = Vec::with_capacity(batches.len());
+        // Each batch stops holding log time back here, since it is now ahead of any tick.
         for batch in batches {
             commands.extend_from_slice(&batch.command);
-            fates.push(batch.fate);
+            results_to.push(batch.result_to);
         }
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
         let step_ms = self.clock.poll_tick(oldest, self.monitor.distance());
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
-            && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
-        let chore_ticks =
-            if has_deferred { self.pipeline.entry_weight().div_ceil(CHORE_WEIGHT) } else { 0 };
-        for step_ms in step_ms.into_iter().chain((0..chore_ticks).map(|_| 0)) {
+            && !self.in_flight.iter().any(|proposal| proposal.deferred_ticks > 0);
+        let deferred_ticks =
+            if has_deferred { self.pipeline.entry_weight().div_ceil(DEFERRED_WEIGHT) } else { 0 };
+        for step_ms in step_ms.into_iter().chain((0..deferred_ticks).map(|_| 0)) {
             commands.extend(encode(&Command::Rules(Entry::Tick { step_ms })));
         }
         let periods = |now: LogTime| now.0 / HEAD_PERIOD_MS;
@@ -310,32 +313,39 @@ impl ProposerTask {
         if commands.is_empty() {
             return false;
         }
-        let (responder, landing) = Responder::new();
+        let (responder, completion) = Responder::new();
         let ticks_to = step_ms.map(|step_ms| self.log_time().after(step_ms));
-        self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks, has_draw });
+        self.in_flight.push_back(Proposal {
+            completion,
+            results_to,
+            weight,
+            ticks_to,
+            deferred_ticks,
+            has_draw,
+        });
         self.proposed_at = now;
         self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
-        // The cache keeps what it is given, spare capacity included.
+        // The log's cache would keep a vector's spare capacity too.
         let write =
             self.raft.write(Commands(commands.into_boxed_slice().into())).responder(responder);
         write.with_leader(CommittedLeaderIdOf::<Types>::new(term)).await.is_ok()
     }
 
-    fn land(&mut self, landed: Option<Landed>) {
-        let flight = self.flights.pop_front().expect("only a flight can land");
-        if flight.ticks_to.is_some() {
+    fn complete(&mut self, completed: Option<Completed>) {
+        let proposal = self.in_flight.pop_front().expect("only a proposal can complete");
+        if proposal.ticks_to.is_some() {
             self.clock.handle_tick_settled();
         }
-        if let Some(Landing { result: Ok(applied), delays }) = landed {
+        if let Some(Completion { result: Ok(applied), delays }) = completed {
             let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);
             if let Some(delays) = delays {
-                let answering = flight.fates.len() as u64 * BATCH_WEIGHT;
-                let chores = flight.chore_ticks * CHORE_WEIGHT;
-                self.pipeline.handle_applied(flight.weight - answering + chores, delays);
+                let answering = proposal.results_to.len() as u64 * BATCH_WEIGHT;
+                let deferred = proposal.deferred_ticks * DEFERRED_WEIGHT;
+                self.pipeline.handle_applied(proposal.weight - answering + deferred, delays);
             }
             let entry = crate::consensus::raft::position(applied.log_id);
-            for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
-                let _ = fate.send(Applied { effects, entry, trip_us });
+            for (result_to, effects) in proposal.results_to.into_iter().zip(applied.data) {
+                let _ = result_to.send(Applied { effects, entry, trip_us });
             }
         } else {
             self.shared.machine.meters.refused_entries.add(1);
@@ -343,11 +353,11 @@ impl ProposerTask {
         }
     }
 
-    /// Sends everyone elsewhere. What is in flight may still commit; a retry is harmless.
+    /// Redirects all who are waiting. An entry in flight may still commit, but a retry is harmless.
     fn stand_down(&mut self) -> Instant {
         self.shared.queue.clear();
         self.pipeline = Pipeline::default();
-        self.flights.iter_mut().for_each(|flight| flight.fates.clear());
+        self.in_flight.iter_mut().for_each(|proposal| proposal.results_to.clear());
         Instant::now()
     }
 }

@@ -6,13 +6,13 @@
 //! at a fixed rate, and while it is over a limit, that payer's batches wait. Nothing is refused
 //! here.
 //!
-//! Some accepted transactions can be sent for ever as well, so they too stay on the books: a claim
+//! Some accepted transactions can be sent for ever as well, so they are not refunded either: a claim
 //! whose receipt has been given here before, a standby's dissection, and a party's changes to its
 //! own account. Every other accepted transaction locks stake, or is one of a bounded number of
 //! moves in a game.
 //!
-//! Each replica keeps its own books, for the batches that are sent to it. Were the wait at the
-//! leader, it would fill the stream on which a follower forwards everybody's batches.
+//! Each replica keeps its own accounts, for the batches that are sent to it. If batches waited at
+//! the leader instead, they would fill the stream on which a follower forwards everybody's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,22 +29,23 @@ const SIGNATURE_BYTES: u64 = 1024;
 const BYTES_PER_SECOND: u64 = 128 << 10;
 /// What a party may owe. It must be more than one has in flight, or accepted transactions would
 /// wait too.
-const PARTYS_LIMIT_BYTES: u64 = 8 << 20;
-const NOBODYS_LIMIT_BYTES: u64 = 1 << 20;
+const PARTY_LIMIT_BYTES: u64 = 8 << 20;
+const ANONYMOUS_LIMIT_BYTES: u64 = 1 << 20;
 /// A receipt that comes after one of an answer this much later may be taken for a repeat.
 const REMEMBERED_RECEIPTS: u64 = 1 << 16;
 
 /// Who is charged for a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Payer {
-    /// One lane of the bonded party that owns the connection.
+    /// One class of the bonded party that owns the connection.
     Bonded(PartyKey, TrafficClass),
     /// On a stranger's connection, a signer that has an account. Only the operator can open one.
     Account(PartyKey),
-    /// All other signers together, since keys cost nothing. Nothing is given back to them.
-    Nobody,
-    /// A signer, for its stakes, offers and the like, on any connection. It pays besides one of the above,
-    /// since thousands of honest signers may share a connection. Nothing is given back.
+    /// All other signers together, since keys cost nothing. They get no refunds.
+    Anonymous,
+    /// A signer, for its stakes, offers and other changes to its own account, on any connection. It
+    /// pays in addition to one of the above, since thousands of honest signers may share a
+    /// connection. It gets no refunds.
     Upkeep(PartyKey),
 }
 
@@ -52,7 +53,8 @@ pub enum Payer {
 pub struct Sizes(Vec<u64>);
 
 impl Sizes {
-    /// Their sum, with the batch's own signature, is less than its [cost](Batch::cost).
+    /// The sum of the sizes and the batch's own signature is less than the batch's
+    /// [cost](Batch::cost).
     pub fn of(batch: &Batch) -> Self {
         Self(batch.transactions.iter().map(size).collect())
     }
@@ -75,11 +77,13 @@ fn size(transaction: &Transaction) -> u64 {
     Batch::room_of(transaction) as u64 + transaction.signatures() * SIGNATURE_BYTES
 }
 
-/// The answers whose receipts this replica has given. Answers share a slot, which holds one more than the latest.
+/// Remembers which answers this replica has given a receipt for. Answers share a cell by their
+/// number, and the cell holds one more than the highest such number.
 struct Receipts(Vec<u64>);
 
 impl Receipts {
-    /// Notes a receipt. A retry after a change of leader gets the first, since its earlier try got none.
+    /// Records a receipt, and says whether it is the answer's first. A retry after a change of
+    /// leader counts as the first, since the earlier try got none.
     fn is_first(&mut self, AnswerNo(answer): AnswerNo) -> bool {
         let slot = &mut self.0[(answer % REMEMBERED_RECEIPTS) as usize];
         let is_first = *slot <= answer;
@@ -98,14 +102,15 @@ pub struct Quotas {
 struct Debt {
     bytes_per_second: u64,
     limit_bytes: u64,
-    /// When it will have run off.
+    /// When the debt will have run off.
     paid_at: Mutex<Instant>,
     /// Held by the batch that is first in line.
     turn: tokio::sync::Mutex<()>,
     refunded: Notify,
 }
 
-/// A batch that has been paid for. If it is dropped, as when its sender hangs up, it stays so.
+/// What a batch has added to its payer's debt. Dropping it, as when the sender hangs up, refunds
+/// nothing.
 pub struct Charge {
     debt: Arc<Debt>,
     payer: Payer,
@@ -139,8 +144,7 @@ impl Quotas {
         Charge { debt, payer, bytes: sizes.total() }
     }
 
-    /// Gives back what the accepted transactions took, but for those that can be repeated for
-    /// nothing.
+    /// Refunds the accepted transactions, except those that can be repeated at no cost.
     pub fn settle(&self, charge: &Charge, sizes: &Sizes, outcomes: &[Outcome]) {
         let earned = |(&size, outcome): (&u64, &Outcome)| match outcome {
             // It is accepted as a whole, even if each of its parts is refused.
@@ -153,7 +157,7 @@ impl Quotas {
             Ok(_) => size,
         };
         let bytes: u64 = sizes.0.iter().zip(outcomes).map(earned).sum();
-        if bytes > 0 && charge.payer != Payer::Nobody {
+        if bytes > 0 && charge.payer != Payer::Anonymous {
             charge.debt.refund(SIGNATURE_BYTES + bytes);
         }
     }
@@ -165,13 +169,13 @@ impl Quotas {
             debts.retain(|_, debt| Arc::strong_count(debt) > 1 || *debt.paid_at.lock() > now);
         }
         let (bytes_per_second, limit_bytes) = match payer {
-            Payer::Bonded(_, lane) if lane.is_timed() => {
-                (self.timed_bytes_per_second, PARTYS_LIMIT_BYTES)
+            Payer::Bonded(_, class) if class.is_timed() => {
+                (self.timed_bytes_per_second, PARTY_LIMIT_BYTES)
             }
             Payer::Bonded(..) | Payer::Account(_) | Payer::Upkeep(_) => {
-                (BYTES_PER_SECOND, PARTYS_LIMIT_BYTES)
+                (BYTES_PER_SECOND, PARTY_LIMIT_BYTES)
             }
-            Payer::Nobody => (BYTES_PER_SECOND, NOBODYS_LIMIT_BYTES),
+            Payer::Anonymous => (BYTES_PER_SECOND, ANONYMOUS_LIMIT_BYTES),
         };
         let new = || {
             let (paid_at, turn, refunded) = (Instant::now().into(), ().into(), Notify::new());
@@ -189,7 +193,7 @@ impl Charge {
         self.debt.limit_bytes.saturating_sub(owed_bytes) / self.bytes
     }
 
-    /// Gives back all of it, since it was refused before the log, or the leader has changed.
+    /// Refunds the whole batch, because it was refused before the log or the leader has changed.
     pub fn cancel(self) {
         self.debt.refund(self.bytes);
     }

@@ -40,7 +40,7 @@ struct Job {
 #[derive(Clone, Copy)]
 struct Charge {
     id: u64,
-    lane: TrafficClass,
+    class: TrafficClass,
     cost: u64,
     bytes: usize,
 }
@@ -62,7 +62,8 @@ impl Session {
         }
     }
 
-    /// Tells the memory that its unanswered batches hold. That changes only while it is polled.
+    /// Returns a gauge of the memory that unanswered batches hold. It changes only while the
+    /// session is polled.
     pub fn held_bytes(&self) -> impl Fn() -> usize + use<> {
         let held_bytes = self.held_bytes.clone();
         move || held_bytes.load(Ordering::Relaxed)
@@ -79,7 +80,7 @@ impl Session {
             coop::consume_budget().await;
             let credits = &self.credits;
             if let Some(job) =
-                self.overdrawn.take_if(|it| credits[it.charge.lane as usize].is_left())
+                self.overdrawn.take_if(|it| credits[it.charge.class as usize].is_left())
             {
                 self.start(job);
             }
@@ -108,24 +109,24 @@ impl Session {
             return Err(self.admission.elsewhere());
         }
         let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
-        // Its task, its transactions as they came and as they go to the log, and a place and an
-        // outcome each.
+        // The batch's task, its transactions both as received and as logged, and an index and an
+        // outcome for each.
         let each = |transaction: &Transaction| 112 * transaction.checks() + list_bytes(transaction);
         let bytes = 2048 + 2 * length + batch.body.transactions.iter().map(each).sum::<usize>();
         self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let charge = Charge { id, lane: batch.body.lane(), cost: batch.body.cost(), bytes };
+        let charge = Charge { id, class: batch.body.lane(), cost: batch.body.cost(), bytes };
         Ok(Job { batch, term, charge })
     }
 
     fn start(&mut self, Job { batch, term, charge }: Job) {
-        self.credits[charge.lane as usize].handle_batch(charge.cost);
+        self.credits[charge.class as usize].handle_batch(charge.cost);
         let (admission, origin, read_at) =
             (self.admission.clone(), self.origin.clone(), Instant::now());
         self.jobs.spawn(async move {
             let (response, logged) = admission.answer(batch, charge.cost, term, &origin).await;
             let took = read_at.elapsed();
             let waited = took.saturating_sub(logged.map_or(Duration::ZERO, |it| it.trip));
-            admission.latencies.observe(charge.lane, waited, took);
+            admission.latencies.observe(charge.class, waited, took);
             (charge, response, logged, waited)
         });
     }
@@ -137,10 +138,11 @@ impl Session {
         logged: Option<Logged>,
         waited: Duration,
     ) -> Ack {
-        // Being sent elsewhere is quick, and no sign of room: an election would leave everyone the most.
+        // A redirect is quick, but is no sign of spare capacity. If it counted as one, every
+        // session would have full credit after an election.
         let waited =
             if matches!(response, Response::Elsewhere { .. }) { Duration::MAX } else { waited };
-        let credit = &mut self.credits[charge.lane as usize];
+        let credit = &mut self.credits[charge.class as usize];
         credit.handle_answer(charge.cost, waited, logged.map_or(MAX_CREDIT, |it| it.room));
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
         Ack {
@@ -152,7 +154,7 @@ impl Session {
     }
 }
 
-/// What the lists of `transaction` take whose items are larger in memory than on the wire.
+/// The memory of those lists in `transaction` whose items are larger in memory than on the wire.
 fn list_bytes(transaction: &Transaction) -> usize {
     fn held<T>(list: &Vec<T>) -> usize {
         list.capacity() * size_of::<T>()

@@ -30,7 +30,7 @@ use crate::recovery::Rejoin;
 use crate::state::{Effects, Machine};
 use crate::{Config, ReplicaId};
 
-/// So few are signed sooner than another thread is woken to do it.
+/// Signing this many receipts takes less time than waking another thread.
 const RECEIPTS_IN_PLACE: u64 = 2;
 
 pub(crate) struct Admission {
@@ -128,7 +128,7 @@ impl Admission {
         }
     }
 
-    /// Nothing, if this replica cannot tell.
+    /// None if this replica cannot tell what became of the batch.
     async fn outcomes(
         self: &Arc<Self>,
         batch: SignedBatch,
@@ -137,8 +137,9 @@ impl Admission {
         origin: &Origin,
     ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
         let leading = self.leader()? == self.id;
-        let (lane, signer) = (batch.body.lane(), batch.signer);
-        // Held from now, so that the wait for a signature check is not log time.
+        let (class, signer) = (batch.body.lane(), batch.signer);
+        // Log time is held back from now on, so that the wait for a signature check costs the party
+        // none.
         let flow = origin.flow(&batch.body, &self.machine);
         let take_hold = || match leading {
             true => (self.proposer.hold(flow, batch.body.full_cost()), None),
@@ -155,9 +156,9 @@ impl Admission {
         // A connection's owner pays at once. A signer pays only for what it is known to have signed.
         let paid = match flow {
             Flow::Bonded(owner, _) => {
-                Some(self.quotas.charge(Payer::Bonded(owner, lane), &sizes).await)
+                Some(self.quotas.charge(Payer::Bonded(owner, class), &sizes).await)
             }
-            // Its debt runs off slowly, and the clock must not wait for that.
+            // A buyer's debt runs off slowly, and log time must not wait for that.
             Flow::Buyer(owner) => {
                 let charge = self.quotas.charge(Payer::Account(owner), &sizes).await;
                 hold = take_hold();
@@ -165,13 +166,13 @@ impl Admission {
             }
             Flow::Stranger(_) => None,
         };
-        let screened = self.screen(batch, flow, cost, term).await;
-        // To check signatures is no progress for those that wait to be forwarded.
+        let prechecked = self.precheck(batch, flow, cost, term).await;
+        // A signature check counts as progress only while no batch waits to be forwarded.
         hold.1
             .iter()
             .filter(|_| self.forwarder.queue().is_empty())
             .for_each(WaitingBatch::note_progress);
-        let (refusals, rest) = match screened {
+        let (refusals, rest) = match prechecked {
             Some(Ok(Prechecked { refusals, rest: Some(rest) })) => (refusals, rest),
             unlogged => {
                 paid.into_iter().for_each(Charge::cancel);
@@ -191,17 +192,18 @@ impl Admission {
             charge.cancel();
             return None;
         };
-        let outcomes = refusals.among(self.seal(flow, effects).await?);
+        let outcomes = refusals.among(self.sign_receipts(flow, effects).await?);
         self.quotas.settle(&charge, &sizes, &outcomes);
         let room = cost * upkeep.iter().map(Charge::room).fold(charge.room(), u64::min);
         let trip = Duration::from_micros(trip_us);
         Some(Ok((outcomes, Some(Logged { entry, trip, room }))))
     }
 
-    /// What stands for a hold on a follower. None if the clock does not wait for `flow`.
+    /// A follower cannot hold log time back, so it records that a batch is waiting and tells the
+    /// leader. None if log time does not wait for `flow`.
     fn wait(&self, flow: Flow, cost: u64) -> Option<WaitingBatch> {
         let owner = match flow {
-            Flow::Bonded(party, lane) => (party, Some(lane)),
+            Flow::Bonded(party, class) => (party, Some(class)),
             Flow::Buyer(buyer) => (buyer, None),
             Flow::Stranger(_) => return None,
         };
@@ -214,7 +216,7 @@ impl Admission {
     }
 
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
-    async fn screen(
+    async fn precheck(
         self: &Arc<Self>,
         batch: SignedBatch,
         flow: Flow,
@@ -234,7 +236,7 @@ impl Admission {
             let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
             matches!(account, Reply::Account(Some(_)))
         };
-        Some(if has_account { Payer::Account(signer) } else { Payer::Nobody })
+        Some(if has_account { Payer::Account(signer) } else { Payer::Anonymous })
     }
 
     async fn commit_batch(
@@ -249,12 +251,14 @@ impl Admission {
         }
     }
 
-    /// The leader's part in a batch that a follower has screened. It is refused if the follower was wrong.
+    /// Takes a batch that a follower has checked and forwarded. It is checked again, and refused if
+    /// the follower was wrong.
     pub async fn take_forwarded(self: Arc<Self>, batch: Checked) -> Result<ApplyResult, Refusal> {
-        // Nor is the cost believed yet. It only decides the turn.
+        // The cost has not been checked yet. It only decides the batch's place in the queue.
         let (flow, cost) = (batch.flow, batch.full_cost.min(u32::MAX.into()));
         let (hold, admission) = (self.proposer.hold(flow, cost), self.clone());
-        // The job ends the hold, so a follower that stops reading answers does not hold the clock.
+        // The hold moves into the job, so a follower that stops reading answers cannot pause log
+        // time.
         let admit = move || {
             batch.check_again(&admission.machine).map(|()| admission.proposer.admit(batch, hold))
         };
@@ -265,7 +269,7 @@ impl Admission {
     }
 
     /// Signs the receipts.
-    async fn seal(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
+    async fn sign_receipts(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
         let receipts =
             effects.iter().filter(|it| matches!(it, Ok(Effect::Claimed(_)))).count() as u64;
         let admission = self.clone();

@@ -1,5 +1,5 @@
-//! How often a replica does what the operator's dear calls ask. Any replica's key file can make them,
-//! so they are spaced out. A call waits for its turn, and is never refused here.
+//! Limits how often the lead can be transferred and the state hashed. Any replica's key file can
+//! ask for those, and both are expensive. A call waits for its turn, and is never refused here.
 
 use std::io;
 use std::sync::Arc;
@@ -15,10 +15,10 @@ use crate::halt::Halt;
 use crate::state::Machine;
 
 /// A new leader keeps the lead for this long, which is several times what it takes to start the clock.
-const LEAST_LEADER_TERM: Duration = Duration::from_secs(3);
-/// Each hash costs every replica a checkpoint, and a reading of its whole state.
+const MIN_LEADER_TERM: Duration = Duration::from_secs(3);
+/// The least time between two hashes. Each makes every replica checkpoint and read its whole state.
 const HASH_PAUSE: Duration = Duration::from_secs(1);
-/// One may be the judge's own, which must not keep the operator waiting.
+/// One hash may be for a snapshot, and that must not keep the operator waiting.
 const HASHES_AT_ONCE: usize = 2;
 
 /// Turns at a fixed rate, in order of arrival.
@@ -46,7 +46,7 @@ impl Pace {
 pub(crate) struct AdminRateLimit {
     hashes: Pace,
     hashes_ordered: AtomicU64,
-    /// How many were ordered before the last one, and its entry. The lock is held while one is ordered.
+    /// The last hash's serial number and entry. The lock is held while a hash is being ordered.
     last_hash: Arc<tokio::sync::Mutex<Option<(u64, Position)>>>,
     leader_term_ends_at: Mutex<Instant>,
 }
@@ -61,9 +61,9 @@ impl AdminRateLimit {
         }
     }
 
-    /// A leader has said that it gives way.
+    /// A leader has announced that it is transferring the lead.
     pub fn handle_succession(&self) {
-        *self.leader_term_ends_at.lock() = Instant::now() + LEAST_LEADER_TERM;
+        *self.leader_term_ends_at.lock() = Instant::now() + MIN_LEADER_TERM;
     }
 
     pub async fn wait_to_hand_over(&self) {
@@ -73,8 +73,8 @@ impl AdminRateLimit {
         }
     }
 
-    /// The entry of a hash that is ordered after this call began, if need be by `order`. All who are
-    /// waiting then share it, so no number of callers keeps another waiting for more than two turns.
+    /// The entry of a hash that was ordered after this call began, by `order` if no other caller
+    /// does. All who are waiting share one hash, so nobody waits for more than two turns.
     pub async fn share_hash(
         self: &Arc<Self>,
         machine: Arc<Machine>,
@@ -86,11 +86,11 @@ impl AdminRateLimit {
         if let Some((_, entry)) = last.filter(|&(number, _)| number >= ordered) {
             return Ok(entry);
         }
-        let (pacing, (done, entry)) = (self.clone(), oneshot::channel());
-        // A task, or callers who hung up in their turns would waste them.
+        let (limit, (done, entry)) = (self.clone(), oneshot::channel());
+        // This runs as a task, or a caller that hung up during its turn would waste the turn.
         halt.spawn(async move {
-            pacing.wait_to_hash(&machine).await;
-            let number = pacing.hashes_ordered.fetch_add(1, Relaxed);
+            limit.wait_to_hash(&machine).await;
+            let number = limit.hashes_ordered.fetch_add(1, Relaxed);
             let _ = done.send(order.await.inspect(|&entry| *last = Some((number, entry))));
         });
         entry.await.map_err(io::Error::other)?

@@ -1,4 +1,4 @@
-//! Telling every party who leads and what time it is.
+//! Heartbeats tell every party who leads, what the log time is, and how far this replica lags.
 //!
 //! One task notices changes for all the streams. Between changes a stream costs one message a period.
 

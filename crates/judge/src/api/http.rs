@@ -18,11 +18,11 @@ use crate::{Reading, Replica, Role, Status};
 
 /// The most games listed with an answer. `more_games` says whether some were left out.
 const MAX_GAMES: usize = 10_000;
-/// What stands in for the games of an answer that has been pruned.
+/// Shown in place of the games of an answer that has been pruned.
 const PRUNED: &str = "any games that it had have been pruned; a mirror's explorer keeps them";
 /// A replica that lags by more is not ready.
 const LONGEST_LAG: Duration = Duration::from_secs(5);
-/// Turns to gather an answer's games, which can come to megabytes.
+/// Limits how many requests gather an answer's games at once, since those can come to megabytes.
 static GATHERING: Semaphore = Semaphore::const_new(16);
 
 type Failure = (StatusCode, Json<Value>);
@@ -101,7 +101,7 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     probes
 }
 
-/// Prometheus wants times in seconds. The name to publish, and how many of a reading make one.
+/// Prometheus wants times in seconds. Returns the name to publish, and what to divide a reading by.
 fn in_base_unit(name: String) -> (String, f64) {
     match name.rsplit_once('_') {
         Some((stem, "ms")) => (format!("{stem}_seconds"), 1e3),

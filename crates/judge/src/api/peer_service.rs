@@ -1,4 +1,5 @@
-//! How a replica answers its peers. Raft hears of nothing that the rejoin rule does not let through.
+//! Answers the calls of peers and of the operator. Raft sees only the messages that recovery
+//! allows.
 
 use std::future::ready;
 use std::io;
@@ -35,7 +36,7 @@ const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
 
 type Answers = BoxStream<'static, io::Result<Answer>>;
 
-/// The messages of `$requests` for as long as they are of one kind.
+/// The contents of `$requests`, for as long as they are of one kind.
 macro_rules! only {
     ($kind:path, $requests:expr) => {
         $requests
@@ -50,7 +51,7 @@ impl Replica {
         caller: Caller,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        let answer = |requests| self.answer(caller, self.ceiling.limit(requests));
+        let answer = |requests| self.answer(caller, self.term_limit.limit(requests));
         self.roster.fence(caller != Caller::Operator, requests, answer)
     }
 
@@ -113,18 +114,18 @@ impl Replica {
             }
             Asked::Testify(entry) => {
                 let entry = raft::position(Wire::decode(entry)?);
-                // The gate speaks of the log, so it is read first.
+                // Recovery's verdict is about the log, so it must be read before the log is.
                 let is_open = self.rejoin.gate().is_open();
                 let testimony = self.witness.testify(entry, self.host.log.state().last, is_open)?;
                 Answer::Testimony(encode(&testimony).into())
             }
             Asked::Export(_) => return self.export().await,
             Asked::HandOver(wish) => {
-                self.pacing.wait_to_hand_over().await;
+                self.admin_rate_limit.wait_to_hand_over().await;
                 Answer::Leader(self.hand_over(wish.heir).await?)
             }
             Asked::Succession(it) => {
-                self.pacing.handle_succession();
+                self.admin_rate_limit.handle_succession();
                 self.leader_transfer.take_over(it).await.map(|()| Answer::Done(Nothing {}))?
             }
             Asked::Doubt(leader) => {
@@ -292,7 +293,8 @@ impl Replica {
         let (mut head, mut export) = rows.await.map_err(io::Error::other)?;
         // They may be those of an earlier entry, which was ahead in the queue or was being written.
         while head.index < index {
-            // Anybody's order will do. Its hash may be forgotten by the time that this one's turn comes.
+            // A hash that anybody ordered will do. It may be forgotten by the time that this call's
+            // turn comes.
             (head, export) = tokio::select! {
                 biased;
                 rows = self.machine.next_hashed_rows() => rows.map_err(io::Error::other)?,
@@ -316,7 +318,7 @@ impl Replica {
         let order = async move {
             Ok(raft::position(raft.client_write(commands).await.map_err(io::Error::other)?.log_id))
         };
-        self.pacing.share_hash(self.machine.clone(), &self.halt, order).await
+        self.admin_rate_limit.share_hash(self.machine.clone(), &self.halt, order).await
     }
 
     async fn export(&self) -> io::Result<Answers> {
@@ -359,8 +361,8 @@ impl Replica {
     }
 }
 
-/// The operator's calls put no transaction and no tick in the log. A replica leads and campaigns
-/// only as itself.
+/// Whether `caller` may send this message. The operator can put no transaction and no tick in the
+/// log, and a replica leads and campaigns only in its own name.
 fn may_ask(caller: Caller, asked: &Asked) -> bool {
     let is_own = |vote: Option<Vote>| vote.is_some_and(|it| caller == Caller::Replica(it.replica));
     match asked {

@@ -14,9 +14,10 @@ use tonic_prost::{ProstCodec, ProstEncoder};
 
 /// The longest message that is no part of a snapshot.
 pub const SMALL_MESSAGE_BYTES: usize = 4 << 20;
-/// The tags that a longer one may have: a request's `snapshot`, a response's `exported`, and a roster.
+/// The field tags that a longer message may have: a request's `snapshot`, a response's `exported`,
+/// and the list of replicas' processes.
 const LARGE_TAGS: [u32; 3] = [3, 11, 50];
-/// A part of a snapshot has the most, with a row for every few of its 256 KiB.
+/// A part of a snapshot has the most fields, with a row for every few bytes of its 256 KiB.
 const MOST_FIELDS: usize = 1 << 17;
 
 /// Sends a `T`, and receives a `U`.
@@ -48,21 +49,22 @@ impl<T, U: Message + Default> Decoder for Bounded<T, U> {
     type Error = Status;
 
     fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        if !is_modest(message.chunk()) {
+        if !is_within_limits(message.chunk()) {
             return Err(Status::out_of_range("no sound replica sends so much in one message"));
         }
         U::decode(message).map(Some).map_err(|why| Status::internal(why.to_string()))
     }
 }
 
-fn is_modest(message: &[u8]) -> bool {
+fn is_within_limits(message: &[u8]) -> bool {
     let mut all = fields(message).flat_map(|(_, content)| fields(content).map(drop).chain([()]));
     let is_small = message.len() <= SMALL_MESSAGE_BYTES;
     all.nth(MOST_FIELDS).is_none()
         && (is_small || fields(message).all(|(tag, _)| LARGE_TAGS.contains(&tag)))
 }
 
-/// Each field's tag and what it holds. They end where the message is garbled, as decoding does.
+/// Each field's tag and contents. The iterator ends where the message is malformed, as decoding
+/// would.
 fn fields(mut message: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
     std::iter::from_fn(move || match decode_key(&mut message).ok()? {
         (tag, WireType::LengthDelimited) => {
@@ -82,7 +84,8 @@ fn a_message_of_many_empty_items_is_refused_and_only_a_snapshot_may_be_long() {
     use crate::proto::snapshot_part::Row;
     use crate::proto::{Append, Request, SnapshotPart, Sounding};
 
-    let passes = |kind| is_modest(&Request { kind: Some(kind), ..<_>::default() }.encode_to_vec());
+    let passes =
+        |kind| is_within_limits(&Request { kind: Some(kind), ..<_>::default() }.encode_to_vec());
     let append = |count| Append { entries: vec![<_>::default(); count], ..<_>::default() };
     let part = |rows| Kind::Snapshot(SnapshotPart { rows, ..<_>::default() });
     assert!(passes(Kind::Append(append(4096))) && !passes(Kind::Append(append(1 << 18))));

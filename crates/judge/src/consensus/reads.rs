@@ -24,17 +24,18 @@ use crate::{Position, ReplicaId};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
 const NEXT_ENTRY: Duration = Duration::from_millis(5);
-/// Queries share the rules' thread, and an entry waits behind no more than this weight of them.
-/// Places are taken up once in each round of the parties' thread, so small queries need many.
+/// Queries run on the rules' thread, so an entry waits behind at most this weight of parties'
+/// queries. Free places are refilled only once in each round of the parties' runtime, so small
+/// queries need many.
 const RUNNING_FOR_PARTIES: u32 = 4 * Query::PAGE_WEIGHT;
-/// The same for strangers, who wait in a line of their own.
+/// The same for strangers, who have a queue of their own.
 const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
 /// The same for holders of accounts, who are not bonded.
 const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
 
 const LONGEST_REST: Duration = Duration::from_millis(6);
 
-/// Which line a query waits in. How long the lines get is bounded by the ports.
+/// Which queue a query waits in. The ports bound the length of each.
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
     Party(Owner),
@@ -89,7 +90,7 @@ impl Reads {
                 };
                 let rest = rest_after(readers.len());
                 for reader in readers.drain(..) {
-                    // One that is dropped learns that there is no leader to be had.
+                    // A reader whose channel is dropped learns that no leader can be reached.
                     if let Some(index) = index {
                         let _ = reader.send(Position { term: now.term, index });
                     }
@@ -106,8 +107,8 @@ impl Reads {
     }
 }
 
-/// A round costs the same packets however many reads share it. So a crowd waits a little, to need
-/// fewer rounds. One party that asks one thing at a time never waits.
+/// How long to wait before asking the leader again. Asking costs the same however many reads share
+/// it, so many readers wait a little. A party that asks one thing at a time never waits.
 fn rest_after(readers: usize) -> Duration {
     LONGEST_REST.min(Duration::from_millis(2 * (readers as u64 - 1)))
 }
@@ -149,8 +150,8 @@ impl Reads {
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
     pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
-        let in_turn = async |line: &ReadQueue, owner, query: Query| {
-            let mut turn = line.take(owner, query.weight()).await;
+        let in_turn = async |queue: &ReadQueue, owner, query: Query| {
+            let mut turn = queue.take(owner, query.weight()).await;
             self.machine.query(query, move || turn.begin()).await
         };
         let is_for_receipt = matches!(query, Query::Answer { games_from: Query::NO_GAMES, .. });

@@ -2,12 +2,12 @@
 //!
 //! Raft takes up any term that it hears of, and after the last term there can be no election. Yet an
 //! honest term may jump: a restore begins an epoch that only one replica knows of. So a replica takes
-//! any number up to [`FREE`], which an honest judge never passes. Above that the *ceiling* rises by one
+//! any number up to [`FREE`], which an honest judge never passes. Above that the *limit* rises by one
 //! in each microsecond, which leaves room for over 100,000 years.
 //!
-//! The ceiling counts from 1970, so replicas agree on it without asking, however long one was away.
-//! One whose clock is behind goes by the second highest number that its peers report, since one of two
-//! is honest. A message that passes the ceiling is lost, and its sender is heard again once it does not.
+//! The limit counts from 1970, so replicas agree on it without asking, however long one was away. A
+//! replica whose clock is behind goes by the second highest number that its peers report, since one
+//! of any two is honest. A message over the limit is dropped.
 
 use std::future::ready;
 use std::io;
@@ -31,30 +31,30 @@ use crate::{Host, ReplicaId};
 
 /// A restored judge takes the Unix time in seconds for its epoch, which stays below this for 139,000 years.
 const FREE: u64 = 1 << 62;
-/// The least time between two roll calls, and so between two warnings.
+/// The least time between two rounds of asking the peers, and so between two warnings.
 const PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct TermLimit {
     started_at: Instant,
-    /// What it was then.
+    /// The limit when this process started.
     at_start: AtomicU64,
     is_passed: Notify,
-    /// Their answers are not limited.
+    /// Reached without the limit, so that their reports can raise it.
     peers: Peers,
 }
 
 impl TermLimit {
-    /// Limits the responses that come over the network of `host`. The ceiling begins no lower than what
+    /// Limits the responses that come over the network of `host`. The limit begins no lower than what
     /// the disk holds, in case the clock has been set back.
-    pub fn put_over(host: &mut Host) -> Arc<Self> {
+    pub fn install(host: &mut Host) -> Arc<Self> {
         let log = host.log.state();
         let held = log.last.index.max(log.vote.map_or(0, |vote| vote.term));
         let at_start = held.max(FREE + host.started_us.min(FREE)).into();
         let (started_at, peers) = (Instant::now(), Peers::new(host.network.clone()));
-        let ceiling = Arc::new(Self { started_at, at_start, is_passed: Notify::new(), peers });
+        let limit = Arc::new(Self { started_at, at_start, is_passed: Notify::new(), peers });
         let network = host.network.clone();
-        host.network = Arc::new(Limited { network, ceiling: ceiling.clone() });
-        ceiling
+        host.network = Arc::new(Limited { network, limit: limit.clone() });
+        limit
     }
 
     fn risen(&self) -> u64 {
@@ -70,19 +70,19 @@ impl TermLimit {
         admits
     }
 
-    /// `requests`, up to the first that passes the ceiling.
+    /// `requests`, up to the first that passes the limit.
     pub fn limit(
         self: &Arc<Self>,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, Request> {
-        let ceiling = self.clone();
+        let limit = self.clone();
         let is_admitted = move |request: &Request| {
-            ready(request.kind.as_ref().is_none_or(|asked| ceiling.admits(highest_asked(asked))))
+            ready(request.kind.as_ref().is_none_or(|asked| limit.admits(highest_asked(asked))))
         };
         requests.take_while(is_admitted).boxed()
     }
 
-    /// Asks the peers where they stand whenever a message has passed the ceiling.
+    /// Asks the peers where they stand whenever a message has passed the limit.
     pub async fn follow_peers(self: Arc<Self>, id: ReplicaId) {
         loop {
             self.is_passed.notified().await;
@@ -101,10 +101,10 @@ impl TermLimit {
     }
 }
 
-/// The network, without the responses that pass the ceiling.
+/// The network, without the responses that pass the limit.
 struct Limited {
     network: Arc<dyn Network>,
-    ceiling: Arc<TermLimit>,
+    limit: Arc<TermLimit>,
 }
 
 impl Network for Limited {
@@ -114,9 +114,9 @@ impl Network for Limited {
         link: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        let ceiling = self.ceiling.clone();
+        let limit = self.limit.clone();
         let check = move |response: io::Result<Response>| match &response {
-            Ok(Response { kind: Some(it), .. }) if !ceiling.admits(highest_answered(it)) => {
+            Ok(Response { kind: Some(it), .. }) if !limit.admits(highest_answered(it)) => {
                 Err(io::Error::other(format!("replica {peer} names too high a term or entry")))
             }
             _ => response,

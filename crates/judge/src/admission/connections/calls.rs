@@ -1,4 +1,5 @@
-//! What a party's calls are charged. Each figure stands for a buffer that the caller can fill.
+//! Serves a connection's gRPC calls, and charges it for their memory. Each figure below is the size
+//! of a buffer that the caller can fill.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -57,14 +58,13 @@ pub(super) fn answer(
     });
     let directory = caller.port.directory.clone();
     let encodings = caller.port.encodings.clone();
-    let reception = CallHandler { replica: caller.replica().clone(), caller };
-    let response =
-        tollgate_wire::service(Arc::new(reception), directory, encodings).oneshot(request);
+    let handler = CallHandler { replica: caller.replica().clone(), caller };
+    let response = tollgate_wire::service(Arc::new(handler), directory, encodings).oneshot(request);
     response.map_ok(|response| charge_response(response, tab, (decoder, call)))
 }
 
-/// Takes frames from HTTP/2 as they come, since nobody can tell how much it holds back. Only a
-/// session that is far behind stops reading, and is then charged for the worst.
+/// Reads frames as they arrive, since HTTP/2 does not say how much it is buffering. A session that
+/// is far behind stops reading, and is then charged for the most that HTTP/2 could hold.
 fn drain(
     mut frames: impl Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
     tab: Usage,

@@ -18,7 +18,8 @@ use crate::Replica;
 const SERIALS: usize = 16;
 /// How often those who have sent a bad signature are forgotten.
 const FORGERS_PERIOD: Duration = Duration::from_secs(1);
-/// A party's tickets are checked only at its home, once so many addresses have forged one in that time.
+/// Once so many addresses have forged a party's ticket in that time, its tickets are checked only
+/// if they come from the address from which it was last admitted.
 const FORGERS: usize = 4;
 
 pub(super) struct Tickets {
@@ -28,7 +29,7 @@ pub(super) struct Tickets {
     forgers: Mutex<Forgers>,
 }
 
-/// In whose name and from which address a bad signature has come, `since` some time.
+/// For each party, the addresses that have sent a bad signature in its name `since` some time.
 struct Forgers {
     since: Instant,
     seen: BTreeMap<PartyKey, Vec<Owner>>,
@@ -49,8 +50,8 @@ impl Tickets {
         Self { replica: replica.clone(), known: Mutex::default(), forgers: Forgers::new().into() }
     }
 
-    /// Whether to give `ticket`, which has come `from` an address, a place in its party's line while
-    /// it is [admitted](Self::admit). That costs one hash, and changes nothing.
+    /// Whether `ticket` may take a place in its party's queue while its signature is
+    /// [checked](Self::admit). This costs one hash, and changes nothing.
     pub fn looks_good(&self, ticket: &Ticket, from: Owner) -> bool {
         let look = |known: &mut Known| known.is_new(ticket.serial).then_some(known.home);
         let Some(home) = self.with_known(ticket, look).flatten() else { return false };
@@ -72,8 +73,8 @@ impl Tickets {
         self.forgers.lock().seen.entry(ticket.party).or_default().push(from);
     }
 
-    /// The party, if it can be an owner and the ticket is its own and new. Otherwise an eavesdropper
-    /// could use up a party's share with copies.
+    /// Returns the party if it has an account, and the ticket is its own and has not been used.
+    /// Otherwise an eavesdropper could use up a party's share with copies.
     pub fn admit(&self, ticket: &Ticket) -> Option<PartyKey> {
         is_sound(ticket).then_some(())?;
         let is_new = self.with_known(ticket, |known| {
@@ -87,8 +88,9 @@ impl Tickets {
         is_new?.then_some(ticket.party)
     }
 
-    /// The party, bonded or not, whose ticket was not admitted but began a handshake that has now
-    /// been finished. That was no copy, so if it looked old, the party's clock has been set back.
+    /// Returns the party of a ticket that was not admitted, but whose handshake has now succeeded.
+    /// A copy could not have done that, so if the ticket looked old, the party's clock has been set
+    /// back.
     pub fn confirm(&self, ticket: &Ticket) -> Option<PartyKey> {
         let key = TicketKey::of_replica(&self.replica.identity, ticket.party)?;
         if !key.accepts(ticket, self.replica.id) || !is_sound(ticket) {
@@ -129,7 +131,8 @@ impl Known {
             && (self.serials.len() < SERIALS || self.serials.first() < Some(&serial))
     }
 
-    /// Serials from before the first signed ticket may be a thief's.
+    /// Forgets the serial numbers from before the first signed ticket, since a thief of the
+    /// replica's key may have made them.
     fn handle_sound(&mut self, ticket: &Ticket) {
         if ticket.has_signature() && !std::mem::replace(&mut self.signs, true) {
             self.serials.clear();

@@ -10,11 +10,11 @@ use tollgate_wire::{LogPart, Record};
 use super::{PART_BYTES, Publisher};
 use crate::host::{LogEntry, Pool};
 
-/// A reader that is behind by fewer than this has caught up,
+/// A reader that is behind by fewer entries than this has caught up.
 const FEW_ENTRIES: u64 = 64;
-/// and waits this long, so that one read serves many entries.
+/// A reader that has caught up waits this long, so that one read serves many entries.
 const PAUSE: Duration = Duration::from_millis(20);
-/// Ticks are tiny, and each may be a read of its own.
+/// The most entries in a part. Ticks are tiny, and each may need a disk read of its own.
 const PART_ENTRIES: u64 = 1024;
 
 impl Publisher {
@@ -35,8 +35,8 @@ impl Publisher {
         })
     }
 
-    /// None if this replica leads. It looks at intervals, since to be told of each entry would have
-    /// the rules' thread wake every reader.
+    /// Returns None if this replica leads. It polls, because a notification for each entry would
+    /// make the rules' thread wake every reader.
     async fn wait_for_entries(&self, after: u64) -> Option<()> {
         let mut fewest = FEW_ENTRIES;
         while !self.leads() {

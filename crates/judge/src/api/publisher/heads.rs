@@ -9,7 +9,7 @@ use tollgate_wire::LogPart;
 
 use super::Publisher;
 
-/// So many take less than half a millisecond to sign.
+/// Signing this many heads takes less than half a millisecond.
 const PART_HEADS: usize = 16;
 
 /// How many of the snapshots from before its call a reader is told of.
@@ -35,7 +35,7 @@ impl Publisher {
         })
     }
 
-    /// In the order of the log, though a later one may be hashed first.
+    /// Signed snapshots in the order of the log, even if a later one is hashed first.
     fn snapshots(self: Arc<Self>) -> impl Stream<Item = LogPart> {
         let hashes = self.machine.hashes();
         let first = hashes.borrow().snapshots.keys().nth_back(FIRST_SNAPSHOTS - 1).copied();

@@ -1,8 +1,8 @@
 //! The signed log, for anyone who asks: `entries`, `heads` and `snapshots`.
 //!
-//! Readers are strangers. Each is only a position, so a slow one holds back neither the log's
-//! compaction nor its clock. The leader sends nothing but its heads, and followers read their disks
-//! for one reader at a time, in no more than half of the time.
+//! Readers are not trusted. The replica keeps only a position for each, so a slow one delays
+//! neither compaction nor log time. The leader sends nothing but its heads. A follower reads its
+//! disk for one reader at a time, and for at most half of the time.
 
 mod entries;
 mod heads;
@@ -37,7 +37,7 @@ pub(crate) struct Publisher {
     machine: Arc<Machine>,
     rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
-    /// The turn to read from a disk.
+    /// Held by the one reader for whom a disk is being read.
     turn: Arc<Semaphore>,
     /// Places for those who are sent a snapshot, or wait for the next.
     downloads: Arc<Semaphore>,
@@ -70,7 +70,7 @@ impl Publisher {
 
     pub fn serve(self: Arc<Self>, request: LogRequest) -> BoxStream<'static, LogPart> {
         match request {
-            // An old disk's last head would look like a rollback, though it is none.
+            // A replica on an old disk has an old head, which a reader would take for a rollback.
             _ if !self.rejoin.is_serving() => stream::empty().boxed(),
             LogRequest::Entries { after } => self.entries(after).boxed(),
             LogRequest::Heads { from } => self.heads(from).boxed(),
@@ -84,7 +84,8 @@ impl Publisher {
 
     /// Runs `read` in its turn. None if the replica is stopping.
     ///
-    /// The calling task must not be one that waits for a connection, or it would hold up the line.
+    /// The calling task must not also wait for a connection, or a slow reader would delay the
+    /// others.
     async fn in_turn<T: Send + 'static>(
         &self,
         pool: Pool,

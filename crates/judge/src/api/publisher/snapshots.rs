@@ -1,7 +1,8 @@
 //! When snapshots are made, and how they are sent.
 //!
-//! Replicas make their checkpoints at different entries, so a state that three can sign takes an
-//! entry at which all hash their rows. That costs a read of the whole state, and the leader rations it.
+//! Replicas make their checkpoints at different entries. For three of them to sign one state, the
+//! log needs an entry at which all hash their rows. That costs each a read of its whole state, so
+//! the leader limits how often it happens.
 
 use std::io;
 use std::sync::Arc;
@@ -20,25 +21,26 @@ use crate::consensus::raft::{Commands, Raft};
 use crate::host::{Export, Pool};
 use crate::state::Command;
 
-/// How many may be sent at once. Each keeps the rows that it reads from being freed.
+/// How many snapshots may be sent at once. Each keeps the rows that it reads from being freed.
 pub const DOWNLOADS: usize = 4;
-/// A reader may keep the replica waiting this long in all,
+/// How long a reader may keep the replica waiting in all.
 const GRACE: Duration = Duration::from_secs(10);
-/// and this much longer for each part. That asks for a mebibyte a second.
+/// Each part earns the reader this much more time. That asks for a mebibyte a second.
 const TIME_PER_PART: Duration = Duration::from_millis(250);
 /// How often a follower tells the leader that it has a reader waiting.
 const ASKING_PAUSE: Duration = Duration::from_millis(500);
-/// A snapshot that is asked for follows the last one no sooner than this,
+/// The least time between two snapshots.
 const LEAST_PAUSE: Duration = Duration::from_secs(10);
-/// or than so many times what that one took.
+/// The time between two snapshots is also at least this many times what the first took.
 const PAUSE_FACTOR: u32 = 10;
 /// In a storm, the checkpoint stops the rules while it saves every open dispute. So a snapshot waits for
 /// calm, but only this long, or whoever kept disputes changing would keep every late mirror out.
 const LONGEST_DELAY: Duration = Duration::from_secs(60);
-/// One is made unasked after this much log, or as much as the state if that is more. So a mirror can
-/// let go of older entries, and hashing costs no more than a pass over the log.
+/// A snapshot is made unasked after this much log, or as much as the state if that is more. So a
+/// mirror can drop older entries, and hashing costs no more than a pass over the log.
 const LEAST_LOG_BYTES: u64 = 128 << 20;
-/// Or after so many entries, which are six hours of an idle log. A mirror indexes each in memory.
+/// One is also made after this many entries, which are six hours of an idle log. A mirror indexes
+/// each entry in memory.
 const MOST_ENTRIES: u64 = 1 << 20;
 
 impl Publisher {
@@ -100,12 +102,12 @@ impl Publisher {
             rows = self.machine.next_hashed_rows() => rows.ok()?,
             () = self.ask_leader() => return None,
         };
-        let mut patience = GRACE;
+        let mut time_left = GRACE;
         let mut part = LogPart::Start(head);
         loop {
             let offered_at = Instant::now();
-            timeout(patience, parts.send(part)).await.ok()?.ok()?;
-            patience = (patience + TIME_PER_PART).saturating_sub(offered_at.elapsed()).min(GRACE);
+            timeout(time_left, parts.send(part)).await.ok()?.ok()?;
+            time_left = (time_left + TIME_PER_PART).saturating_sub(offered_at.elapsed()).min(GRACE);
             let read = move || read_part(&mut export).map(|rows| (export, rows));
             let rows;
             (export, rows) = self.in_turn(Pool::Disk, read).await?;

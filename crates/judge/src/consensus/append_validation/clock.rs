@@ -1,9 +1,9 @@
 //! How far a follower lets a leader move log time: no faster than the follower's own clock.
 //!
-//! Log time never outruns real time, so a follower that has once kept pace with the log knows how
-//! late it can be ever after, however long it is then paused or cut off. Log time often runs slower,
-//! and what is left over is written off whenever the follower keeps pace again. Otherwise a leader
-//! could spend a month of it at once.
+//! Log time never outruns real time. So a follower that has once kept pace with the log has an
+//! upper bound on log time from then on, however long it is paused or cut off. Log time often runs
+//! slower than that bound, which is lowered whenever the follower keeps pace again. Otherwise a
+//! faulty leader could spend a month of slack at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,8 @@ pub struct Limit {
     estimate: Option<Estimate>,
     /// The highest of the latest samples in a row, and how many those are.
     run: Option<(Estimate, u32)>,
-    /// How far each entry ticks, of those that have been let in and may not have been applied.
+    /// By index, the milliseconds added by each entry that has been admitted and may not have been
+    /// applied.
     pending_ms: BTreeMap<u64, u64>,
 }
 
@@ -53,7 +54,7 @@ impl Limit {
     /// The state is at log time `applied`. `keeps_pace` says whether that is about the leader's.
     pub fn handle_sample(&mut self, now: Instant, applied: LogTime, keeps_pace: bool) {
         let sample = Estimate(applied, now);
-        // It got there as the leader, or by a snapshot.
+        // The state has passed the limit while this replica led, or by a snapshot.
         if self.estimate.is_some_and(|it| applied > it.at(now).after(self.margin_ms)) {
             self.estimate = Some(sample);
         }

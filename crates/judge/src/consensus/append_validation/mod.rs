@@ -1,4 +1,4 @@
-//! What a follower makes sure of before Raft hears of a leader's entries.
+//! What a follower checks before it passes a leader's entries to Raft.
 //!
 //! Raft believes whoever says that it leads. So each follower checks for itself that an append is
 //! well formed, and that every transaction in it is its signer's. One that fails is refused before
@@ -28,7 +28,8 @@ use crate::host::{Cpu, Pool};
 use crate::state::{Command, Machine};
 use crate::{Host, ReplicaId};
 
-/// No signed batch is shorter than this, so such an entry is not worth another thread's time.
+/// An entry shorter than this holds no signed batch, so it is checked in place and not on another
+/// thread.
 const UNSIGNED_BYTES: usize = 112;
 /// A replica keeps pace if it lags by less than this time, and by fewer than this many entries.
 const PACE_LAG: Duration = Duration::from_millis(500);
@@ -81,7 +82,7 @@ impl AppendValidation {
         }
     }
 
-    /// Gives the append once as much time has passed as it says.
+    /// Returns the append once enough real time has passed for its ticks.
     pub async fn wait_until_due(self, checked: CheckedAppend) -> io::Result<Append> {
         let CheckedAppend { append, ticks } = checked;
         let (leader, came_at) = (append.vote.leader_id.voted_for, Instant::now());
@@ -100,7 +101,8 @@ impl AppendValidation {
         self.limit.lock().admit(Instant::now(), (progress.applied.index, progress.now), ticks)
     }
 
-    /// It takes two, since one of them may have the stolen key.
+    /// Raises the limit to the log time that two other followers have reached. One alone may be
+    /// faulty.
     async fn ask_witnesses(&self, leader: ReplicaId) {
         let witnesses = others(self.id).filter(|&peer| peer != leader);
         let answers = join_all(witnesses.map(|peer| self.peers.log_time(peer))).await;
@@ -111,7 +113,7 @@ impl AppendValidation {
         }
     }
 
-    /// Holds log time against this replica's clock, for as long as it runs.
+    /// Keeps comparing log time with this replica's clock.
     pub async fn keep_time(
         self,
         raft: Raft,
@@ -152,7 +154,7 @@ fn check_order(append: &Append) -> Result<(), Refusal> {
     is_in_order.then_some(()).ok_or_else(|| Refusal::malformed("its entries are out of order"))
 }
 
-/// Gives the [ticks](CheckedAppend::ticks).
+/// Checks every signature, and returns the [ticks](CheckedAppend::ticks).
 fn check_commands(machine: &Machine, append: &Append) -> Result<Vec<(u64, u64)>, Refusal> {
     let mut ticks = vec![];
     for (entry, commands) in append.entries.iter().zip(contents(append)) {

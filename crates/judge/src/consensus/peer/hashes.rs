@@ -17,7 +17,7 @@ pub(crate) struct Wanted {
     pub checkpoint: Option<u64>,
 }
 
-/// Those of them that a replica has.
+/// Those of the wanted hashes that a replica has.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Made {
     pub head: Option<Head>,
@@ -26,10 +26,10 @@ pub(crate) struct Made {
     pub checkpoints: Vec<Anchor>,
 }
 
-/// Where a replica stands, as a leader must know to choose the rows of a snapshot.
+/// What a leader must know of a replica to choose the rows of a snapshot.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Footing {
-    /// It, or a witness that it has heard, can hash its rows at no earlier entry.
+    /// The earliest entry at which both it and the peers that it has asked can hash their rows.
     pub earliest: Position,
     /// The end of its log.
     pub last: Position,

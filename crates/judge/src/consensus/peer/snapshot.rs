@@ -1,4 +1,4 @@
-//! A snapshot's way from one disk to another, a part at a time.
+//! Sends and receives a snapshot, one part at a time.
 
 use std::io;
 use std::sync::Arc;

@@ -70,7 +70,8 @@ impl Chooser {
         tokio::spawn(self.clone().rows_at(position, has_witness)).await?
     }
 
-    /// Gives up the lead for as long as the disk hangs, which is why this must outlast the lead.
+    /// Reads the rows, and reports a disk that hangs meanwhile. That costs this replica the lead,
+    /// so this must run as a task that outlives the transfer.
     async fn rows_at(self, position: Position, has_witness: bool) -> io::Result<Chosen> {
         self.machine.note_hashing();
         let mut rows = pin!(async {

@@ -1,4 +1,4 @@
-//! When the log is cut short.
+//! When old entries are purged from the log.
 //!
 //! Nothing is purged after the [anchor](crate::host::Anchor), so the leader has a new one made in time.
 //!
@@ -27,14 +27,15 @@ use crate::state::{Command, ENTRY_OVERHEAD_BYTES, Machine};
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
 const KEPT_AFTER: Duration = Duration::from_secs(2);
-/// How long a follower may at first take no part of its snapshot. The whole may take any time.
+/// How long a follower may at first go without taking a part of its snapshot. The whole transfer
+/// may take any time.
 const STALLED_TRANSFER: Duration = Duration::from_secs(20);
-/// The same if a whole retention is written meanwhile.
+/// A stalled transfer gets only this long if a whole retention's worth of log is written meanwhile.
 const COSTLY_STALL: Duration = Duration::from_secs(1);
 /// The most that a follower gains by having been slow to install its last snapshot.
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
-/// The pause after a snapshot that was sent in vain doubles from the first of these to the second.
-const RESTS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
+/// The range of the pause after a failed snapshot, which doubles with each failure.
+const BACKOFFS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
 /// All replicas make a checkpoint together after this much log, which is eight of their own.
 const ANCHOR_BYTES: u64 = 64 << 20;
 /// However short the log is kept, they do so no more often than this.
@@ -55,7 +56,7 @@ pub struct Transfers {
     /// A slow disk is as slow at the next try, and looks like a hung one until it has finished.
     stalls: Arc<Mutex<[u32; REPLICAS]>>,
     /// The pause after each follower's last snapshot.
-    rests: Arc<Mutex<[Duration; REPLICAS]>>,
+    backoffs: Arc<Mutex<[Duration; REPLICAS]>>,
     /// A follower needs rows that its peers have hashed.
     pub hash_wanted: Arc<Notify>,
 }
@@ -69,15 +70,15 @@ struct Purge {
 }
 
 impl Transfers {
-    /// Keeps the entries after `index` until what it gives is dropped.
+    /// Keeps the entries after `index` until the result is dropped.
     pub fn keep(&self, index: u64) -> Arc<u64> {
         let kept = Arc::new(index);
         self.indexes.lock().push(Arc::downgrade(&kept));
         kept
     }
 
-    /// Holds on to what is `kept` for as long as `transfer` needs it, and tells of `progress`.
-    /// Gives nothing once it has stalled, and its `grace` is over too.
+    /// Runs `transfer`, and keeps the entries that it needs meanwhile. Returns None if it reports
+    /// no `progress` for too long, and its `grace` runs out too.
     pub async fn keep_during<T>(
         &self,
         follower: ReplicaId,
@@ -105,16 +106,16 @@ impl Transfers {
     }
 
     /// How long to wait before another snapshot. Each has every replica read its whole state.
-    pub fn rest_after(&self, follower: ReplicaId, is_installed: bool) -> Duration {
-        let rest = &mut self.rests.lock()[follower as usize];
-        let longer = (2 * *rest).clamp(*RESTS.start(), *RESTS.end());
+    pub fn backoff_after(&self, follower: ReplicaId, is_installed: bool) -> Duration {
+        let rest = &mut self.backoffs.lock()[follower as usize];
+        let longer = (2 * *rest).clamp(*BACKOFFS.start(), *BACKOFFS.end());
         *rest = if is_installed { Duration::ZERO } else { longer };
         *rest
     }
 
-    /// Whether the last snapshot for `follower` was sent in vain.
+    /// Whether the last snapshot for `follower` failed.
     pub fn has_failed(&self, follower: ReplicaId) -> bool {
-        !self.rests.lock()[follower as usize].is_zero()
+        !self.backoffs.lock()[follower as usize].is_zero()
     }
 
     pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
@@ -142,8 +143,9 @@ impl Transfers {
         }
     }
 
-    /// Ends once a follower that has stored the log up to `stored` has lost a whole retention on what
-    /// should be purged. One that starts far behind, as after a long transfer, need only keep pace.
+    /// Ends once a follower, which has stored the log up to `stored`, has fallen a whole retention
+    /// further behind the purge point. One that starts far behind, as after a long transfer, need
+    /// only keep pace.
     pub fn left_behind(&self, stored: Arc<AtomicU64>) -> impl Future<Output = ()> + use<> {
         let mut wanted = self.wanted.subscribe();
         let mut least_held = wanted.borrow_and_update().last;
@@ -169,7 +171,7 @@ impl Transfers {
 /// Has every replica make a checkpoint at one entry, often enough to keep the anchor within the
 /// retention. Such a one is saved all at once, so a storm puts it off for as long as that allows.
 pub async fn order_checkpoints(raft: Raft, machine: Arc<Machine>, retention_bytes: u64) {
-    // The last eighth is for what comes while they compare it.
+    // The last eighth is for the entries that come while replicas compare the checkpoint.
     let most_bytes = retention_bytes / 8 * 7;
     let mut progress = machine.progress();
     while progress.changed().await.is_ok() {
@@ -214,8 +216,8 @@ pub async fn compact(
     }
 }
 
-/// Takes all entries to be of one size. That is wrong just after a burst, and the next purge makes
-/// up for it.
+/// Assumes that all entries are of one size. That is wrong just after a burst, and the next purge
+/// makes up for it.
 fn due_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<Purge> {
     let state = disk.state();
     let (last, entries) = (state.last.index, state.last.index - state.purged.index);

@@ -1,4 +1,4 @@
-//! Who leads.
+//! Publishes who leads, as far as this replica knows.
 
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ pub(crate) async fn expire_leadership(raft: Raft, leadership: watch::Sender<Lead
     }
 }
 
-/// `metrics` stay borrowed meanwhile, so older ones never follow newer.
+/// The caller keeps `metrics` borrowed, so an older view is never published after a newer one.
 fn publish(metrics: &RaftMetrics<Types>, leadership: &watch::Sender<Leadership>) {
     let leads = metrics.current_leader == Some(metrics.id);
     let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };

@@ -20,7 +20,7 @@ use crate::{Host, ReplicaId};
 /// `openraft` limits a message to a number of entries, whatever their size.
 const MAX_APPEND_BYTES: usize = 256 << 10;
 
-/// So few of the last entries are in the log's cache, however large they are.
+/// This many of the last entries are always in the log's cache, however large they are.
 const CACHED_ENTRIES: u64 = 64;
 
 #[derive(Clone)]
@@ -38,7 +38,8 @@ impl LogStore {
         Self { disk: host.log.clone(), cpu: host.cpu.clone(), promised: None, supervisor, halt }
     }
 
-    /// What a lagging peer needs may be on the disk, and heartbeats must not wait for that.
+    /// Reads on another thread. A lagging peer's entries may be on the disk, and heartbeats must
+    /// not wait for that.
     async fn read(&self, indexes: Range<u64>, max_bytes: usize) -> io::Result<Vec<EntryOf<Types>>> {
         let entries = if indexes.start + CACHED_ENTRIES > self.disk.state().last.index {
             self.disk.read(indexes, max_bytes)
@@ -105,7 +106,8 @@ impl RaftLogStorage<Types> for LogStore {
         self.clone()
     }
 
-    /// That its candidate has won is no new promise, and can reach the disk with the first entry.
+    /// A vote that differs only in that its candidate has won promises nothing new, so it needs no
+    /// flush of its own.
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
         let started = Instant::now();
         let vote = stored_vote(vote);

@@ -30,7 +30,7 @@ pub(crate) use self::handle::{Raft, committed, is_replicating};
 use self::leadership::LEASE;
 pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
 use self::log::LogStore;
-pub(crate) use self::responder::{Delays, Landing, Responder};
+pub(crate) use self::responder::{Completion, Delays, Responder};
 use self::runtime::Seeded;
 use self::supervisor::SupervisedNetwork;
 pub(crate) use self::supervisor::{Supervisor, VoteStore};

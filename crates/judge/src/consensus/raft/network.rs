@@ -205,7 +205,7 @@ impl NetSnapshot<Types> for Connection {
                 kept = transfers.keep(chosen.export.position.index);
             }
             let installed = self.send_snapshot(vote, chosen, kept).await;
-            let rest = transfers.rest_after(self.peer, installed.is_ok());
+            let rest = transfers.backoff_after(self.peer, installed.is_ok());
             if !rest.is_zero() {
                 sleep(rest).await;
             }

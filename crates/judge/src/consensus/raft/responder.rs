@@ -7,7 +7,7 @@ use openraft::type_config::alias::LogIdOf;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub(crate) struct Landing<T> {
+pub(crate) struct Completion<T> {
     pub result: T,
     /// None if it was not seen to commit.
     pub delays: Option<Delays>,
@@ -20,17 +20,17 @@ pub(crate) struct Delays {
     pub applied_at: Instant,
 }
 
-/// `openraft`'s own can report the commit too, but only by waking someone for it.
+/// `openraft`'s own responder can report the commit too, but only by waking a task for it.
 pub(crate) struct Responder<T> {
     proposed_at: Instant,
     committed_at: Option<Instant>,
-    landing: oneshot::Sender<Landing<T>>,
+    completion: oneshot::Sender<Completion<T>>,
 }
 
 impl<T> Responder<T> {
-    pub fn new() -> (Self, oneshot::Receiver<Landing<T>>) {
-        let (landing, landed) = oneshot::channel();
-        (Self { proposed_at: Instant::now(), committed_at: None, landing }, landed)
+    pub fn new() -> (Self, oneshot::Receiver<Completion<T>>) {
+        let (completion, landed) = oneshot::channel();
+        (Self { proposed_at: Instant::now(), committed_at: None, completion }, landed)
     }
 }
 
@@ -47,6 +47,6 @@ impl<C: RaftTypeConfig, T: Send + 'static> openraft::raft::responder::Responder<
             committed_at,
             applied_at: Instant::now(),
         };
-        let _ = self.landing.send(Landing { result, delays: self.committed_at.map(delays) });
+        let _ = self.completion.send(Completion { result, delays: self.committed_at.map(delays) });
     }
 }

@@ -172,7 +172,7 @@ async fn transactions_that_change_nothing_get_a_bounded_share_of_the_log() {
     assert!(acks.count().await < 300, "repeats filled the log");
 }
 
-/// C14. What has been sent cannot be taken back, so credit must not outgrow the quota.
+/// What has been sent cannot be taken back, so credit must not outgrow the quota.
 #[tokio::test(start_paused = true)]
 async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
     let bench = Bench::new().await;
