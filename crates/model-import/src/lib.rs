@@ -31,7 +31,8 @@ pub use crate::gguf::GgufError;
 pub use crate::name::ModelName;
 use crate::reader::Reader;
 pub use crate::tokenizer::{
-    Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall, isolate_templates,
+    CallFormat, Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
+    isolate_templates,
 };
 
 const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";

@@ -1,5 +1,7 @@
 //! Everything that a chat template is told.
 
+use std::collections::BTreeMap;
+
 pub use jiff::civil::Date;
 use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,10 @@ pub struct Conversation {
     /// What a template that asks for today's date is told.
     #[serde(with = "date_as_text")]
     pub date: Date,
+    /// Further variables for the template, such as `enable_thinking`. None may be one of [`Self::RESERVED`].
+    pub settings: BTreeMap<String, Json>,
+    /// The start of the assistant's next message, which the model is to continue.
+    pub prefill: String,
 }
 
 /// One turn of a conversation.
@@ -24,6 +30,8 @@ pub struct Conversation {
 pub struct Message {
     /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
     pub role: String,
+    /// Which of the speakers with that role it is.
+    pub name: Option<String>,
     /// What is said.
     pub content: String,
     /// The calls that an assistant makes.
@@ -47,9 +55,22 @@ impl Conversation {
     /// The date of a conversation that is given none.
     pub const DEFAULT_DATE: Date = Date::constant(2026, 1, 1);
 
+    /// The variables that every template is given.
+    pub const RESERVED: [&str; 8] = [
+        "messages",
+        "tools",
+        "documents",
+        "add_generation_prompt",
+        "bos_token",
+        "eos_token",
+        "strftime_now",
+        "raise_exception",
+    ];
+
     /// These turns, with no tools, on the default date.
     pub fn new(messages: Vec<Message>) -> Self {
-        Self { messages, tools: Vec::new(), date: Self::DEFAULT_DATE }
+        let (tools, settings, prefill) = Default::default();
+        Self { messages, tools, date: Self::DEFAULT_DATE, settings, prefill }
     }
 
     /// The variables that `transformers` gives a template.
@@ -57,24 +78,28 @@ impl Conversation {
         let messages: Vec<_> = (0..self.messages.len()).map(|turn| self.message(turn)).collect();
         let tools: Vec<_> = self.tools.iter().map(|tool| tool.0.clone()).collect();
         let tools = if tools.is_empty() { Value::from(()) } else { tools.into() };
-        context!(messages, tools, documents => (), add_generation_prompt => true)
+        let settings = self.settings.iter().map(|(name, value)| (name.clone(), value.0.clone()));
+        let settings = Value::from_pairs(settings);
+        context!(messages, tools, documents => (), add_generation_prompt => true, ..settings)
     }
 
     /// Templates ask whether a key is there, so one with nothing to say is left out.
     fn message(&self, turn: usize) -> Value {
-        let Message { role, content, tool_calls, tool_call_id } = &self.messages[turn];
+        let Message { role, name, content, tool_calls, tool_call_id } = &self.messages[turn];
         let mut fields = vec![("role", role.clone().into()), ("content", content.clone().into())];
         if !tool_calls.is_empty() {
             let calls: Vec<_> = tool_calls.iter().map(ToolCall::value).collect();
             fields.push(("tool_calls", Value::from(calls)));
         }
+        let mut name = name.as_ref();
         if let Some(id) = tool_call_id {
             fields.push(("tool_call_id", id.clone().into()));
             // Some templates name the function that answers, which OpenAI's API leaves unsaid.
             let asker = self.messages[..turn].iter().rfind(|it| it.tool_call_id.is_none());
             let call = asker.and_then(|it| it.tool_calls.iter().find(|call| call.id == *id));
-            fields.extend(call.map(|call| ("name", call.name.clone().into())));
+            name = call.map(|call| &call.name).or(name);
         }
+        fields.extend(name.map(|name| ("name", name.clone().into())));
         Value::from_pairs(fields)
     }
 }
@@ -83,7 +108,7 @@ impl Message {
     /// What `role` says.
     pub fn new(role: impl Into<String>, content: impl Into<String>) -> Self {
         let (role, content) = (role.into(), content.into());
-        Self { role, content, tool_calls: Vec::new(), tool_call_id: None }
+        Self { role, name: None, content, tool_calls: Vec::new(), tool_call_id: None }
     }
 }
 

@@ -3,12 +3,10 @@
 //! A template gives one string, in which its own `<|im_end|>` cannot be told from one in a message. So each
 //! in a message is first marked by an *escape*: a character that no message has. The encoder takes it out again.
 
-use std::ops::RangeInclusive;
+use serde_json::Value;
 
+use super::json::ESCAPES;
 use super::{Conversation, Encoder, TextError, Tokenizer};
-
-/// Unicode keeps these for a program's own use, and no real text has them.
-const ESCAPES: RangeInclusive<char> = '\u{fdd0}'..='\u{fdef}';
 
 impl Tokenizer {
     /// `chat` with its control tokens escaped, and the escape. None if it spells none out.
@@ -16,34 +14,69 @@ impl Tokenizer {
         &self,
         chat: &Conversation,
     ) -> Result<Option<(Conversation, char)>, TextError> {
-        let contents = || chat.messages.iter().map(|message| &message.content);
-        if contents().all(|content| self.control_tokens_in(content).next().is_none()) {
+        // Tools, calls and settings are as much a stranger's text as a message is, so every string counts.
+        let unencodable = |why: serde_json::Error| TextError::Unencodable(why.to_string());
+        let mut chat = serde_json::to_value(chat).map_err(unencodable)?;
+        let mut has_control_token = false;
+        let mut unused = Vec::from_iter(ESCAPES);
+        edit_strings(&mut chat, &mut |text| {
+            has_control_token |= self.control_tokens_in(text).next().is_some();
+            for used in text.chars().filter(|it| ESCAPES.contains(it)) {
+                unused.retain(|&escape| escape != used);
+            }
+        });
+        if !has_control_token {
             return Ok(None);
         }
-        let escape = { ESCAPES }.find(|&it| contents().all(|content| !content.contains(it)));
-        let escape = escape.ok_or_else(|| {
+        let &escape = unused.first().ok_or_else(|| {
             TextError::Unencodable("it has a control token, and every noncharacter".into())
         })?;
-        let mut chat = chat.clone();
-        for message in &mut chat.messages {
-            let (mut escaped, mut done) = (String::new(), 0);
-            for start in self.control_tokens_in(&message.content) {
-                escaped += &message.content[done..start];
-                escaped.push(escape);
-                done = start;
-            }
-            message.content = escaped + &message.content[done..];
-        }
-        Ok(Some((chat, escape)))
+        edit_strings(&mut chat, &mut |text| {
+            *text = self.replace_control_tokens(text, |literal| format!("{escape}{literal}"));
+        });
+        Ok(Some((serde_json::from_value(chat).map_err(unencodable)?, escape)))
     }
 
-    /// Where each begins. Other tokens that are never merged, such as runs of spaces, stand for their own text.
-    fn control_tokens_in(&self, text: &str) -> impl Iterator<Item = usize> {
+    /// What a reader sees of `text` once a model has written it.
+    pub(super) fn without_control_tokens(&self, text: &str) -> String {
+        self.replace_control_tokens(text, |_| String::new())
+    }
+
+    fn replace_control_tokens(&self, text: &str, replacement: impl Fn(&str) -> String) -> String {
+        let (mut replaced, mut done) = (String::new(), 0);
+        for (start, literal) in self.control_tokens_in(text) {
+            replaced += &text[done..start];
+            replaced += &replacement(literal);
+            done = start + literal.len();
+        }
+        replaced + &text[done..]
+    }
+
+    /// Where each begins, and how it is spelt. Other tokens that are never merged, such as runs of spaces,
+    /// stand for their own text.
+    fn control_tokens_in(&self, text: &str) -> impl Iterator<Item = (usize, &str)> {
         let literals = match &self.encoder {
             Encoder::Bytes => None,
             Encoder::Trained(encoder) => Some(encoder.literals_in(text)),
         };
         let is_control = |&(_, token): &(usize, u32)| self.pieces[token as usize].is_empty();
-        literals.into_iter().flatten().filter(is_control).map(|(start, _)| start)
+        let controls = literals.into_iter().flatten().filter(is_control);
+        controls.map(|(start, token)| (start, self.literal(token).unwrap_or_default()))
+    }
+}
+
+/// Gives `edit` every string in `value`, and every key.
+fn edit_strings(value: &mut Value, edit: &mut impl FnMut(&mut String)) {
+    match value {
+        Value::String(text) => edit(text),
+        Value::Array(items) => items.iter_mut().for_each(|item| edit_strings(item, edit)),
+        Value::Object(members) => {
+            for (mut key, mut value) in std::mem::take(members) {
+                edit(&mut key);
+                edit_strings(&mut value, edit);
+                members.insert(key, value);
+            }
+        }
+        _ => {}
     }
 }

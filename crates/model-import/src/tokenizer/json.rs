@@ -1,6 +1,6 @@
 //! JSON as Python writes it. A model was trained on those very spaces, in that order of keys.
 
-use std::fmt::Write;
+use std::fmt::{self, Write};
 
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, ErrorKind, Value};
@@ -10,11 +10,33 @@ use super::chat::MAX_PROMPT_BYTES;
 /// As deep as `serde_json` reads. A template can build deeper values, and even circles.
 const MAX_DEPTH: usize = 128;
 const MAX_INDENT: usize = 64;
+/// The characters that mark a control token as text. Unicode keeps them for a program's own use, and no real
+/// text has them. They must reach the encoder as they are.
+pub(super) const ESCAPES: std::ops::RangeInclusive<char> = '\u{fdd0}'..='\u{fdef}';
 
 /// A JSON value whose objects keep their keys in the order in which they were written.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(transparent)]
 pub struct Json(pub(super) Value);
+
+impl From<serde_json::Value> for Json {
+    fn from(value: serde_json::Value) -> Self {
+        serde_json::from_value(value).expect("a template's values include all of JSON's")
+    }
+}
+
+/// As `json.dumps` writes it, but that it escapes no more than it must.
+impl fmt::Display for Json {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (comma, colon) = (", ".into(), ": ".into());
+        let text = String::new();
+        let mut writer =
+            Writer { text, indent: None, comma, colon, ascii_only: false, sorts_keys: false };
+        // A value that was read from a request is within both limits of the writer.
+        _ = writer.value(&self.0, 0);
+        f.write_str(&writer.text)
+    }
+}
 
 /// The filter `tojson` of `transformers`, which is Python's `json.dumps`.
 pub(super) fn to_json(value: &Value, options: Kwargs) -> Result<String, Error> {
@@ -103,7 +125,7 @@ impl Writer {
 
     fn string(&mut self, text: &str) -> std::fmt::Result {
         for character in serde_json::Value::from(text).to_string().chars() {
-            if !self.ascii_only || character <= '~' {
+            if !self.ascii_only || character <= '~' || ESCAPES.contains(&character) {
                 self.text.push(character);
                 continue;
             }

@@ -1,5 +1,6 @@
 //! Text to tokens and back. Disputes are over token ids, so nothing here can decide a verdict.
 
+mod call_format;
 mod chat;
 mod conversation;
 mod decoder;
@@ -12,13 +13,17 @@ mod merge;
 mod references;
 mod scheme;
 mod seeded;
+mod tools;
 mod trained;
 mod vocabulary;
 mod words;
 
+use std::sync::OnceLock;
+
 use tollgate_merkle::Root;
 use tollgate_vm::Token;
 
+pub use self::call_format::CallFormat;
 use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
@@ -26,6 +31,7 @@ use self::digest::Digest;
 use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
 pub use self::json::Json;
+use self::tools::ToolSupport;
 use self::trained::TrainedEncoder;
 
 /// Why a tokenizer cannot take some text or tokens.
@@ -81,6 +87,8 @@ pub struct Tokenizer {
     template: Template,
     /// Some files have a second template, for conversations with tools.
     tool_template: Option<Template>,
+    /// Learnt from the template when it is first needed.
+    tool_support: OnceLock<ToolSupport>,
     /// Of all that it was made from.
     digest: Root,
 }
@@ -187,14 +195,28 @@ impl Tokenizer {
     }
 
     /// The prompt that asks for the assistant's next message. It depends on nothing else. A control token
-    /// that is spelt out in a message's content stays text.
+    /// that is spelt out anywhere in the conversation stays text.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
-        let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
-        let template = for_tools.unwrap_or(&self.template);
         match self.escape(chat)? {
-            Some((chat, escape)) => self.encode_escaped(&template.render(&chat)?, Some(escape)),
-            None => self.encode(&template.render(chat)?),
+            Some((chat, escape)) => self.encode_escaped(&self.render(&chat)?, Some(escape)),
+            None => self.encode(&self.render(chat)?),
         }
+    }
+
+    fn render(&self, chat: &Conversation) -> Result<String, TextError> {
+        let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
+        Ok(for_tools.unwrap_or(&self.template).render(chat)? + &chat.prefill)
+    }
+
+    /// A conversation that has tools, calls or results, in a form that this model's template takes, and
+    /// the format in which the model will call tools. That is the template's own if it writes calls as JSON.
+    pub fn adapt_tools(&self, chat: Conversation) -> Result<(Conversation, CallFormat), TextError> {
+        if let Some(support) = self.tool_support.get() {
+            return Ok(support.adapt(chat));
+        }
+        let as_text = |text: &str| self.without_control_tokens(text);
+        let support = ToolSupport::learn(&|chat| self.render(chat), &as_text)?;
+        Ok(self.tool_support.get_or_init(|| support).adapt(chat))
     }
 
     /// The text of a whole answer: the same as a [`Decoder`] gives piece by piece.

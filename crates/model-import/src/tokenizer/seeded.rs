@@ -25,6 +25,7 @@ impl Tokenizer {
             turn_ends: Vec::new(),
             template: Template::trusted(TEMPLATE),
             tool_template: None,
+            tool_support: Default::default(),
         }
     }
 }

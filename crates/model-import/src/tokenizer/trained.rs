@@ -96,6 +96,7 @@ impl Tokenizer {
             template: template
                 .map_or_else(|| Template::Trusted(Err("its file has none".to_owned())), foreign),
             tool_template: tool_template.map(foreign),
+            tool_support: Default::default(),
             digest: digest.finish(),
         })
     }

@@ -1,6 +1,9 @@
 //! What a chat template is told, and who is blamed when it gives no prompt.
 
-use tollgate_model_import::{Conversation, Date, Message, TextError, Tokenizer};
+use serde_json::json;
+use tollgate_model_import::{
+    CallFormat, Conversation, Date, Message, TextError, Tokenizer, ToolCall,
+};
 
 use crate::specimen::{Q8_0, Specimen, array, text};
 
@@ -106,4 +109,71 @@ fn nor_is_that_token_made_by_merging_its_parts() {
     let tokens = array(words.into_iter().chain(bytes));
     let tokenizer = open(with_template(template).with("tokenizer.ggml.tokens", tokens));
     assert_eq!(tokenizer.encode_chat(&[Message::new("user", "</s>")]).unwrap(), [1, 3, 6, 7, 2]);
+}
+
+/// A question, two calls with `argument`, their results, and another question.
+fn with_calls(argument: &str) -> Conversation {
+    let call = |id: &str| ToolCall {
+        id: id.into(),
+        name: "f".into(),
+        arguments: json!({argument: argument}).into(),
+    };
+    let result = |id: &str| Message { tool_call_id: Some(id.into()), ..Message::new("tool", id) };
+    let calls = Message { tool_calls: vec![call("a"), call("b")], ..Message::new("assistant", "") };
+    let messages = vec![
+        Message::new("user", "hi"),
+        calls,
+        result("a"),
+        result("b"),
+        Message::new("user", "so?"),
+    ];
+    Conversation { tools: vec![json!({"name": argument}).into()], ..Conversation::new(messages) }
+}
+
+#[test]
+fn a_template_with_no_tools_is_given_them_as_text_in_turns_that_alternate() {
+    let turns = "{% for it in messages %}[{{ it.role }}]{{ it.content }}{% endfor %}";
+    let no_system = format!(
+        "{{% if messages[0].role == 'system' %}}{{{{ raise_exception('') }}}}{{% endif %}}{turns}"
+    );
+    for (template, first) in [(turns, " [system]"), (&no_system, " [user]")] {
+        let tokenizer = open(with_template(template));
+        let (chat, format) = tokenizer.adapt_tools(with_calls("x")).unwrap();
+        assert_eq!(format, CallFormat::fallback());
+        let text = prompt(&tokenizer, &chat).unwrap();
+        let call = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"x\": \"x\"}}\n</tool_call>";
+        let results = "<tool_response>\na\n</tool_response>\n<tool_response>\nb\n</tool_response>";
+        assert!(text.starts_with(first) && text.contains("\n{\"name\": \"x\"}\n"), "{text}");
+        assert!(
+            text.ends_with(&format!("hi[assistant]{call}\n{call}[user]{results}\nso?")),
+            "{text}"
+        );
+    }
+}
+
+const WITH_TOOLS: &str = "{{ tools | tojson(ensure_ascii=true) }}{{ mood }}\
+    {% for it in messages %}{{ it.name }}{{ it.content }}{% for call in it.tool_calls %}\
+    <s>@run {{ call.function.name }}({{ call.function.arguments | tojson }});{% endfor %}</s>{% endfor %}";
+
+#[test]
+fn a_template_with_tools_keeps_its_own_format_less_its_control_tokens() {
+    let (chat, format) = open(with_template(WITH_TOOLS)).adapt_tools(with_calls("x")).unwrap();
+    assert_eq!(chat, with_calls("x"));
+    assert_eq!(
+        format.write(&chat.messages[1].tool_calls),
+        r#"@run f({"x": "x"});@run f({"x": "x"});"#
+    );
+}
+
+#[test]
+fn a_control_token_stays_text_in_tools_arguments_names_settings_and_a_prefill() {
+    let tokenizer = open(with_template(WITH_TOOLS));
+    let ends_of_turns = |text: &str| {
+        let settings = [("mood".to_owned(), json!(text).into())].into();
+        let mut chat = Conversation { settings, prefill: text.to_owned(), ..with_calls(text) };
+        chat.messages[0].name = Some(text.to_owned());
+        assert_eq!(prompt(&tokenizer, &chat).unwrap().matches(text).count(), 8);
+        tokenizer.encode_conversation(&chat).unwrap().iter().filter(|&&token| token == 2).count()
+    };
+    assert_eq!([ends_of_turns("</s>"), ends_of_turns("word")], [5, 5]);
 }

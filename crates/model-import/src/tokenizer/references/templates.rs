@@ -6,7 +6,7 @@ use serde::Deserialize;
 use super::packages::llama_cpp_models;
 use super::{cases, digest, recorded};
 use crate::tokenizer::chat::ChatTemplate;
-use crate::{Conversation, Json, Message, TextError, ToolCall};
+use crate::{CallFormat, Conversation, Json, Message, TextError, ToolCall};
 
 /// They print a number without `tojson`, and Python writes `1e-07` where minijinja does not.
 const PRINT_NUMBERS: [&str; 6] = [
@@ -60,12 +60,13 @@ fn conversation(cases: &Cases, case: &Case) -> Conversation {
         |Call { id, function: Function { name, arguments } }| ToolCall { id, name, arguments };
     let message = |Turn { role, content, tool_calls, tool_call_id }| {
         let tool_calls = tool_calls.into_iter().map(call).collect();
-        Message { role, content, tool_calls, tool_call_id }
+        Message { role, name: None, content, tool_calls, tool_call_id }
     };
     Conversation {
         messages: case.messages.iter().cloned().map(message).collect(),
         tools: if case.has_tools { cases.tools.clone() } else { Vec::new() },
         date: cases.date.parse().unwrap(),
+        ..Conversation::new(Vec::new())
     }
 }
 
@@ -98,4 +99,31 @@ fn real_templates_render_and_refuse_as_they_do_in_transformers() {
         }
     }
     assert!(differing.is_empty(), "{}", differing.join("\n"));
+}
+
+#[test]
+fn the_format_of_calls_is_learnt_from_real_templates() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let learn = |name: &str| {
+        let source = fs::read_to_string(folder.join("templates").join(name)).unwrap();
+        let template = ChatTemplate::new(&source, "<s>", "</s>").unwrap();
+        CallFormat::learn(&|chat| template.render(chat), &str::to_owned).unwrap()
+    };
+    assert_eq!(learn("Qwen-Qwen2.5-7B-Instruct.jinja"), Some(CallFormat::fallback()));
+    assert_eq!(learn("Qwen-Qwen3-0.6B.jinja"), Some(CallFormat::fallback()));
+    let llama = CallFormat {
+        open: r#"{"name": ""#.to_owned(),
+        middle: r#"", "parameters": "#.to_owned(),
+        between: None,
+        close: "}".to_owned(),
+    };
+    assert_eq!(learn("meta-llama-Llama-3.1-8B-Instruct.jinja"), Some(llama));
+    // One has no tools, one writes arguments as XML, and one writes each call's id.
+    for name in [
+        "google-gemma-2-2b-it.jinja",
+        "Qwen3-Coder.jinja",
+        "mistralai-Mistral-Nemo-Instruct-2407.jinja",
+    ] {
+        assert_eq!(learn(name), None, "{name}");
+    }
 }

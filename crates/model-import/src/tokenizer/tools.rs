@@ -1,0 +1,83 @@
+//! Tools for every model: through its template where that has a place for them, and otherwise as text.
+
+use super::TextError;
+use super::call_format::{CallFormat, Render, unless_refused};
+use super::conversation::{Conversation, Message};
+
+/// How a model's prompts tell it of tools.
+#[derive(Clone, Debug)]
+pub(super) enum ToolSupport {
+    /// Its template does, and calls have this format.
+    Template(CallFormat),
+    /// Tools, calls and results are written into ordinary messages.
+    Text { has_system_role: bool },
+}
+
+impl ToolSupport {
+    pub fn learn(render: Render, as_text: &dyn Fn(&str) -> String) -> Result<Self, TextError> {
+        const RULES: &str = "Probe rules";
+        if let Some(format) = CallFormat::learn(render, as_text)? {
+            return Ok(Self::Template(format));
+        }
+        let messages = vec![Message::new("system", RULES), Message::new("user", "First")];
+        let prompt = unless_refused(render(&Conversation::new(messages)))?;
+        Ok(Self::Text { has_system_role: prompt.is_some_and(|prompt| prompt.contains(RULES)) })
+    }
+
+    /// `chat` as the template should be given it, and the format in which the model will call.
+    pub fn adapt(&self, mut chat: Conversation) -> (Conversation, CallFormat) {
+        let has_system_role = match self {
+            Self::Template(format) => return (chat, format.clone()),
+            Self::Text { has_system_role } => *has_system_role,
+        };
+        let format = CallFormat::fallback();
+        chat.messages = as_plain_turns(chat.messages, &format);
+        let tools = std::mem::take(&mut chat.tools);
+        if tools.is_empty() {
+            return (chat, format);
+        }
+        let CallFormat { open, middle, close, .. } = &format;
+        let list = String::from_iter(tools.iter().map(|tool| format!("{tool}\n")));
+        let guide = format!(
+            "You can call these tools:\n<tools>\n{list}</tools>\n\nTo call one, write:\n\
+             {open}NAME{middle}{{\"PARAMETER\": VALUE}}{close}\n\n\
+             Its result comes back in <tool_response> tags. If you need no tool, answer in words."
+        );
+        match chat.messages.first_mut() {
+            Some(first) if first.role == "system" => first.content += &format!("\n\n{guide}"),
+            Some(first) if !has_system_role => first.content.insert_str(0, &format!("{guide}\n\n")),
+            _ => chat.messages.insert(0, Message::new("system", guide)),
+        }
+        (chat, format)
+    }
+}
+
+/// Calls become the assistant's words, and their results one turn of the user's.
+fn as_plain_turns(messages: Vec<Message>, format: &CallFormat) -> Vec<Message> {
+    let mut turns: Vec<Message> = Vec::new();
+    let mut follows_result = false;
+    for mut message in messages {
+        let is_result = message.role == "tool";
+        if is_result {
+            let content = format!("<tool_response>\n{}\n</tool_response>", message.content);
+            message = Message::new("user", content);
+        } else if !message.tool_calls.is_empty() {
+            let gap = if message.content.is_empty() || message.content.ends_with('\n') {
+                ""
+            } else {
+                "\n"
+            };
+            message.content +=
+                &format!("{gap}{}", format.write(&std::mem::take(&mut message.tool_calls)));
+        }
+        match turns.last_mut() {
+            // Many templates refuse two turns of the user's in a row.
+            Some(last) if follows_result && message.role == "user" => {
+                last.content += &format!("\n{}", message.content);
+            }
+            _ => turns.push(message),
+        }
+        follows_result = is_result;
+    }
+    turns
+}
