@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_model_import::{Decoder, TextError};
+use tollgate_model_import::Decoder;
 use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
@@ -21,25 +21,17 @@ use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::hang_up::HangUp;
 use super::idempotency::UnderWay;
+use super::input::Input;
 use super::logprobs::Echo;
-use super::reply::{Ending, Heading};
+use super::reply::{self, Ending, Reply};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
 
-/// OpenAI's length limit for a text completion that names none. A chat's is the context.
-const DEFAULT_TEXT_TOKENS: u32 = 16;
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
-
-/// What a request becomes under its order's prompt root.
-#[derive(Clone)]
-pub struct Input {
-    pub prompt: Vec<Token>,
-    pub steering: Vec<u32>,
-}
 
 /// A purchase under way.
 pub struct Completion {
@@ -49,8 +41,8 @@ pub struct Completion {
     unorderable: Option<ApiError>,
     /// Only for a retry that may buy again after an audit.
     shortage: Option<Shortage>,
-    heading: Heading,
-    include_usage: bool,
+    reply: Reply,
+    hides_output: bool,
     /// Only if the response is streamed.
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
@@ -61,7 +53,6 @@ pub struct Completion {
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
-    has_spoken: bool,
     echo: Option<Echo>,
     /// The echo, until it has been sent.
     unsent: String,
@@ -81,22 +72,17 @@ impl Shortage {
     }
 }
 
-/// Some of a stream's events, and the completion if more are to come.
-type Step = Result<(Vec<String>, Option<Completion>), ApiError>;
-
 impl Completion {
     /// Sets the purchase going.
     pub async fn start(
         gateway: Arc<Gateway>,
         request: Request,
-        Input { prompt, steering }: Input,
+        Input { prompt, steering, lengths }: Input,
         user: Identity,
         dispatch: Arc<Dispatch>,
         permit: Place,
     ) -> Result<Self, ApiError> {
-        let (endpoint, ticket) = (request.endpoint, &dispatch.ticket);
-        let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
-        let lengths = Lengths { steering: steering.len() as u32, ..lengths };
+        let ticket = &dispatch.ticket;
         let mut shortage = None;
         let routed = route(&gateway, &request, user.key(), lengths, &mut shortage).await;
         let (servers, unorderable) = match routed {
@@ -149,13 +135,7 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             user,
         };
-        let heading = Heading {
-            endpoint,
-            id: gateway.buyer.id(&purchase),
-            model: request.model,
-            created_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-            prompt_tokens: purchase.prompt.len(),
-        };
+        let reply = Reply::new(&request, gateway.buyer.id(&purchase), purchase.prompt.len());
         let waiting = Arc::new(());
         Ok(Self {
             stop_tokens: purchase.stop.clone(),
@@ -170,17 +150,16 @@ impl Completion {
                 permit,
             )),
             _waiting: waiting,
-            include_usage: request.include_usage,
+            hides_output: request.hides_output,
             decoder: Decoder::default(),
             stops,
             hang_up,
-            has_spoken: false,
             echo,
             gateway,
             dispatch,
             unorderable,
             shortage,
-            heading,
+            reply,
             tokens,
         })
     }
@@ -190,40 +169,43 @@ impl Completion {
             let bought = self.bought().await?;
             let text = self.text(&bought.output);
             let (rest, ending) = self.end(bought);
-            let body = self.heading.whole(&(text + &rest), &ending);
+            let body = self.reply.whole(&(text + &rest), &ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
-        let (first, rest) = self.step().await?;
-        let later = stream::unfold(rest, |completion| async {
-            let step = completion?.step().await;
-            Some(step.unwrap_or_else(|error| (vec![error.body().to_string()], None)))
+        let (first, is_over) = self.step().await?;
+        let later = stream::unfold((!is_over).then_some(self), |completion| async {
+            let mut completion = completion?;
+            let step = completion.step().await;
+            let (events, is_over) =
+                step.unwrap_or_else(|error| (vec![completion.reply.failure(&error)], true));
+            Some((events, (!is_over).then_some(completion)))
         });
         let events = stream::iter([first]).chain(later).flat_map(stream::iter);
-        let events = events.map(|data| Ok::<_, Infallible>(Event::default().data(data)));
+        let events = events.map(|reply::Event { name, data }| {
+            Ok::<_, Infallible>(name.into_iter().fold(Event::default(), Event::event).data(data))
+        });
         Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
     }
 
-    async fn step(mut self) -> Step {
-        let is_first = !std::mem::replace(&mut self.has_spoken, true);
+    /// Some of a stream's events, and whether they are its last.
+    async fn step(&mut self) -> Result<(Vec<reply::Event>, bool), ApiError> {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
             let text = self.text(&tokens);
-            if is_first || !text.is_empty() {
+            let events = self.reply.events(&text, None);
+            if !events.is_empty() {
                 self.hang_up.handle_delivery(&self.dispatch);
-                return Ok((vec![self.heading.chunk(&text, is_first, None)], Some(self)));
+                return Ok((events, false));
             }
         }
         let bought = self.bought().await?;
         let (rest, ending) = self.end(bought);
-        let mut events = vec![self.heading.chunk(&rest, is_first, Some(&ending))];
-        events.extend(self.include_usage.then(|| self.heading.usage_chunk(&ending).to_string()));
-        events.push("[DONE]".to_owned());
-        Ok((events, None))
+        Ok((self.reply.events(&rest, Some(&ending)), true))
     }
 
     async fn bought(&mut self) -> Result<Bought, ApiError> {
         let ended = (&mut self.purchase).await;
-        let (id, mut result) = ended.unwrap_or((self.heading.id, Err(Failure::Unserved)));
+        let (id, mut result) = ended.unwrap_or((self.reply.heading.id, Err(Failure::Unserved)));
         // With the refund, an earlier try may buy the next answer from a server that this one had ruled out.
         if let (Some(shortage), Err(Failure::Challenged { .. } | Failure::Unserved)) =
             (&self.shortage, &result)
@@ -252,16 +234,16 @@ impl Completion {
             self.dispatch.ticket.leave();
         }
         // An answer that was ordered in place of one that failed its audit has another id.
-        self.heading.id = id;
+        self.reply.heading.id = id;
         result.map_err(|failure| match (&failure, self.unorderable.take()) {
-            (Failure::Unserved, Some(error)) => error.of_retry(self.heading.id),
-            _ => ApiError::of_purchase(self.heading.id, &failure),
+            (Failure::Unserved, Some(error)) => error.of_retry(self.reply.heading.id),
+            _ => ApiError::of_purchase(self.reply.heading.id, &failure),
         })
     }
 
     fn text(&mut self, tokens: &[Token]) -> String {
         let mut text = std::mem::take(&mut self.unsent);
-        for &token in tokens {
+        for &token in tokens.iter().filter(|_| !self.hides_output) {
             text += &self.stops.push_token(&self.gateway.tokenizer, &mut self.decoder, token);
         }
         text
@@ -278,14 +260,17 @@ impl Completion {
         let text =
             pieces.flat_map(|&token| self.gateway.tokenizer.piece(token).unwrap_or_default());
         let fits = tollgate_constraints::fits(&self.steering, text.copied());
-        let finish_reason = if has_stopped && fits { "stop" } else { "length" };
+        let is_complete = has_stopped && fits && !self.hides_output;
         let provider = self.gateway.directory.name(bought.server);
-        let (tokenizer, scored) = (&self.gateway.tokenizer, &bought.logprobs);
-        let logprobs = (!scored.is_empty()).then(|| match self.heading.endpoint {
-            Endpoint::Chat => logprobs::of_chat(tokenizer, scored),
+        let tokenizer = &self.gateway.tokenizer;
+        let shown = bought.logprobs.len().saturating_sub(self.hides_output.into());
+        let scored = &bought.logprobs[..shown];
+        let logprobs = (!bought.logprobs.is_empty()).then(|| match self.reply.heading.endpoint {
             Endpoint::Text => logprobs::of_text(tokenizer, self.echo.as_ref(), scored),
+            _ => logprobs::of_chat(tokenizer, scored),
         });
-        (rest, Ending { finish_reason, provider, logprobs, bought })
+        let stop_string = self.stops.found().map(str::to_owned);
+        (rest, Ending { is_complete, stop_string, provider, logprobs, bought })
     }
 }
 
@@ -339,53 +324,6 @@ async fn buy(
     (id, result)
 }
 
-/// Blocks for as long as a long text takes.
-pub fn prompt_tokens(gateway: &Gateway, prompt: &Prompt) -> Result<Vec<Token>, ApiError> {
-    let tokenizer = &gateway.tokenizer;
-    let (param, tokens) = match prompt {
-        Prompt::Messages(chat) => ("messages", tokenizer.encode_conversation(chat)),
-        Prompt::Text(text) => ("prompt", tokenizer.encode(text)),
-        Prompt::Tokens(tokens) => ("prompt", tokenizer.decode(tokens).map(|_| tokens.clone())),
-    };
-    match tokens {
-        Ok(tokens) if tokens.is_empty() => {
-            Err(ApiError::bad(param, "invalid_value", "the prompt is empty"))
-        }
-        Err(error @ TextError::TemplateNotRun(_)) => {
-            Err(ApiError::unavailable("overloaded", error))
-        }
-        // Not a 5xx, which the SDKs would retry in vain.
-        Err(error) if error.is_the_models_fault() => {
-            Err(ApiError::bad("model", "chat_template_error", error))
-        }
-        tokens => tokens.map_err(|error| ApiError::bad(param, "invalid_value", error)),
-    }
-}
-
-/// The prompt's length and the length limit. Neither is ever cut to fit.
-fn lengths(
-    gateway: &Gateway,
-    endpoint: Endpoint,
-    prompt: usize,
-    max_tokens: Option<u32>,
-) -> Result<Lengths, ApiError> {
-    let context = gateway.buyer.manifest().context;
-    let room = (context as usize).saturating_sub(prompt) as u32;
-    let (param, default) = match endpoint {
-        Endpoint::Chat => ("messages", room),
-        Endpoint::Text => ("prompt", DEFAULT_TEXT_TOKENS.min(room)),
-    };
-    let output = max_tokens.unwrap_or(default.max(1));
-    if output > room {
-        let message = format!(
-            "this model's maximum context length is {context} tokens, and the request needs \
-             {prompt} for the prompt and {output} for the completion; shorten one of them"
-        );
-        return Err(ApiError::bad(param, "context_length_exceeded", message));
-    }
-    Ok(Lengths::plain(prompt as u32, output))
-}
-
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// ends by itself, and no order need be shortened.
 fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
@@ -397,11 +335,13 @@ fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
         (tokenizer.literal(last) == Some(stop) || tokenizer.piece(last).ok()? == stop.as_bytes())
             .then_some(last)
     };
-    let own = match request.endpoint {
+    let own = match request.prompt {
         _ if request.ignore_eos => Vec::new(),
         // A chat's may be text, such as the end of a line, which a constraint does not allow for.
-        Endpoint::Chat if request.preferences.constraint.is_none() => tokenizer.chat_stop_tokens(),
-        Endpoint::Chat | Endpoint::Text => tokenizer.stop_tokens().to_vec(),
+        Prompt::Messages(_) if request.preferences.constraint.is_none() => {
+            tokenizer.chat_stop_tokens()
+        }
+        _ => tokenizer.stop_tokens().to_vec(),
     };
     own.into_iter().chain(request.stop.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
 }

@@ -4,13 +4,14 @@
 //! close that crosses the last write, which opens the purchase again. Whether bytes that did arrive are ever
 //! read, it cannot know.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use tollgate_listener::Usage;
 
 use super::Gateway;
@@ -24,7 +25,12 @@ pub struct Dispatch {
     connection: Option<Usage>,
     gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
+    /// Set if its response has other purchases too, since a connection keeps only one callback.
+    shared: OnceLock<Reopenings>,
 }
+
+/// What opens each purchase of a response again, if that response is lost.
+pub type Reopenings = Arc<Mutex<Vec<Box<dyn FnOnce() + Send>>>>;
 
 /// The HTTP server drops a piece once it has written it, or just after it has dropped the connection.
 struct Unsent {
@@ -39,12 +45,34 @@ impl Dispatch {
         turn: Option<Turn>,
         connection: Option<Usage>,
     ) -> Arc<Self> {
-        Arc::new(Self { ticket, turn, connection, gateway, is_last_word: AtomicBool::new(false) })
+        Arc::new(Self {
+            ticket,
+            turn,
+            connection,
+            gateway,
+            is_last_word: AtomicBool::new(false),
+            shared: OnceLock::new(),
+        })
     }
 
     /// The response says how the purchase ended, so a client that gets it has nothing to retry.
     pub fn conclude(&self) {
         self.is_last_word.store(true, Ordering::Relaxed);
+    }
+
+    /// The response will not be sent after all, so a retry must find the purchase.
+    pub fn withdraw(&self) {
+        self.is_last_word.store(false, Ordering::Relaxed);
+    }
+
+    /// Its response is also that of the others that are given these `reopenings`.
+    pub fn share(&self, reopenings: &Reopenings) {
+        _ = self.shared.set(reopenings.clone());
+    }
+
+    /// The one that has [sent](Self::send) `response`.
+    pub fn of(response: &Response) -> Option<Arc<Self>> {
+        response.extensions().get::<Weak<Self>>()?.upgrade()
     }
 
     /// Finishes its purchase, which has nothing left to deliver, and takes up the `next`.
@@ -55,6 +83,7 @@ impl Dispatch {
 
     pub fn send(self: Arc<Self>, response: Response) -> Response {
         let (mut head, body) = response.into_parts();
+        head.extensions.insert(Arc::downgrade(&self));
         if let Some(length) = body.size_hint().exact() {
             head.headers.insert(CONTENT_LENGTH, length.into());
         }
@@ -78,7 +107,9 @@ impl Drop for Dispatch {
             && let Some(connection) = &self.connection
         {
             let turn = self.turn.take();
-            connection.if_unreceived(move || reopen(turn));
+            let all = self.shared.take().unwrap_or_default();
+            all.lock().push(Box::new(move || reopen(turn)));
+            connection.if_unreceived(move || all.lock().drain(..).for_each(|reopen| reopen()));
         }
     }
 }

@@ -141,7 +141,8 @@ impl ApiError {
             _ => "invalid_request_error",
         };
         let Self { message, param, code, .. } = self;
-        json!({"error": {"message": message, "type": kind, "param": param, "code": code}})
+        // The outer `type` makes it an error in Anthropic's shape as well.
+        json!({"type": "error", "error": {"message": message, "type": kind, "param": param, "code": code}})
     }
 }
 

@@ -35,13 +35,13 @@ pub fn of_text(tokenizer: &Tokenizer, echo: Option<&Echo>, scored: &[Vec<Logprob
     let first = echo.map(|echo| echo.tokens[0]);
     let tokens = Vec::from_iter(first.into_iter().chain(scored.iter().map(|list| list[0].token)));
     let offsets = offsets(tokenizer, echo, &tokens[echo.map_or(0, |echo| echo.tokens.len())..]);
-    let tokens: Vec<_> = tokens.iter().map(|&token| spelt(tokenizer, token)).collect();
+    let tokens: Vec<_> = tokens.iter().map(|&token| unambiguous(tokenizer, token)).collect();
     let column = |cell: &dyn Fn(&Vec<Logprob>) -> Value| {
         list(first.map(|_| Value::Null).into_iter().chain(scored.iter().map(cell)))
     };
     // Of two tokens with one text, the later pair wins: the token itself, or else the likelier.
     let rivals = |list: &Vec<Logprob>| {
-        let pairs = list.iter().rev().map(|it| (spelt(tokenizer, it.token), nats(it).into()));
+        let pairs = list.iter().rev().map(|it| (unambiguous(tokenizer, it.token), nats(it).into()));
         Map::from_iter(pairs).into()
     };
     format!(
@@ -86,6 +86,13 @@ fn offsets(tokenizer: &Tokenizer, echo: Option<&Echo>, output: &[Token]) -> Vec<
 
 fn spelt(tokenizer: &Tokenizer, token: Token) -> String {
     String::from_utf8_lossy(tokenizer.piece(token).unwrap_or_default()).into_owned()
+}
+
+/// A part of a character is written as OpenAI does, since all such parts would otherwise share one key.
+fn unambiguous(tokenizer: &Tokenizer, token: Token) -> String {
+    let piece = tokenizer.piece(token).unwrap_or_default();
+    let escaped = || String::from_iter(piece.iter().map(|byte| format!("\\x{byte:02x}")));
+    str::from_utf8(piece).map_or_else(|_| format!("bytes:{}", escaped()), str::to_owned)
 }
 
 fn nats(logprob: &Logprob) -> f64 {

@@ -2,16 +2,19 @@
 
 mod account;
 mod budget;
+mod choices;
 mod completion;
 mod concurrency_limit;
 mod dispatch;
 mod error;
 mod hang_up;
 mod idempotency;
+mod input;
 mod logprobs;
 mod reply;
 mod request;
 mod stop;
+mod utility;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -31,15 +34,16 @@ use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
 use tollgate_model_import::Tokenizer;
-use tollgate_protocol::{Identity, PartyKey, Tariff};
+use tollgate_protocol::{Identity, Lengths, PartyKey, Tariff};
 
 use self::budget::Budgets;
-use self::completion::{Completion, Input};
+use self::completion::Completion;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};
 use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{keyed_nonce, table as retry_table};
+use self::input::{Input, Prepared};
 use self::request::{Endpoint, Request};
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
@@ -134,6 +138,9 @@ impl Gateway {
         Router::new()
             .route("/v1/chat/completions", completes(Endpoint::Chat))
             .route("/v1/completions", completes(Endpoint::Text))
+            .route("/v1/responses", completes(Endpoint::Responses))
+            .route("/v1/messages", completes(Endpoint::Messages))
+            .merge(utility::routes())
             .route("/v1/models", get(models))
             .route("/v1/models/{*name}", get(model))
             .route("/v1/answers/{id}", get(account::answer))
@@ -142,6 +149,7 @@ impl Gateway {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
+            .layer(axum::middleware::map_request(utility::accept_x_api_key))
             .with_state(self)
     }
 
@@ -181,6 +189,22 @@ impl Gateway {
         })
     }
 
+    /// Parses or tokenizes on a thread that may block, when it is `owner`'s turn.
+    async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        owner: Owner,
+        work: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let gateway = self.clone();
+        let place = self.reading.take(owner).await;
+        let read = tokio::task::spawn_blocking(move || {
+            // The work goes on if the client hangs up, so it keeps its place.
+            let _place = place;
+            work(&gateway)
+        });
+        read.await.map_err(|_| ApiError::stopping())?
+    }
+
     fn describe(&self, name: &str) -> Result<Value, ApiError> {
         let manifest = self.buyer.manifest();
         if name != manifest.name {
@@ -188,8 +212,15 @@ impl Gateway {
             let error = ApiError::bad("model", "model_not_found", message);
             return Err(ApiError { status: StatusCode::NOT_FOUND, ..error });
         }
+        // As on OpenRouter, but in credits: the least that a server asks for a token.
+        let price = |prompt, output| {
+            let servers = self.directory.route(None, Lengths::plain(prompt, output)).ok()?;
+            Some(servers.lowest_price()?.0.to_string())
+        };
         Ok(json!({"id": name, "object": "model", "created": 0, "owned_by": "tollgate",
             "root": manifest.root().to_string(), "context_length": manifest.context,
+            "max_model_len": manifest.context,
+            "pricing": {"prompt": price(1, 0), "completion": price(0, 1), "unit": "credits"},
             "auditors": self.auditors()}))
     }
 }
@@ -214,19 +245,48 @@ async fn complete(
     let body = read_body(body).await?;
     arrival.note_body(&body).await;
     let permit = permit?;
-    let (reader, text) = (gateway.clone(), body.clone());
-    let place = gateway.reading.take(owner).await;
-    let read = tokio::task::spawn_blocking(move || {
-        // The work goes on if the client hangs up, so it keeps its place.
-        let _place = place;
+    let text = body.clone();
+    let read = gateway.read(owner, move |gateway| {
         let request = Request::parse(endpoint, &text)?;
-        reader.describe(&request.model)?;
-        let steering = request.steering(reader.buyer.manifest().vocabulary)?;
-        let prompt = completion::prompt_tokens(&reader, &request.prompt)?;
-        Ok::<_, ApiError>((request, Input { prompt, steering }))
+        gateway.describe(&request.model)?;
+        Prepared::new(request, &gateway.tokenizer, gateway.buyer.manifest())
     });
-    let (request, input) = read.await.map_err(|_| ApiError::stopping())??;
+    let prepared = read.await?;
+    if prepared.choices() > 1 {
+        let first = (arrival, permit);
+        return purchase_each(&gateway, &user, first, (&headers, &body), tab, prepared).await;
+    }
+    let (request, input) = prepared.choice(0);
+    drop(prepared);
     purchase(&gateway, &user, arrival, tab, permit, request, input).await
+}
+
+/// Makes a purchase for each choice. The `first` has the request's own arrival and place.
+async fn purchase_each(
+    gateway: &Arc<Gateway>,
+    user: &Identity,
+    first: (Arrival<'_>, Place),
+    (headers, body): (&HeaderMap, &[u8]),
+    connection: Option<Usage>,
+    prepared: Prepared,
+) -> Result<Response, ApiError> {
+    let body = blake3::hash(body);
+    let later = 1..prepared.choices();
+    let identities = Vec::from_iter(later.map(|index| choices::identity(headers, &body, index)));
+    let mut arrivals = vec![first.0];
+    for (headers, body) in &identities {
+        let mut arrival = gateway.idempotency.arrive(user, headers);
+        arrival.note_body(body).await;
+        arrivals.push(arrival);
+    }
+    let places = identities.iter().map(|_| gateway.admit(user.key()));
+    let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
+    let buy = |(index, (arrival, place))| {
+        let (request, input) = prepared.choice(index);
+        purchase(gateway, user, arrival, connection.clone(), place, request, input)
+    };
+    let purchases = Vec::from_iter(arrivals.into_iter().zip(places).enumerate().map(buy));
+    Ok(choices::merge(purchases, prepared.is_stream()).await)
 }
 
 /// Finds the request's purchase, and makes or resumes it.
@@ -294,6 +354,7 @@ async fn model(
 fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
     let message = format!(
         "there is no {method} {}; use POST /v1/chat/completions, POST /v1/completions, \
+         POST /v1/responses, POST /v1/messages, POST /tokenize, GET /health, \
          GET /v1/models, GET /v1/answers/ID or GET /v1/credits",
         uri.path()
     );

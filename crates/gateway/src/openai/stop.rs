@@ -121,8 +121,13 @@ impl Stops {
         std::mem::take(&mut self.held)
     }
 
+    /// The stop string that has ended the text.
+    pub fn found(&self) -> Option<&str> {
+        self.plain.found.as_deref().or(self.spelt.found.as_deref())
+    }
+
     pub fn has_stopped(&self) -> bool {
-        self.spelt.has_stopped() || self.plain.has_stopped()
+        self.found().is_some()
     }
 }
 
@@ -131,23 +136,24 @@ impl Stops {
 struct Stopper {
     stops: Vec<String>,
     held: String,
-    stopped: bool,
+    /// The stop string that has been found.
+    found: Option<String>,
 }
 
 impl Stopper {
     fn new(stops: Vec<String>) -> Self {
-        Self { stops, held: String::new(), stopped: false }
+        Self { stops, held: String::new(), found: None }
     }
 
     /// The text that is now safe to show. It never depends on how the text was split.
     fn push(&mut self, text: &str) -> String {
-        if self.stopped {
+        if self.has_stopped() {
             return String::new();
         }
         self.held += text;
         let span = |stop: &String| self.held.find(stop).map(|start| (start + stop.len(), start));
-        if let Some((_, start)) = self.stops.iter().filter_map(span).min() {
-            self.stopped = true;
+        if let Some((end, start)) = self.stops.iter().filter_map(span).min() {
+            self.found = Some(self.held[start..end].to_owned());
             self.held.truncate(start);
             return std::mem::take(&mut self.held);
         }
@@ -158,7 +164,7 @@ impl Stopper {
     }
 
     fn has_stopped(&self) -> bool {
-        self.stopped
+        self.found.is_some()
     }
 }
 

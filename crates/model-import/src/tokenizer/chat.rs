@@ -8,11 +8,11 @@ use minijinja::syntax::SyntaxConfig;
 use minijinja::{AutoEscape, Environment, Error, ErrorKind, Value, context};
 use regex_automata::meta::Regex;
 
-use super::{Conversation, Date, TextError, json};
+use super::json::{self, MAX_PROMPT_BYTES};
+use super::{Conversation, Date, TextError};
 
 // A template is outside input and may loop. Real ones spend some hundred instructions a message.
 const FUEL: u64 = 10_000_000;
-pub(super) const MAX_PROMPT_BYTES: usize = 8 << 20;
 
 const NAME: &str = "template";
 

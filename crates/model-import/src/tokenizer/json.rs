@@ -5,8 +5,8 @@ use std::fmt::{self, Write};
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, ErrorKind, Value};
 
-use super::chat::MAX_PROMPT_BYTES;
-
+/// The most that a template may write.
+pub(super) const MAX_PROMPT_BYTES: usize = 8 << 20;
 /// As deep as `serde_json` reads. A template can build deeper values, and even circles.
 const MAX_DEPTH: usize = 128;
 const MAX_INDENT: usize = 64;

@@ -1,8 +1,9 @@
 //! Taking a JSON object apart, with errors that name the field at fault.
 
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
+use super::leftovers::{is_empty, objection};
 use crate::openai::error::ApiError;
 
 /// The fields of a JSON object that have not been read yet.
@@ -70,57 +71,68 @@ impl Fields {
         })
     }
 
-    /// The one field that is honoured inside the object `outer`.
-    pub fn inner<T: DeserializeOwned>(
-        &mut self,
-        outer: &str,
-        name: &str,
-        expected: &str,
-    ) -> Result<Option<T>, ApiError> {
-        let Some(object) = self.take_filled(outer, "an object")? else { return Ok(None) };
-        let mut fields = Self::of(outer, object)?;
-        let value = fields.take_filled(name, expected)?;
-        fields.finish().map(|()| value)
+    pub fn flag(&mut self, name: &str) -> Result<bool, ApiError> {
+        Ok(self.take(name, "true or false")?.unwrap_or(false))
+    }
+
+    /// The fields of the object `name`, unless it is missing or empty.
+    pub fn object(&mut self, name: &str) -> Result<Option<Self>, ApiError> {
+        let object = self.take_filled(name, "an object")?;
+        object.map(|object| Self::of(&self.param(name), object)).transpose()
+    }
+
+    /// The fields of each object in the list `name`.
+    pub fn list(&mut self, name: &str) -> Result<Vec<Self>, ApiError> {
+        let items: Vec<Value> = self.take_filled(name, "a list of objects")?.unwrap_or_default();
+        let path = self.param(name);
+        let read = |(index, item)| Self::of(&format!("{path}[{index}]"), item);
+        items.into_iter().enumerate().map(read).collect()
+    }
+
+    /// A field that is there and not null. It stays unread.
+    pub fn peek(&self, name: &str) -> Option<&Value> {
+        self.unread.get(name).filter(|value| !value.is_null())
+    }
+
+    /// Adds a field that another one has been rewritten as. The client must not have sent two values.
+    pub fn put(&mut self, name: &str, value: Value) -> Result<(), ApiError> {
+        if value.is_null() {
+            return Ok(());
+        }
+        if self.peek(name).is_some_and(|given| *given != value) {
+            return Err(
+                self.invalid(name, "left out, since another field of this request says the same")
+            );
+        }
+        self.unread.insert(name.to_owned(), value);
+        Ok(())
+    }
+
+    pub fn rename(&mut self, old: &str, new: &str) -> Result<(), ApiError> {
+        let value = self.unread.swap_remove(old).unwrap_or_default();
+        self.put(new, value)
+    }
+
+    /// The object of the fields that have not been read.
+    pub fn into_value(self) -> Value {
+        self.unread.into()
     }
 
     /// Fails if a field that is left over would have changed the answer.
     pub fn finish(self) -> Result<(), ApiError> {
-        let Some((name, _)) = self.unread.iter().find(|(name, v)| !changes_nothing(name, v)) else {
-            return Ok(());
-        };
-        let param = self.param(name);
-        let message = format!("`{param}` cannot be honoured in a run that can be checked; omit it");
-        Err(ApiError::bad(&param, "unsupported_parameter", message))
-    }
-}
-
-fn is_empty(value: &Value) -> bool {
-    *value == json!("") || *value == json!([]) || *value == json!({})
-}
-
-/// Whether leaving this field out would mean the same. Clients send many settings at their
-/// defaults, and labels that are not settings at all.
-fn changes_nothing(name: &str, value: &Value) -> bool {
-    value.is_null()
-        || match name {
-            // Not any field that is empty: an empty schema asks for JSON.
-            "tools"
-            | "functions"
-            | "tool_calls"
-            | "annotations"
-            | "stop_token_ids"
-            | "bad_words"
-            | "chat_template_kwargs"
-            | "extra_body" => is_empty(value),
-            "min_tokens" => value == 0,
-            "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
-            "parallel_tool_calls" => true,
-            "n" | "best_of" => value == 1,
-            "echo" | "store" | "include_obfuscation" => value == false,
-            "suffix" => value == "",
-            "tool_choice" | "function_call" => value == "none" || value == "auto",
-            "service_tier" => value == "auto" || value == "default",
-            "modalities" => *value == json!(["text"]),
-            _ => false,
+        for (name, value) in &self.unread {
+            if let Some(why) = objection(name, value) {
+                let param = self.param(&format!("{name:.64}"));
+                let message = format!("`{param}` is not supported: {why}");
+                return Err(ApiError::bad(&param, "unsupported_parameter", message));
+            }
         }
+        Ok(())
+    }
+
+    /// The same, where only the fields with these `names` could change it.
+    pub fn finish_only(mut self, names: &[&str]) -> Result<(), ApiError> {
+        self.unread.retain(|name, _| names.contains(&name.as_str()));
+        self.finish()
+    }
 }

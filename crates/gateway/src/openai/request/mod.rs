@@ -1,30 +1,39 @@
 //! Reading a request. Every field is honoured, is known to change nothing, or is an error.
 
+mod anthropic;
+mod body;
 mod fields;
+mod leftovers;
+mod messages;
+mod responses;
 mod steering;
+mod tools;
 
-use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use tollgate_constraints::Preferences;
-use tollgate_model_import::{Conversation, Date, Message};
+use tollgate_constraints::{Constraint, Preferences};
+use tollgate_model_import::{CallFormat, Conversation};
 use tollgate_protocol::{Token, WantedLogprobs};
 
+use self::body::Room;
 use self::fields::Fields;
+pub use self::tools::Tools;
 use super::error::ApiError;
 
+/// Each choice is a purchase, and takes a place at the gateway.
+const MAX_CHOICES: usize = 128;
 const MAX_STOPS: usize = 4;
 const MAX_STOP_BYTES: usize = 1024;
-/// Once it is parsed, an object takes over 600 bytes, however few it has in the body.
-const MAX_CONTAINERS: usize = 16_384;
-/// Twice the tokens of the longest context. Each takes 72 bytes, or about 120 with a name.
-const MAX_VALUES: usize = 1 << 18;
 
-/// Which of the two endpoints was called.
+/// Which endpoint was called. All but [`Text`](Self::Text) are chats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
     Chat,
     Text,
+    /// OpenAI's `/v1/responses`.
+    Responses,
+    /// Anthropic's `/v1/messages`.
+    Messages,
 }
 
 /// What the model is to continue.
@@ -35,17 +44,30 @@ pub enum Prompt {
     Tokens(Vec<Token>),
 }
 
-/// A request to either endpoint.
+/// A request to any endpoint.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Request {
     pub endpoint: Endpoint,
     pub model: String,
     pub prompt: Prompt,
+    /// The rest of a list of prompts.
+    pub later_prompts: Vec<Prompt>,
+    /// How many choices each prompt gets.
+    pub n: usize,
+    /// Which choice of its response this one is, once the request has been split.
+    pub choice: usize,
+    pub tools: Option<Tools>,
+    /// How the model writes calls. It is known once [`use_format`](Self::use_format) has been called.
+    pub call_format: Option<CallFormat>,
     pub max_tokens: Option<u32>,
+    /// Whether `max_tokens` was 0. Every order is for at least one token, which then is not shown.
+    pub hides_output: bool,
     pub temperature_q16: u32,
     pub top_p_q16: u32,
     pub seed: Option<u64>,
     pub preferences: Preferences,
+    /// The field to blame if the constraint cannot be compiled.
+    pub constraint_param: &'static str,
     pub stop: Vec<String>,
     /// Whether the output goes on past the model's own stop tokens.
     pub ignore_eos: bool,
@@ -62,6 +84,8 @@ pub struct Request {
     pub audit: bool,
     /// The names or keys of the servers that may be used; any server if none.
     pub only: Option<Vec<String>>,
+    /// The settings that a response of [`Endpoint::Responses`] repeats.
+    pub repeated: Value,
 }
 
 #[derive(Deserialize)]
@@ -89,46 +113,112 @@ enum RawPrompt {
 
 impl Request {
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, ApiError> {
-        check_size(body)?;
-        let body = serde_json::from_slice(body).map_err(|error| {
-            let message = format!("the body is not JSON: {error}");
-            ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
-        })?;
+        Self::of(endpoint, Room::default().parse(body)?)
+    }
+
+    /// A chat or a text that is only to be tokenized. It need not name the `model`.
+    pub fn to_tokenize(model: &str, body: &[u8]) -> Result<Self, ApiError> {
+        let mut fields = Fields::of("", Room::default().parse(body)?)?;
+        if fields.peek("model").is_none() {
+            fields.put("model", model.into())?;
+        }
+        let endpoint =
+            if fields.peek("messages").is_some() { Endpoint::Chat } else { Endpoint::Text };
+        let request = Self::of(endpoint, fields.into_value())?;
+        let several = || ApiError::bad("prompt", "invalid_value", "`prompt` must be one text");
+        if request.later_prompts.is_empty() { Ok(request) } else { Err(several()) }
+    }
+
+    fn of(endpoint: Endpoint, body: Value) -> Result<Self, ApiError> {
         let mut fields = Fields::of("", body)?;
-        let echo =
-            endpoint == Endpoint::Text && fields.take("echo", "true or false")? == Some(true);
+        let model = fields.require("model", "a string")?;
+        let mut repeated = Value::Null;
+        match endpoint {
+            Endpoint::Responses => repeated = responses::rewrite(&mut fields)?,
+            Endpoint::Messages => anthropic::rewrite(&mut fields)?,
+            Endpoint::Chat | Endpoint::Text => {}
+        }
+        let (tools, described) = Tools::read(&mut fields)?;
+        let mut later_prompts = Vec::new();
+        let prompt = match endpoint {
+            Endpoint::Text if tools.is_some() => {
+                return Err(fields.invalid("tools", "left out, but in a chat"));
+            }
+            Endpoint::Text => {
+                later_prompts = prompts(&mut fields)?;
+                later_prompts.remove(0)
+            }
+            _ => Prompt::Messages(Conversation {
+                tools: described,
+                ..messages::conversation(&mut fields)?
+            }),
+        };
+        let echo = endpoint == Endpoint::Text && fields.flag("echo")?;
+        let max_tokens = max_tokens(&mut fields)?;
+        let (constraint_param, constraint) = steering::constraint(&mut fields)?.unzip();
         let request = Self {
             endpoint,
-            model: fields.require("model", "a string")?,
-            prompt: match endpoint {
-                Endpoint::Chat => messages(&mut fields)?,
-                Endpoint::Text => prompt(&mut fields)?,
-            },
-            max_tokens: max_tokens(&mut fields)?,
+            model,
+            prompt,
+            n: choices_a_prompt(&mut fields, endpoint, 1 + later_prompts.len())?,
+            later_prompts,
+            choice: 0,
+            tools,
+            call_format: None,
+            max_tokens: max_tokens.map(|limit| limit.max(1)),
+            hides_output: max_tokens == Some(0),
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,
             top_p_q16: fraction_q16(&mut fields, "top_p", 1.0)?,
             seed: seed(&mut fields)?,
-            preferences: steering::preferences(&mut fields)?,
+            preferences: Preferences { constraint, ..steering::preferences(&mut fields)? },
+            constraint_param: constraint_param.unwrap_or("tools"),
             stop: stop(&mut fields)?,
-            ignore_eos: fields.take("ignore_eos", "true or false")?.unwrap_or(false),
+            ignore_eos: fields.flag("ignore_eos")?,
             logprobs: rivals(&mut fields, endpoint)?
                 .map(|rivals| WantedLogprobs { rivals, with_prompt: echo }),
             echo,
-            stream: fields.take("stream", "true or false")?.unwrap_or(false),
-            include_usage: fields.inner("stream_options", "include_usage", "true or false")?
-                == Some(true),
-            audit: fields.take("audit", "true or false")?.unwrap_or(false),
-            only: fields.inner("provider", "only", "a list of servers' names or keys")?,
+            stream: fields.flag("stream")?,
+            include_usage: include_usage(&mut fields)?,
+            audit: fields.flag("audit")?,
+            only: servers(&mut fields)?,
+            repeated,
         };
-        // Either would cut the text short of what the constraint allows, or run on past it.
-        for (name, is_set) in
-            [("stop", !request.stop.is_empty()), ("ignore_eos", request.ignore_eos)]
-        {
-            if is_set && request.preferences.constraint.is_some() {
-                return Err(fields.invalid(name, "left out if the output is constrained"));
+        request.check_constraint(&fields)?;
+        fields.finish().map(|()| request)
+    }
+
+    fn check_constraint(&self, fields: &Fields) -> Result<(), ApiError> {
+        let constraint = &self.preferences.constraint;
+        if self.tools.is_some() && !matches!(constraint, None | Some(Constraint::Schema(_))) {
+            return Err(fields.invalid(self.constraint_param, "left out if there are tools"));
+        }
+        let has_prefill =
+            matches!(&self.prompt, Prompt::Messages(chat) if !chat.prefill.is_empty());
+        let is_constrained =
+            constraint.is_some() || self.tools.as_ref().is_some_and(Tools::are_held);
+        // Each would cut the text short of what the constraint allows, or add to it.
+        for (name, is_set) in [
+            ("stop", !self.stop.is_empty()),
+            ("ignore_eos", self.ignore_eos),
+            ("continue_final_message", has_prefill),
+        ] {
+            if is_set && is_constrained {
+                let expected = "left out if the output is held to a schema, a pattern, or a forced or strict tool";
+                return Err(fields.invalid(name, expected));
             }
         }
-        fields.finish().map(|()| request)
+        Ok(())
+    }
+
+    /// Notes how the model writes calls, and holds the answer to that if its tools ask for it.
+    pub fn use_format(&mut self, format: CallFormat) {
+        let Some(tools) = &self.tools else { return };
+        let schema = match self.preferences.constraint.take() {
+            Some(Constraint::Schema(schema)) => Some(schema),
+            _ => None,
+        };
+        self.preferences.constraint = tools.constraint(&format, schema);
+        self.call_format = Some(format);
     }
 
     /// The words of its order's steering. Blocks for as long as a large automaton takes.
@@ -136,95 +226,75 @@ impl Request {
         self.preferences.compile(self.temperature_q16, vocabulary).map_err(|error| {
             let param = match error {
                 tollgate_constraints::Error::Setting { name, .. } => name,
-                _ => steering::param_of(self.preferences.constraint.as_ref()),
+                _ => self.constraint_param,
             };
             ApiError::bad(param, "invalid_value", error)
         })
     }
 }
 
-/// Refuses a body that would take far more memory than its length, before it does.
-fn check_size(body: &[u8]) -> Result<(), ApiError> {
-    let (mut containers, mut values) = (0, 0);
-    let (mut bytes, mut is_in_string) = (body.iter(), false);
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'"' => is_in_string = !is_in_string,
-            b'\\' => _ = bytes.next(),
-            b'{' | b'[' if !is_in_string => containers += 1,
-            b',' if !is_in_string => values += 1,
-            _ => {}
-        }
-    }
-    if containers > MAX_CONTAINERS || values > MAX_VALUES {
-        let message = format!(
-            "the body may have at most {MAX_CONTAINERS} objects and lists, and {MAX_VALUES} values"
-        );
-        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
-    }
-    Ok(())
+/// The model, if one is named, and the tokens that are to be turned into text.
+pub fn to_detokenize(body: &[u8]) -> Result<(Option<String>, Vec<Token>), ApiError> {
+    let mut fields = Fields::of("", Room::default().parse(body)?)?;
+    let read =
+        (fields.take("model", "a string")?, fields.require("tokens", "a list of token ids")?);
+    fields.finish().map(|()| read)
 }
 
-fn messages(fields: &mut Fields) -> Result<Prompt, ApiError> {
-    let messages: Vec<Value> = fields.require("messages", "a list of messages")?;
-    if messages.is_empty() {
-        return Err(fields.invalid("messages", "a list of at least one message"));
-    }
-    let read = |(index, value)| message(Fields::of(&format!("messages[{index}]"), value)?);
-    let messages = messages.into_iter().enumerate().map(read).collect::<Result<_, _>>()?;
-    Ok(Prompt::Messages(Conversation { date: date(fields)?, ..Conversation::new(messages) }))
+fn include_usage(fields: &mut Fields) -> Result<bool, ApiError> {
+    let Some(mut options) = fields.object("stream_options")? else { return Ok(false) };
+    let is_wanted = options.flag("include_usage")?;
+    options.finish().map(|()| is_wanted)
 }
 
-/// Never the gateway's own date, or a retry after midnight would be another purchase.
-fn date(fields: &mut Fields) -> Result<Date, ApiError> {
-    const EXPECTED: &str = "a date such as 2027-01-31";
-    let Some(date) = fields.take_filled::<String>("date", EXPECTED)? else {
-        return Ok(Conversation::DEFAULT_DATE);
+/// OpenRouter's `order` is only a preference, unless fallbacks are off.
+fn servers(fields: &mut Fields) -> Result<Option<Vec<String>>, ApiError> {
+    const EXPECTED: &str = "a list of servers' names or keys";
+    let Some(mut provider) = fields.object("provider")? else { return Ok(None) };
+    let only: Option<Vec<String>> = provider.take_filled("only", EXPECTED)?;
+    let order: Option<Vec<String>> = provider.take_filled("order", EXPECTED)?;
+    let has_fallbacks = provider.take("allow_fallbacks", "true or false")?.unwrap_or(true);
+    let servers = match (only, order.filter(|_| !has_fallbacks)) {
+        (Some(_), Some(_)) => return Err(provider.invalid("order", "left out if `only` is given")),
+        (only, order) => only.or(order),
     };
-    date.parse().map_err(|_| fields.invalid("date", EXPECTED))
+    provider.finish().map(|()| servers)
 }
 
-fn message(mut fields: Fields) -> Result<Message, ApiError> {
-    const ROLES: &str = "system, developer, user or assistant";
-    const CONTENT: &str = "a string, or a list of text parts";
-    let role = match fields.require::<String>("role", ROLES)?.as_str() {
-        "system" | "developer" => "system",
-        "user" => "user",
-        "assistant" => "assistant",
-        _ => return Err(fields.invalid("role", ROLES)),
-    };
-    fn text(part: &Value) -> Option<&str> {
-        part["text"].as_str().filter(|_| part["type"] == "text")
+/// There is at least one.
+fn prompts(fields: &mut Fields) -> Result<Vec<Prompt>, ApiError> {
+    let expected = format!("a string, a list of tokens, or a list of up to {MAX_CHOICES} of those");
+    let prompts = fields.require::<OneOrMany<RawPrompt>>("prompt", &expected)?.into_vec();
+    if !(1..=MAX_CHOICES).contains(&prompts.len()) {
+        return Err(fields.invalid("prompt", &expected));
     }
-    let content = match fields.require("content", CONTENT)? {
-        Value::String(content) => Some(content),
-        Value::Array(parts) => {
-            parts.iter().map(text).collect::<Option<Vec<_>>>().map(|texts| texts.join("\n"))
-        }
-        _ => None,
+    let read = |prompt| match prompt {
+        RawPrompt::Text(text) => Prompt::Text(text),
+        RawPrompt::Tokens(tokens) => Prompt::Tokens(tokens),
     };
-    let content = content.ok_or_else(|| fields.invalid("content", CONTENT))?;
-    fields.finish().map(|()| Message::new(role, content))
+    Ok(prompts.into_iter().map(read).collect())
 }
 
-fn prompt(fields: &mut Fields) -> Result<Prompt, ApiError> {
-    const EXPECTED: &str = "one string or one list of tokens; send a request for each prompt";
-    let prompts = fields.require::<OneOrMany<RawPrompt>>("prompt", EXPECTED)?.into_vec();
-    match <[RawPrompt; 1]>::try_from(prompts) {
-        Ok([RawPrompt::Text(text)]) => Ok(Prompt::Text(text)),
-        Ok([RawPrompt::Tokens(tokens)]) => Ok(Prompt::Tokens(tokens)),
-        Err(_) => Err(fields.invalid("prompt", EXPECTED)),
+fn choices_a_prompt(
+    fields: &mut Fields,
+    endpoint: Endpoint,
+    prompts: usize,
+) -> Result<usize, ApiError> {
+    let has_choices = matches!(endpoint, Endpoint::Chat | Endpoint::Text);
+    let most = if has_choices { MAX_CHOICES / prompts } else { 1 };
+    let expected = format!("a whole number from 1 to {most}");
+    let n = fields.take("n", &expected)?.unwrap_or(1);
+    if fields.peek("best_of").is_some_and(|best_of| *best_of == n) {
+        fields.take::<usize>("best_of", &expected)?;
     }
+    if (1..=most).contains(&n) { Ok(n) } else { Err(fields.invalid("n", &expected)) }
 }
 
 fn max_tokens(fields: &mut Fields) -> Result<Option<u32>, ApiError> {
-    const EXPECTED: &str = "a whole number above 0, or -1 for the default";
+    const EXPECTED: &str = "a whole number, or -1 for the default";
     let mut limit = |name| match fields.take::<i64>(name, EXPECTED)? {
         None | Some(-1) => Ok(None),
-        Some(limit) => {
-            let limit = u32::try_from(limit).ok().filter(|&limit| limit > 0);
-            limit.map(Some).ok_or_else(|| fields.invalid(name, EXPECTED))
-        }
+        Some(limit) => u32::try_from(limit).map(Some).map_err(|_| fields.invalid(name, EXPECTED)),
     };
     match (limit("max_tokens")?, limit("max_completion_tokens")?) {
         (Some(old), Some(new)) if old != new => {
@@ -246,7 +316,7 @@ fn fraction_q16(fields: &mut Fields, name: &str, most: f64) -> Result<u32, ApiEr
 /// How many of the likeliest tokens to give with each token's log-probability, if that is wanted.
 fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiError> {
     let expected = format!("a whole number from 0 to {}", WantedLogprobs::MAX_RIVALS);
-    let name = if endpoint == Endpoint::Chat { "top_logprobs" } else { "logprobs" };
+    let name = if endpoint == Endpoint::Text { "logprobs" } else { "top_logprobs" };
     let count = match fields.take::<Value>(name, &expected)? {
         None | Some(Value::Bool(false)) => None,
         Some(count) => match count.as_u64() {
@@ -259,8 +329,8 @@ fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiErr
         Endpoint::Chat if fields.take("logprobs", "true or false")? == Some(true) => {
             Ok(count.or(Some(0)))
         }
-        Endpoint::Chat if count.unwrap_or(0) == 0 => Ok(None),
-        Endpoint::Chat => Err(fields.invalid("logprobs", "true if top_logprobs is given")),
+        _ if count.unwrap_or(0) == 0 => Ok(None),
+        _ => Err(fields.invalid("logprobs", "true if top_logprobs is given")),
     }
 }
 

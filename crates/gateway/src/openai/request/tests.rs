@@ -50,10 +50,21 @@ fn a_value_that_other_servers_read_as_none_is_none() {
 fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
     let image = json!([{"role": "user", "content": [{"type": "image_url"}]}]);
     let schema = json!({"type": "json_schema", "json_schema": {"schema": {"contains": {}}}});
+    let tool = json!({"type": "function", "function": {"name": "f"}});
     for (extra, param) in [
-        (json!({"n": 2}), "n"),
+        (json!({"n": 129}), "n"),
         (json!({"frequency_penalty": 2.5}), "frequency_penalty"),
-        (json!({"tools": [{"type": "function"}]}), "tools"),
+        (json!({"tools": [{"type": "function"}]}), "tools[0].function"),
+        (json!({"tools": [{"type": "web_search"}]}), "tools[0].type"),
+        (json!({"tool_choice": "required"}), "tool_choice"),
+        (json!({"tools": [tool], "tool_choice": {"type": "function", "name": "g"}}), "tool_choice"),
+        (json!({"tools": [tool, tool]}), "tools"),
+        (json!({"tools": [tool], "tool_choice": "required", "stop": "}"}), "stop"),
+        (json!({"tools": [tool], "guided_regex": "a"}), "guided_regex"),
+        (json!({"min_tokens": 5}), "min_tokens"),
+        (json!({"made_up": 1}), "made_up"),
+        (json!({"chat_template_kwargs": {"messages": []}}), "chat_template_kwargs"),
+        (json!({"continue_final_message": true}), "messages"),
         (json!({"top_k": -2}), "top_k"),
         (json!({"logprobs": true, "top_logprobs": 21}), "top_logprobs"),
         (json!({"top_logprobs": 2}), "logprobs"),
@@ -65,19 +76,19 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"response_format": {"type": "json_object"}, "stop": "}"}), "stop"),
         (json!({"structured_outputs": {"regex": "("}}), "structured_outputs.regex"),
         (json!({"structured_outputs": {"grammar": "a"}}), "structured_outputs.grammar"),
-        (json!({"structured_outputs": {"json": {}}}), "structured_outputs.json"),
-        (json!({"guided_json": {}}), "guided_json"),
+        (json!({"structured_outputs": {"json": 1}}), "structured_outputs.json"),
+        (json!({"guided_json": {}, "guided_regex": "a"}), "guided_regex"),
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"top_p": "all"}), "top_p"),
         (json!({"seed": 1.5}), "seed"),
         (json!({"stop": ["a", 1]}), "stop"),
         (json!({"max_tokens": -2}), "max_tokens"),
-        (json!({"max_tokens": 0}), "max_tokens"),
         (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
-        (json!({"provider": {"sort": "price"}}), "provider.sort"),
+        (json!({"provider": {"zdr": true}}), "provider.zdr"),
         (json!({"date": "2027-02-30"}), "date"),
         (json!({"messages": []}), "messages"),
-        (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].role"),
+        (json!({"messages": [{"role": "critic", "content": ""}]}), "messages[0].role"),
+        (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].tool_call_id"),
         (json!({"messages": image}), "messages[0].content"),
     ] {
         let error = chat(&extra).and_then(|request| request.steering(288)).unwrap_err();
@@ -104,7 +115,7 @@ fn a_prompt_may_be_text_or_tokens_and_alone_in_a_list() {
     assert_eq!(parse(json!(["a"])), Ok(Prompt::Text("a".to_owned())));
     assert_eq!(parse(json!([1, 2])), Ok(Prompt::Tokens(vec![1, 2])));
     assert_eq!(parse(json!([[1, 2]])), Ok(Prompt::Tokens(vec![1, 2])));
-    assert!(parse(json!(["a", "b"])).is_err());
+    assert!(parse(json!(vec!["a"; 129])).is_err());
 }
 
 #[test]
@@ -113,4 +124,118 @@ fn a_body_that_would_swell_in_memory_is_refused_before_it_is_parsed() {
         assert!(chat(&json!({"user": format!("\"{many}")})).is_ok());
         assert_eq!(chat(&json!({"metadata": many})).unwrap_err().status, 413);
     }
+}
+
+#[test]
+fn fields_that_cannot_change_the_tokens_are_accepted() {
+    let harmless = json!({"store": true, "verbosity": "low", "service_tier": "flex", "typical_p": 1.0,
+        "provider": {"sort": "price", "order": ["a"]}, "stream_options": {"continuous_usage_stats": true},
+        "messages": [{"role": "user", "content": "hi", "parsed": {"a": 1}, "cache_control": {}}]});
+    assert_eq!(chat(&harmless).unwrap(), chat(&json!({})).unwrap());
+}
+
+#[test]
+fn a_refusal_says_why() {
+    let message = chat(&json!({"best_of": 3})).unwrap_err().message;
+    assert!(message.starts_with("`best_of` is not supported: log-probabilities"), "{message}");
+}
+
+fn conversation(request: Result<Request, ApiError>) -> Conversation {
+    match request.unwrap().prompt {
+        Prompt::Messages(conversation) => conversation,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_body_may_have_a_byte_order_mark_and_half_an_emoji() {
+    let content = r#"\ud83d \ud83d\ude00\ude00 \\ud83d"#;
+    let body = format!(
+        "\u{feff}{{\"model\":\"m\",\"messages\":[{{\"role\":\"user\",\"content\":\"{content}\"}}]}}"
+    );
+    let chat = conversation(Request::parse(Endpoint::Chat, body.as_bytes()));
+    assert_eq!(chat.messages[0].content, "\u{fffd} 😀\u{fffd} \\ud83d");
+}
+
+#[test]
+fn settings_for_reasoning_reach_the_template_and_its_own_settings_win() {
+    let settings = |extra| json!(conversation(chat(&extra)).settings);
+    assert_eq!(
+        settings(json!({"reasoning_effort": "none"})),
+        json!({"enable_thinking": false, "reasoning_effort": "none"})
+    );
+    let both =
+        json!({"reasoning": {"enabled": true}, "chat_template_kwargs": {"enable_thinking": false}});
+    assert_eq!(settings(both), json!({"enable_thinking": false}));
+}
+
+#[test]
+fn the_three_apis_ask_for_the_same_purchase() {
+    let schema = json!({"type": "object", "properties": {"z": {}, "a": {}}});
+    let function = json!({"name": "f", "description": "d", "parameters": schema, "strict": true});
+    let arguments = r#"{"z": 1, "a": 2}"#;
+    let as_chat = json!({"max_tokens": 9, "tools": [{"type": "function", "function": function}],
+        "tool_choice": {"type": "function", "function": {"name": "f"}}, "messages": [
+        {"role": "system", "content": "Be brief."},
+        {"role": "user", "content": "hi"},
+        {"role": "assistant", "content": "So.", "tool_calls": [
+            {"id": "c", "type": "function", "function": {"name": "f", "arguments": arguments}}]},
+        {"role": "tool", "tool_call_id": "c", "content": "3"}]});
+    let mut flat = function.clone();
+    flat["type"] = "function".into();
+    let as_responses = json!({"model": "m", "max_output_tokens": 9, "instructions": "Be brief.",
+        "tools": [flat], "tool_choice": {"type": "function", "name": "f"}, "input": [
+        {"role": "user", "content": [{"type": "input_text", "text": "hi"}]},
+        {"type": "reasoning", "summary": []},
+        {"type": "message", "role": "assistant", "content": [{"type": "output_text", "text": "So."}]},
+        {"type": "function_call", "call_id": "c", "name": "f", "arguments": arguments},
+        {"type": "function_call_output", "call_id": "c", "output": "3"}]});
+    let as_messages = json!({"model": "m", "max_tokens": 9, "system": [{"type": "text", "text": "Be brief."}],
+        "tools": [{"name": "f", "description": "d", "input_schema": schema, "strict": true}],
+        "tool_choice": {"type": "tool", "name": "f"}, "messages": [
+        {"role": "user", "content": "hi"},
+        {"role": "assistant", "content": [{"type": "text", "text": "So."},
+            {"type": "tool_use", "id": "c", "name": "f", "input": {"z": 1, "a": 2}}]},
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "c", "content": "3"}]}]});
+    let expected = chat(&as_chat).unwrap();
+    assert_eq!(
+        conversation(Ok(expected.clone())).messages[2].tool_calls[0].arguments.to_string(),
+        arguments
+    );
+    for (endpoint, body) in [(Endpoint::Responses, as_responses), (Endpoint::Messages, as_messages)]
+    {
+        let request = Request::parse(endpoint, body.to_string().as_bytes()).unwrap();
+        assert_eq!(
+            Request { endpoint: Endpoint::Chat, repeated: Value::Null, ..request },
+            expected
+        );
+    }
+}
+
+#[test]
+fn what_the_other_apis_keep_or_run_on_their_side_is_refused_by_name() {
+    let image = json!([{"role": "user", "content": [{"type": "image"}]}]);
+    for (endpoint, mut body, param) in [
+        (
+            Endpoint::Responses,
+            json!({"input": "a", "previous_response_id": "r"}),
+            "previous_response_id",
+        ),
+        (Endpoint::Responses, json!({"input": [{"type": "item_reference"}]}), "input[0].type"),
+        (Endpoint::Responses, json!({"input": "a", "tools": [{"type": "mcp"}]}), "tools[0].type"),
+        (Endpoint::Messages, json!({"messages": image}), "messages[0].content[0].type"),
+        (Endpoint::Messages, json!({"tools": [{"type": "bash_20250124"}]}), "tools[0].type"),
+    ] {
+        body["model"] = "m".into();
+        let error = Request::parse(endpoint, body.to_string().as_bytes()).unwrap_err();
+        assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
+    }
+}
+
+#[test]
+fn arguments_within_strings_are_held_to_the_limits_of_a_body() {
+    let call = json!({"id": "c", "function": {"name": "f", "arguments": json!({"a": vec![json!({}); 9000]}).to_string()}});
+    let turn = json!({"role": "assistant", "tool_calls": [call, call]});
+    let calls = &conversation(chat(&json!({"messages": [turn]}))).messages[0].tool_calls;
+    assert_eq!([0, 1].map(|no| json!(calls[no].arguments).is_object()), [true, false]);
 }

@@ -117,7 +117,7 @@ class OpenAI(unittest.TestCase):
             (401, "invalid_api_key", {"client": client.with_options(api_key="sk-wrong")}),
             (402, "insufficient_quota", {"client": client.with_options(api_key="sk-poor")}),
             (400, "context_length_exceeded", {"messages": long}),
-            (400, "unsupported_parameter", {"n": 2}),
+            (400, "unsupported_parameter", {"best_of": 2}),
             (404, "model_not_found", {"model": "gpt-4"}),
             (413, "request_too_large", {"user": "a" * (2 << 20)}),
             (503, "unserved", {"extra_body": only("server-1"), "stream": True}),

@@ -1,0 +1,174 @@
+//! One response with several choices, for `n` above 1 or a list of prompts.
+//!
+//! Each choice is a purchase of its own, with its own id, server and receipt. A retry finds each of them
+//! as it would find a single one, so what was bought for a request that failed is not paid for again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::{IntoResponse, Response};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
+
+use super::dispatch::{Dispatch, Reopenings};
+use super::error::ApiError;
+
+/// A JSON object whose members stay text, since log-probabilities are large once parsed.
+type Object = BTreeMap<String, Box<RawValue>>;
+
+const DONE: &str = "data: [DONE]\n\n";
+
+/// The headers and the body by which a retry knows a later choice of the request with these.
+pub fn identity(headers: &HeaderMap, body: &blake3::Hash, index: usize) -> (HeaderMap, Vec<u8>) {
+    // No text has this byte, so no key that a client chooses is a choice's.
+    let of_choice = |whole: &[u8]| [whole, b"\xff", index.to_string().as_bytes()].concat();
+    let mut headers = headers.clone();
+    if let Some(key) = headers.get_mut("idempotency-key").filter(|key| !key.is_empty()) {
+        *key = HeaderValue::from_bytes(&of_choice(key.as_bytes())).expect("it was a header before");
+    }
+    (headers, of_choice(body.as_bytes()))
+}
+
+/// The purchases of the choices that have succeeded so far. Unless all are delivered, each is left for a retry.
+struct Undelivered(Vec<Arc<Dispatch>>);
+
+impl Drop for Undelivered {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|dispatch| dispatch.withdraw());
+    }
+}
+
+impl Undelivered {
+    /// `response` finishes the purchases once it has been written.
+    fn deliver(mut self, response: Response) -> Response {
+        let reopenings = Reopenings::default();
+        self.0.iter().for_each(|dispatch| dispatch.share(&reopenings));
+        self.0.drain(..).fold(response, |response, dispatch| dispatch.send(response))
+    }
+}
+
+/// One response out of those to each choice. If any has failed, so has the whole.
+pub async fn merge(
+    purchases: Vec<impl Future<Output = Result<Response, ApiError>>>,
+    is_stream: bool,
+) -> Response {
+    // Each is held as soon as it ends, in case the request is dropped while others are under way.
+    let holding = purchases.into_iter().map(|purchase| async {
+        let response = purchase.await.into_response();
+        let held = Dispatch::of(&response).filter(|_| response.status().is_success());
+        (Undelivered(Vec::from_iter(held)), response)
+    });
+    let (mut held, responses): (Vec<_>, Vec<_>) = join_all(holding).await.into_iter().unzip();
+    let undelivered = Undelivered(held.iter_mut().flat_map(|it| it.0.drain(..)).collect());
+    let (parts, failures): (Vec<_>, Vec<_>) =
+        responses.into_iter().partition(|it| it.status().is_success());
+    if let Some(failure) = failures.into_iter().next() {
+        return with_others_noted(failure, parts.len()).await;
+    }
+    if is_stream {
+        return merge_streams(parts, undelivered);
+    }
+    let mut bodies = Vec::new();
+    for part in parts {
+        bodies.push(to_bytes(part.into_body(), usize::MAX).await.unwrap_or_default());
+    }
+    let body = merge_bodies(&bodies).expect("the gateway has just written these bodies");
+    undelivered.deliver(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+/// An error must not leave a client thinking that it has paid for nothing.
+async fn with_others_noted(failure: Response, bought: usize) -> Response {
+    if bought == 0 {
+        return failure;
+    }
+    let dispatch = Dispatch::of(&failure);
+    let (mut head, body) = failure.into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let mut error: Value = serde_json::from_slice(&body).unwrap_or_default();
+    let message = error["error"]["message"].as_str().unwrap_or_default();
+    error["error"]["message"] = format!(
+        "one choice failed ({message}), and {bought} were ordered; a retry of this request takes those up"
+    )
+    .into();
+    head.headers.remove(axum::http::header::CONTENT_LENGTH);
+    let response = Response::from_parts(head, error.to_string().into());
+    dispatch.into_iter().fold(response, |response, dispatch| dispatch.send(response))
+}
+
+/// The first body, with every body's choice and their total usage. Each choice names its own answer.
+fn merge_bodies(bodies: &[Bytes]) -> serde_json::Result<String> {
+    let mut choices = Vec::new();
+    let mut usage = Usage::default();
+    for body in bodies {
+        let mut body: Object = serde_json::from_slice(body)?;
+        let [mut choice]: [Object; 1] = serde_json::from_str(body["choices"].get())?;
+        usage.add(&serde_json::from_str(body["usage"].get())?);
+        choice.extend(
+            ["id", "provider", "receipt", "audit"].iter().filter_map(|&it| body.remove_entry(it)),
+        );
+        choices.push(choice);
+    }
+    let mut whole: Object = serde_json::from_slice(&bodies[0])?;
+    whole.insert("choices".to_owned(), to_raw_value(&choices)?);
+    whole.insert("usage".to_owned(), to_raw_value(&usage.total())?);
+    serde_json::to_string(&whole)
+}
+
+/// The events of all `parts` as they come, with one chunk of usage and one end.
+fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Response {
+    let mut headers = std::mem::take(parts[0].headers_mut());
+    headers.remove(axum::http::header::CONTENT_LENGTH);
+    let events =
+        stream::select_all(parts.into_iter().map(|part| part.into_body().into_data_stream()));
+    let start = (events, undelivered, Usage::default(), None::<Value>);
+    // Each piece of a part's body is one whole event.
+    let merged = stream::unfold(Some(start), |state| async {
+        let (mut events, undelivered, mut usage, mut last_chunk) = state?;
+        while let Some(Ok(event)) = events.next().await {
+            let data = event.strip_prefix(b"data: ").unwrap_or_default();
+            if data.starts_with(br#"{"type":"error""#) {
+                return Some((Body::from(event), None));
+            } else if data.windows(NO_CHOICES.len()).any(|it| it == NO_CHOICES) {
+                let chunk: Value = serde_json::from_slice(data).unwrap_or_default();
+                usage.add(&chunk["usage"]);
+                last_chunk = Some(chunk);
+            } else if event != DONE {
+                return Some((Body::from(event), Some((events, undelivered, usage, last_chunk))));
+            }
+        }
+        let usage = last_chunk.map(|mut chunk| {
+            chunk["usage"] = usage.total();
+            format!("data: {chunk}\n\n")
+        });
+        let end = Response::new((usage.unwrap_or_default() + DONE).into());
+        Some((undelivered.deliver(end).into_body(), None))
+    });
+    (headers, Body::from_stream(merged.flat_map(Body::into_data_stream))).into_response()
+}
+
+/// Only a chunk of usage has this. No string can, since its quotes would be escaped.
+const NO_CHOICES: &[u8] = br#""choices":[]"#;
+
+/// What was paid for, so each choice's prompt counts.
+#[derive(Default)]
+struct Usage {
+    prompt: u64,
+    output: u64,
+}
+
+impl Usage {
+    fn add(&mut self, usage: &Value) {
+        self.prompt += usage["prompt_tokens"].as_u64().unwrap_or(0);
+        self.output += usage["completion_tokens"].as_u64().unwrap_or(0);
+    }
+
+    fn total(&self) -> Value {
+        let Self { prompt, output } = self;
+        json!({"prompt_tokens": prompt, "completion_tokens": output, "total_tokens": prompt + output})
+    }
+}

@@ -1,0 +1,126 @@
+//! From a request to what its order carries: the prompt's tokens and the steering.
+
+use tollgate_model_import::{Conversation, TextError, Tokenizer};
+use tollgate_protocol::{Lengths, Manifest, Token};
+
+use super::error::ApiError;
+use super::request::{Endpoint, Prompt, Request};
+
+/// OpenAI's length limit for a text completion that names none. A chat's is the context.
+const DEFAULT_TEXT_TOKENS: u32 = 16;
+
+/// What a request becomes under its order's prompt root.
+#[derive(Clone)]
+pub struct Input {
+    pub prompt: Vec<Token>,
+    pub steering: Vec<u32>,
+    /// With the length limit as the output's.
+    pub lengths: Lengths,
+}
+
+/// A request that has been checked whole, so that none of its choices is ordered if any is wrong.
+pub struct Prepared {
+    request: Request,
+    prompts: Vec<(Prompt, Vec<Token>, Lengths)>,
+    steering: Vec<u32>,
+}
+
+impl Prepared {
+    /// Blocks for as long as a long text or a large automaton takes.
+    pub fn new(
+        mut request: Request,
+        tokenizer: &Tokenizer,
+        manifest: &Manifest,
+    ) -> Result<Self, ApiError> {
+        let mut prompts = Vec::new();
+        let first = std::mem::replace(&mut request.prompt, Prompt::Tokens(Vec::new()));
+        for prompt in [first].into_iter().chain(std::mem::take(&mut request.later_prompts)) {
+            let tokens = prompt_tokens(&prompt, &mut request, tokenizer)?;
+            let lengths =
+                lengths(manifest.context, request.endpoint, tokens.len(), request.max_tokens)?;
+            prompts.push((prompt, tokens, lengths));
+        }
+        Ok(Self { steering: request.steering(manifest.vocabulary)?, request, prompts })
+    }
+
+    pub fn is_stream(&self) -> bool {
+        self.request.stream
+    }
+
+    /// How many choices the response has.
+    pub fn choices(&self) -> usize {
+        self.prompts.len() * self.request.n
+    }
+
+    /// What to order for one of them. As in vLLM, a prompt's choices count up from its seed.
+    pub fn choice(&self, choice: usize) -> (Request, Input) {
+        let Self { request, prompts, steering } = self;
+        let (prompt, tokens, lengths) = prompts[choice / request.n].clone();
+        let seed = request.seed.map(|seed| seed.wrapping_add((choice % request.n) as u64));
+        let lengths = Lengths { steering: steering.len() as u32, ..lengths };
+        let input = Input { prompt: tokens, steering: steering.clone(), lengths };
+        (Request { prompt, seed, choice, ..request.clone() }, input)
+    }
+}
+
+/// It also tells `request` how the model writes calls.
+pub fn prompt_tokens(
+    prompt: &Prompt,
+    request: &mut Request,
+    tokenizer: &Tokenizer,
+) -> Result<Vec<Token>, ApiError> {
+    let (param, tokens) = match prompt {
+        Prompt::Messages(chat) if speaks_of_tools(chat) => {
+            let tokens = tokenizer.adapt_tools(chat.clone()).and_then(|(chat, format)| {
+                request.use_format(format);
+                tokenizer.encode_conversation(&chat)
+            });
+            ("messages", tokens)
+        }
+        Prompt::Messages(chat) => ("messages", tokenizer.encode_conversation(chat)),
+        Prompt::Text(text) => ("prompt", tokenizer.encode(text)),
+        Prompt::Tokens(tokens) => ("prompt", tokenizer.decode(tokens).map(|_| tokens.clone())),
+    };
+    match tokens {
+        Ok(tokens) if tokens.is_empty() => {
+            Err(ApiError::bad(param, "invalid_value", "the prompt is empty"))
+        }
+        Err(error @ TextError::TemplateNotRun(_)) => {
+            Err(ApiError::unavailable("overloaded", error))
+        }
+        // Not a 5xx, which the SDKs would retry in vain.
+        Err(error) if error.is_the_models_fault() => {
+            Err(ApiError::bad("model", "chat_template_error", error))
+        }
+        tokens => tokens.map_err(|error| ApiError::bad(param, "invalid_value", error)),
+    }
+}
+
+fn speaks_of_tools(chat: &Conversation) -> bool {
+    !chat.tools.is_empty()
+        || chat.messages.iter().any(|it| !it.tool_calls.is_empty() || it.tool_call_id.is_some())
+}
+
+/// The prompt's length and the length limit. Neither is ever cut to fit.
+fn lengths(
+    context: u32,
+    endpoint: Endpoint,
+    prompt: usize,
+    max_tokens: Option<u32>,
+) -> Result<Lengths, ApiError> {
+    let room = (context as usize).saturating_sub(prompt) as u32;
+    let (param, default) = match endpoint {
+        Endpoint::Text => ("prompt", DEFAULT_TEXT_TOKENS.min(room)),
+        Endpoint::Responses => ("input", room),
+        Endpoint::Chat | Endpoint::Messages => ("messages", room),
+    };
+    let output = max_tokens.unwrap_or(default.max(1));
+    if output > room {
+        let message = format!(
+            "this model's maximum context length is {context} tokens, and the request needs \
+             {prompt} for the prompt and {output} for the completion; shorten one of them"
+        );
+        return Err(ApiError::bad(param, "context_length_exceeded", message));
+    }
+    Ok(Lengths::plain(prompt as u32, output))
+}

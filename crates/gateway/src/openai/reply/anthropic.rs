@@ -1,0 +1,81 @@
+//! The shapes of Anthropic's `/v1/messages`.
+
+use serde_json::{Value, json};
+
+use super::blocks::{Block, Change};
+use super::heading::{Ending, Event, Heading, Step};
+
+pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
+    let content = |(place, block): (usize, &Block)| match (&block.tool, input(block)) {
+        (Some(name), Some(input)) => tool_use(heading, place, name, input),
+        // An `input` must be an object, so arguments that are cut short or no JSON are given as text.
+        _ => json!({"type": "text", "text": block.body}),
+    };
+    let mut message = started(heading);
+    message["content"] = blocks.iter().enumerate().map(content).collect();
+    message["stop_reason"] = stop_reason(blocks, ending).into();
+    message["stop_sequence"] = json!(ending.stop_string);
+    message["usage"]["output_tokens"] = ending.output_tokens().into();
+    ending.with_receipt(message)
+}
+
+pub fn events(step: &Step) -> Vec<Event> {
+    let &Step { heading, blocks, sent, ending, .. } = step;
+    let mut events = Vec::new();
+    events
+        .extend((sent == 0).then(|| json!({"type": "message_start", "message": started(heading)})));
+    events.extend(step.changes.iter().map(|change| match *change {
+        Change::Open(place) => {
+            let block = match &blocks[place].tool {
+                Some(name) => tool_use(heading, place, name, json!({})),
+                None => json!({"type": "text", "text": ""}),
+            };
+            json!({"type": "content_block_start", "index": place, "content_block": block})
+        }
+        Change::Add(place, ref more) => {
+            let delta = match blocks[place].tool {
+                Some(_) => json!({"type": "input_json_delta", "partial_json": more}),
+                None => json!({"type": "text_delta", "text": more}),
+            };
+            json!({"type": "content_block_delta", "index": place, "delta": delta})
+        }
+        Change::Close(place) => json!({"type": "content_block_stop", "index": place}),
+    }));
+    if let Some(ending) = ending {
+        let delta = json!({"stop_reason": stop_reason(blocks, ending), "stop_sequence": ending.stop_string});
+        let usage =
+            json!({"input_tokens": heading.prompt_tokens, "output_tokens": ending.output_tokens()});
+        events.push(
+            ending.with_receipt(json!({"type": "message_delta", "delta": delta, "usage": usage})),
+        );
+        events.push(json!({"type": "message_stop"}));
+    }
+    events.iter().map(Event::typed).collect()
+}
+
+fn started(heading: &Heading) -> Value {
+    let usage = json!({"input_tokens": heading.prompt_tokens, "output_tokens": 0});
+    json!({"id": heading.id, "type": "message", "role": "assistant", "model": heading.model,
+        "content": [], "stop_reason": null, "stop_sequence": null, "usage": usage})
+}
+
+fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value {
+    let mut block =
+        json!({"type": "tool_use", "id": heading.block_id("toolu", place), "name": name});
+    block["input"] = input;
+    block
+}
+
+/// The arguments of a block that is a whole call.
+fn input(block: &Block) -> Option<Value> {
+    block.tool.as_ref().and_then(|_| serde_json::from_str(&block.body).ok())
+}
+
+fn stop_reason(blocks: &[Block], ending: &Ending) -> &'static str {
+    match ending {
+        Ending { is_complete: false, .. } => "max_tokens",
+        _ if blocks.iter().any(|block| input(block).is_some()) => "tool_use",
+        Ending { stop_string: Some(_), .. } => "stop_sequence",
+        _ => "end_turn",
+    }
+}

@@ -1,0 +1,239 @@
+//! Finding calls of tools in an answer's text as it arrives.
+//!
+//! A call has begun once the text has the format's opening, a tool's name and the brace of its arguments.
+//! Until then the text is held back, and if it turns out otherwise it stays text.
+
+use std::collections::VecDeque;
+
+use tollgate_model_import::CallFormat;
+
+/// A part of an answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    Text(String),
+    /// The start of a call of the tool with this name.
+    Call(String),
+    /// More of the latest call's arguments.
+    Arguments(String),
+}
+
+/// What leads up to a call's arguments, with no white space, and the name of its tool.
+type Lead = (String, String);
+
+/// White space within the format is ignored, since a model that no automaton holds may vary it.
+pub struct CallParser {
+    marker: String,
+    first_leads: Vec<Lead>,
+    later_leads: Vec<Lead>,
+    close: String,
+    is_parallel: bool,
+    state: State,
+    /// The text that may yet be part of the format, and the same with no white space.
+    held: String,
+    compact: String,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Text,
+    /// The marker has been read.
+    Lead,
+    Arguments {
+        depth: usize,
+        is_in_string: bool,
+        is_escaped: bool,
+    },
+    /// Another call may follow, or the format's close.
+    AfterCall,
+    /// The one call that was allowed has ended.
+    Done,
+}
+
+impl CallParser {
+    pub fn new(format: &CallFormat, names: &[&str], is_parallel: bool) -> Self {
+        let leads = |start: &String| {
+            let lead = |&name: &&str| {
+                (compact(&format!("{start}{name}{}{{", format.middle)), name.to_owned())
+            };
+            Vec::from_iter(names.iter().map(lead))
+        };
+        Self {
+            marker: format.marker().to_owned(),
+            first_leads: leads(&format.open),
+            later_leads: format.between.as_ref().map(leads).unwrap_or_default(),
+            close: compact(&format.close),
+            is_parallel,
+            state: State::Text,
+            held: String::new(),
+            compact: String::new(),
+            pieces: Vec::new(),
+        }
+    }
+
+    /// The pieces that `text` completes. They never depend on how the text was split.
+    pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Piece> {
+        let mut unread = VecDeque::from_iter(text.chars());
+        loop {
+            let returned = match unread.pop_front() {
+                Some(character) => self.read(character),
+                None if is_last && !self.held.is_empty() => self.give_up(),
+                None => return std::mem::take(&mut self.pieces),
+            };
+            returned.chars().rev().for_each(|character| unread.push_front(character));
+        }
+    }
+
+    /// Returns the text that must be read again.
+    fn read(&mut self, character: char) -> String {
+        match self.state {
+            State::Done => {}
+            State::Arguments { depth, is_in_string, is_escaped } => {
+                self.emit(Piece::Arguments, character);
+                let depth = match character {
+                    '{' | '[' if !is_in_string => depth + 1,
+                    '}' | ']' if !is_in_string => depth - 1,
+                    _ => depth,
+                };
+                self.state = match depth {
+                    0 if self.is_parallel => State::AfterCall,
+                    0 => State::Done,
+                    _ => State::Arguments {
+                        depth,
+                        is_in_string: is_in_string != (character == '"' && !is_escaped),
+                        is_escaped: is_in_string && character == '\\' && !is_escaped,
+                    },
+                };
+            }
+            State::Text => {
+                self.held.push(character);
+                if self.held == self.marker {
+                    self.compact.clone_from(&self.marker);
+                    self.state = State::Lead;
+                } else if !self.marker.starts_with(&self.held) {
+                    return self.give_up();
+                }
+            }
+            State::Lead | State::AfterCall => {
+                self.held.push(character);
+                if !character.is_whitespace() {
+                    self.compact.push(character);
+                    return self.match_lead();
+                }
+            }
+        }
+        String::new()
+    }
+
+    fn match_lead(&mut self) -> String {
+        let is_after_call = matches!(self.state, State::AfterCall);
+        let leads = if is_after_call { &self.later_leads } else { &self.first_leads };
+        match leads.iter().find(|(lead, _)| lead.starts_with(&self.compact)) {
+            Some((lead, name)) if *lead == self.compact => {
+                self.pieces.extend([Piece::Call(name.clone()), Piece::Arguments("{".to_owned())]);
+                self.state = State::Arguments { depth: 1, is_in_string: false, is_escaped: false };
+                self.held.clear();
+                self.compact.clear();
+            }
+            Some(_) => {}
+            None if is_after_call && self.close.starts_with(&self.compact) => {}
+            None => return self.give_up(),
+        }
+        String::new()
+    }
+
+    /// The held text begins no call. Returns the part of it in which another might begin.
+    fn give_up(&mut self) -> String {
+        let held = std::mem::take(&mut self.held);
+        let compact = std::mem::take(&mut self.compact);
+        let mut rest = held.chars();
+        if let State::AfterCall = std::mem::replace(&mut self.state, State::Text) {
+            // A model may leave out the closing tag, and write only the brackets before it.
+            let is_closed = compact.starts_with(&self.close) || self.close.starts_with(&compact);
+            let same = self.close.chars().zip(compact.chars()).take_while(|(a, b)| a == b);
+            for _ in same.take_while(|&(it, _)| is_closed || "}]".contains(it)) {
+                rest.find(|it| !it.is_whitespace());
+            }
+        } else if let Some(first) = rest.next() {
+            self.emit(Piece::Text, first);
+        }
+        rest.collect()
+    }
+
+    fn emit(&mut self, kind: fn(String) -> Piece, character: char) {
+        match (self.pieces.last_mut(), kind(character.into())) {
+            (Some(Piece::Text(text)), Piece::Text(more))
+            | (Some(Piece::Arguments(text)), Piece::Arguments(more)) => *text += &more,
+            (_, piece) => self.pieces.push(piece),
+        }
+    }
+}
+
+fn compact(text: &str) -> String {
+    text.split_whitespace().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The pieces of `text` in one string, with a call as `«NAME»` and then its arguments.
+    fn parse(format: &CallFormat, is_parallel: bool, parts: &[&str]) -> String {
+        let mut parser = CallParser::new(format, &["f", "ff"], is_parallel);
+        let mut pieces = Vec::from_iter(parts.iter().flat_map(|part| parser.push(part, false)));
+        pieces.extend(parser.push("", true));
+        let show = |piece| match piece {
+            Piece::Call(name) => format!("«{name}»"),
+            Piece::Text(text) | Piece::Arguments(text) => text,
+        };
+        pieces.into_iter().map(show).collect()
+    }
+
+    const F: &str =
+        "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"a\": [\"}\\\"\\\\\"]}}\n</tool_call>";
+    const FF: &str = r#"<tool_call>{"name":"ff","arguments":{}}"#;
+    const SHOWN_F: &str = r#"«f»{"a": ["}\"\\"]}"#;
+
+    #[test]
+    fn calls_are_found_among_text_and_whatever_is_no_call_stays_text() {
+        let unknown = F.replace("\"f\"", "\"g\"");
+        for (text, shown) in [
+            (F.to_owned(), SHOWN_F.to_owned()),
+            (format!("é <<{F}\n{FF}"), format!("é <<{SHOWN_F}«ff»{{}}")),
+            (format!("{FF}{F} So."), format!("«ff»{{}}{SHOWN_F} So.")),
+            (format!("{unknown}{F}"), format!("{unknown}{SHOWN_F}")),
+            (F[..20].to_owned(), F[..20].to_owned()),
+            (F[..43].to_owned(), "«f»{\"a\"".to_owned()),
+            (F[..F.len() - 4].to_owned(), SHOWN_F.to_owned()),
+        ] {
+            assert_eq!(parse(&CallFormat::fallback(), true, &[&text]), shown, "{text}");
+        }
+    }
+
+    #[test]
+    fn without_parallel_calls_the_first_ends_the_answer() {
+        assert_eq!(parse(&CallFormat::fallback(), false, &[F, F]), SHOWN_F);
+    }
+
+    #[test]
+    fn calls_may_be_a_list_that_closes_unlike_it_goes_on() {
+        let [open, middle, between, close] = ["[<", ">", ", <", "] end"].map(str::to_owned);
+        let format = CallFormat { open, middle, between: Some(between), close };
+        assert_eq!(parse(&format, true, &["[<f>{}, <ff>{}] end!"]), "«f»{}«ff»{}!");
+    }
+
+    proptest! {
+        #[test]
+        fn the_split_of_a_text_does_not_matter(
+            parts in prop::collection::vec((prop::sample::select(vec![F, FF, "<tool", " ", "}"]), 0..99_usize), 0..6),
+        ) {
+            let parts = Vec::from_iter(parts.iter().map(|(part, most)| &part[..part.len().min(*most)]));
+            let whole = parts.concat();
+            let letters = Vec::from_iter(whole.split_inclusive(|_| true));
+            let format = CallFormat::fallback();
+            prop_assert_eq!(parse(&format, true, &letters), parse(&format, true, &[&whole]));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What the responses of all endpoints have in common: who is answering, how it ended, and the receipt.
+
+use serde_json::{Value, json};
+use tollgate_protocol::{AnswerId, encode};
+
+use super::blocks::{Block, Change};
+use crate::buyer::Bought;
+use crate::openai::request::Endpoint;
+
+/// What every part of one completion says of itself.
+#[derive(Debug)]
+pub struct Heading {
+    pub endpoint: Endpoint,
+    /// The key to the receipt, and the one field that every client passes on.
+    pub id: AnswerId,
+    pub model: String,
+    pub created_s: u64,
+    pub prompt_tokens: usize,
+    /// Which choice of the response this completion is.
+    pub choice: usize,
+    pub include_usage: bool,
+    /// The request's settings, for the endpoint that repeats them.
+    pub repeated: Value,
+}
+
+/// How a completion ended. There is none until the receipt has been checked.
+#[derive(Debug)]
+pub struct Ending {
+    /// Whether it ended by itself or at a stop string, and not for want of tokens.
+    pub is_complete: bool,
+    pub stop_string: Option<String>,
+    /// The name of the server that claimed it.
+    pub provider: String,
+    /// Those of the whole completion, if they were asked for and the server gave them, as JSON.
+    pub logprobs: Option<String>,
+    pub bought: Bought,
+}
+
+/// One server-sent event.
+pub struct Event {
+    pub name: Option<String>,
+    pub data: String,
+}
+
+/// What a stream has to tell next.
+pub struct Step<'a> {
+    pub heading: &'a Heading,
+    pub blocks: &'a [Block],
+    pub changes: Vec<Change>,
+    /// How many events came before.
+    pub sent: usize,
+    pub ending: Option<&'a Ending>,
+}
+
+impl Heading {
+    /// An id for one of its blocks. A retry of the purchase gets the same.
+    pub fn block_id(&self, prefix: &str, place: usize) -> String {
+        format!("{prefix}_{:.24}{place:02}", self.id.to_string())
+    }
+}
+
+impl Ending {
+    /// The tokens that were paid for.
+    pub fn output_tokens(&self) -> usize {
+        self.bought.output.len()
+    }
+
+    /// `body` with the server's name, the receipt and any audit.
+    pub fn with_receipt(&self, mut body: Value) -> Value {
+        let Bought { receipt, signed, countersigned, server, output, audit, .. } = &self.bought;
+        let signatures = Vec::from_iter(signed.iter().chain(countersigned).flat_map(encode));
+        body["provider"] = self.provider.as_str().into();
+        if let Some(audit) = audit {
+            body["audit"] = json!({
+                "status": audit.status.to_string(),
+                "auditor": audit.auditor,
+                "price": audit.price,
+            });
+        }
+        body["receipt"] = json!({
+            "server": server,
+            "tokens": output,
+            "root": receipt.root.to_string(),
+            "price": receipt.price,
+            "claimed_at_ms": receipt.claimed_at,
+            "window_closes_at_ms": receipt.window_closes_at,
+            "signed": signed.is_some().then(|| hex::encode(signatures)),
+        });
+        body
+    }
+
+    /// The text of `body`, with the log-probabilities in place of its `"logprobs": null`.
+    pub fn with_logprobs(&self, body: &Value) -> String {
+        let body = body.to_string();
+        let Some(logprobs) = &self.logprobs else { return body };
+        // No string can hold this, since its quotes would be escaped.
+        body.replacen(r#""logprobs":null"#, &format!(r#""logprobs":{logprobs}"#), 1)
+    }
+}
+
+impl Event {
+    /// An event that is named after its `type`.
+    pub fn typed(data: &Value) -> Self {
+        Self { name: data["type"].as_str().map(str::to_owned), data: data.to_string() }
+    }
+}

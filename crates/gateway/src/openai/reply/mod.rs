@@ -1,0 +1,92 @@
+//! The response to one purchase, whole or as events, in the shape of the endpoint that was called.
+//!
+//! The answer's text is first cut into blocks of text and calls ([`blocks`]). Each endpoint's module then
+//! only spells those blocks its own way.
+
+mod anthropic;
+mod blocks;
+mod calls;
+mod chat;
+mod heading;
+mod responses;
+
+use std::time::SystemTime;
+
+use tollgate_protocol::AnswerId;
+
+use self::blocks::Blocks;
+use self::calls::CallParser;
+pub use self::heading::{Ending, Event, Heading};
+use super::error::ApiError;
+use super::request::{Endpoint, Request};
+
+pub struct Reply {
+    pub heading: Heading,
+    blocks: Blocks,
+    /// How many events have been made.
+    events: usize,
+}
+
+impl Reply {
+    pub fn new(request: &Request, id: AnswerId, prompt_tokens: usize) -> Self {
+        let calls = request.tools.as_ref().zip(request.call_format.as_ref());
+        let parser = calls.map(|(tools, format)| {
+            let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
+            CallParser::new(format, &names, tools.is_parallel)
+        });
+        let heading = Heading {
+            endpoint: request.endpoint,
+            id,
+            model: request.model.clone(),
+            created_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            prompt_tokens,
+            choice: request.choice,
+            include_usage: request.include_usage,
+            repeated: request.repeated.clone(),
+        };
+        Self { heading, blocks: Blocks::new(parser), events: 0 }
+    }
+
+    /// The body of a response that is not streamed.
+    pub fn whole(&mut self, text: &str, ending: &Ending) -> String {
+        self.blocks.push(text, true);
+        let Self { heading, blocks, .. } = self;
+        let body = match heading.endpoint {
+            Endpoint::Chat | Endpoint::Text => chat::whole(heading, &blocks.all, ending),
+            Endpoint::Responses => responses::whole(heading, &blocks.all, ending),
+            Endpoint::Messages => anthropic::whole(heading, &blocks.all, ending),
+        };
+        ending.with_logprobs(&body)
+    }
+
+    /// The events for more text, which is the last if it comes with its `ending`. There may be none.
+    pub fn events(&mut self, text: &str, ending: Option<&Ending>) -> Vec<Event> {
+        let changes = self.blocks.push(text, ending.is_some());
+        let Self { heading, blocks, events: sent } = self;
+        let step = heading::Step { heading, blocks: &blocks.all, changes, sent: *sent, ending };
+        let events = match heading.endpoint {
+            Endpoint::Chat | Endpoint::Text => chat::events(&step),
+            Endpoint::Responses => responses::events(&step),
+            Endpoint::Messages => anthropic::events(&step),
+        };
+        *sent += events.len();
+        events
+    }
+
+    /// The last event of a stream that has failed.
+    pub fn failure(&self, error: &ApiError) -> Event {
+        let mut body = error.body();
+        match self.heading.endpoint {
+            Endpoint::Chat | Endpoint::Text => return Event { name: None, data: body.to_string() },
+            // The specification has the fields at the top, and OpenAI's SDKs raise only for `error`.
+            Endpoint::Responses => {
+                for field in ["code", "message", "param"] {
+                    body[field] = body["error"][field].clone();
+                }
+                body["sequence_number"] = self.events.into();
+            }
+            Endpoint::Messages => {}
+        }
+        Event::typed(&body)
+    }
+}

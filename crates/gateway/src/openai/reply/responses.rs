@@ -1,0 +1,144 @@
+//! The shapes of OpenAI's `/v1/responses`. Each block is an item of the output.
+
+use serde_json::{Value, json};
+
+use super::blocks::{Block, Change};
+use super::heading::{Ending, Event, Heading, Step};
+
+pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
+    let mut response = started(heading);
+    let item = |place| finished_item(heading, blocks, place, Some(ending));
+    response["output"] = (0..blocks.len()).map(item).collect();
+    response["status"] = status(ending.is_complete).into();
+    if !ending.is_complete {
+        response["incomplete_details"] = json!({"reason": "max_output_tokens"});
+    }
+    let (input, output) = (heading.prompt_tokens, ending.output_tokens());
+    response["usage"] = json!({
+        "input_tokens": input,
+        "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+        "output_tokens": output,
+        "output_tokens_details": {"reasoning_tokens": 0},
+        "total_tokens": input + output,
+    });
+    ending.with_receipt(response)
+}
+
+pub fn events(step: &Step) -> Vec<Event> {
+    let &Step { heading, blocks, sent, ending, .. } = step;
+    let mut events = Vec::new();
+    if sent == 0 {
+        events.extend(
+            ["created", "in_progress"].map(|kind| (kind, json!({"response": started(heading)}))),
+        );
+    }
+    for change in &step.changes {
+        let (Change::Open(place) | Change::Add(place, _) | Change::Close(place)) = *change;
+        let id = item_id(heading, blocks, place);
+        events.extend(of_change(step, change, place).into_iter().map(|(kind, mut event)| {
+            event["output_index"] = place.into();
+            if !kind.starts_with("output_item") {
+                event["item_id"] = id.clone().into();
+            }
+            (kind, event)
+        }));
+    }
+    if let Some(ending) = ending {
+        events.push((
+            status(ending.is_complete),
+            json!({"response": whole(heading, blocks, ending)}),
+        ));
+    }
+    let number = |(count, (kind, mut event)): (usize, (&str, Value))| {
+        event["type"] = format!("response.{kind}").into();
+        event["sequence_number"] = (sent + count).into();
+        Event::typed(&event)
+    };
+    events.into_iter().enumerate().map(number).collect()
+}
+
+fn of_change(step: &Step, change: &Change, place: usize) -> Vec<(&'static str, Value)> {
+    let &Step { heading, blocks, ending, .. } = step;
+    let Block { tool, body } = &blocks[place];
+    let mut events = match (change, tool) {
+        (Change::Open(_), None) => {
+            vec![("content_part.added", json!({"content_index": 0, "part": part("")}))]
+        }
+        (Change::Open(_), Some(_)) => vec![],
+        (Change::Add(_, more), None) => {
+            vec![("output_text.delta", json!({"content_index": 0, "delta": more, "logprobs": []}))]
+        }
+        (Change::Add(_, more), Some(_)) => {
+            vec![("function_call_arguments.delta", json!({"delta": more}))]
+        }
+        (Change::Close(_), None) => vec![
+            ("output_text.done", json!({"content_index": 0, "text": body, "logprobs": []})),
+            ("content_part.done", json!({"content_index": 0, "part": part(body)})),
+        ],
+        (Change::Close(_), Some(name)) => {
+            vec![("function_call_arguments.done", json!({"name": name, "arguments": body}))]
+        }
+    };
+    match change {
+        Change::Open(_) => events
+            .insert(0, ("output_item.added", json!({"item": new_item(heading, blocks, place)}))),
+        Change::Add(..) => {}
+        Change::Close(_) => {
+            events.push((
+                "output_item.done",
+                json!({"item": finished_item(heading, blocks, place, ending)}),
+            ));
+        }
+    }
+    events
+}
+
+fn started(heading: &Heading) -> Value {
+    let Heading { id, created_s, model, repeated, .. } = heading;
+    let mut response = json!({"id": id, "object": "response", "created_at": created_s, "model": model,
+        "status": "in_progress", "error": null, "incomplete_details": null, "output": [],
+        "usage": null, "store": false, "previous_response_id": null, "truncation": "disabled"});
+    for (name, value) in repeated.as_object().into_iter().flatten() {
+        response[name] = value.clone();
+    }
+    response
+}
+
+fn item_id(heading: &Heading, blocks: &[Block], place: usize) -> String {
+    heading.block_id(if blocks[place].tool.is_some() { "fc" } else { "msg" }, place)
+}
+
+fn new_item(heading: &Heading, blocks: &[Block], place: usize) -> Value {
+    let id = item_id(heading, blocks, place);
+    match &blocks[place].tool {
+        None => {
+            json!({"type": "message", "id": id, "status": "in_progress", "role": "assistant", "content": []})
+        }
+        Some(name) => json!({"type": "function_call", "id": id, "status": "in_progress",
+            "call_id": heading.block_id("call", place), "name": name, "arguments": ""}),
+    }
+}
+
+fn finished_item(
+    heading: &Heading,
+    blocks: &[Block],
+    place: usize,
+    ending: Option<&Ending>,
+) -> Value {
+    let mut item = new_item(heading, blocks, place);
+    item["status"] =
+        status(place + 1 < blocks.len() || ending.is_none_or(|it| it.is_complete)).into();
+    match &blocks[place] {
+        Block { tool: None, body } => item["content"] = json!([part(body)]),
+        Block { body, .. } => item["arguments"] = body.as_str().into(),
+    }
+    item
+}
+
+fn part(text: &str) -> Value {
+    json!({"type": "output_text", "text": text, "annotations": [], "logprobs": []})
+}
+
+fn status(is_complete: bool) -> &'static str {
+    if is_complete { "completed" } else { "incomplete" }
+}

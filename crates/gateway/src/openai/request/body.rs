@@ -1,0 +1,90 @@
+//! From the bytes of a body to JSON, within bounded memory.
+
+use axum::http::StatusCode;
+use serde_json::Value;
+
+use crate::openai::error::ApiError;
+
+/// Once it is parsed, an object takes over 400 bytes, however few it has in the body.
+const MAX_CONTAINERS: usize = 16_384;
+/// Twice the tokens of the longest context. Each takes 72 bytes, or about 120 with a name.
+const MAX_VALUES: usize = 1 << 18;
+/// A template's process reads a conversation as JSON again, some levels further down, and reads 128.
+const MAX_DEPTH: usize = 100;
+
+/// How much JSON has been parsed for one request.
+#[derive(Default)]
+pub struct Room {
+    containers: usize,
+    values: usize,
+}
+
+impl Room {
+    pub fn parse(&mut self, body: &[u8]) -> Result<Value, ApiError> {
+        // Some tools on Windows write a byte-order mark.
+        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+        self.take_up(body)?;
+        serde_json::from_slice(&without_lone_surrogates(body)).map_err(|error| {
+            let message = format!("the body is not JSON: {error}");
+            ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
+        })
+    }
+
+    /// Refuses a body that would take far more memory than its length, before it does.
+    fn take_up(&mut self, body: &[u8]) -> Result<(), ApiError> {
+        let (mut depth, mut deepest) = (0_usize, 0);
+        let mut is_in_string = false;
+        let mut bytes = body.iter();
+        while let Some(byte) = bytes.next() {
+            match byte {
+                b'"' => is_in_string = !is_in_string,
+                b'\\' => _ = bytes.next(),
+                _ if is_in_string => {}
+                b'{' | b'[' => {
+                    self.containers += 1;
+                    depth += 1;
+                    deepest = deepest.max(depth);
+                }
+                b'}' | b']' => depth = depth.saturating_sub(1),
+                b',' => self.values += 1,
+                _ => {}
+            }
+        }
+        if self.containers > MAX_CONTAINERS || self.values > MAX_VALUES {
+            let message = format!(
+                "the body may have at most {MAX_CONTAINERS} objects and lists, and {MAX_VALUES} values"
+            );
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
+        }
+        if deepest > MAX_DEPTH {
+            let message = format!("the body may nest at most {MAX_DEPTH} deep");
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message));
+        }
+        Ok(())
+    }
+}
+
+/// JavaScript that cuts a string within an emoji writes half a surrogate pair. Each becomes U+FFFD.
+fn without_lone_surrogates(body: &[u8]) -> Vec<u8> {
+    const ESCAPE: usize = r"\ud83d".len();
+    let unit = |at: usize| {
+        let digits = body.get(at..at + ESCAPE)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let mut mended = body.to_vec();
+    let mut at = 0;
+    while at < body.len() {
+        at += match (body[at], unit(at)) {
+            (_, Some(0xd800..=0xdbff)) if matches!(unit(at + ESCAPE), Some(0xdc00..=0xdfff)) => {
+                2 * ESCAPE
+            }
+            (_, Some(0xd800..=0xdfff)) => {
+                mended[at..at + ESCAPE].copy_from_slice(br"\ufffd");
+                ESCAPE
+            }
+            (b'\\', _) => 2,
+            _ => 1,
+        };
+    }
+    mended
+}

@@ -1,0 +1,92 @@
+//! What to do about a field that nothing has read: accept it if it cannot change the tokens, or say why not.
+
+use serde_json::{Value, json};
+
+/// Labels, hints for caches and routers, and settings of features that are themselves off or refused.
+const HARMLESS: &str = "user metadata safety_identifier prompt_cache_key prompt_cache_retention \
+    prompt_cache_options cache_control cache_prompt cache_salt store service_tier speed priority \
+    request_id session_id trace usage include include_obfuscation continuous_usage_stats \
+    include_reasoning prediction verbosity truncation max_tool_calls stream_options keep_alive \
+    timings_per_token id_slot early_stopping length_penalty mirostat_tau mirostat_eta \
+    dynatemp_exponent xtc_threshold dry_base dry_allowed_length dry_penalty_last_n \
+    dry_sequence_breakers spaces_between_special_tokens guided_decoding_backend disable_fallback \
+    disable_any_whitespace sort require_parameters quantizations eager_input_streaming";
+
+const NO_SUCH_SAMPLER: &str =
+    "an order has no such step in its sampling, so no server could be held to it";
+const NO_STATE: &str =
+    "the gateway keeps no conversations; send the whole history, and `store: false`";
+const ONLY_TEXT: &str = "the model reads and writes only text";
+const NOTHING_IS_CUT: &str = "the gateway never cuts or rewrites a prompt";
+
+/// Why the field `name` cannot be honoured, unless leaving it out would mean the same.
+pub fn objection(name: &str, value: &Value) -> Option<&'static str> {
+    if value.is_null() || HARMLESS.split(' ').any(|harmless| harmless == name) {
+        return None;
+    }
+    let (neutral, why) = match name {
+        "min_tokens"
+        | "mirostat"
+        | "dynatemp_range"
+        | "top_a"
+        | "xtc_probability"
+        | "min_keep"
+        | "dry_multiplier"
+        | "no_repeat_ngram_size" => (json!(0), NO_SUCH_SAMPLER),
+        "typical_p" | "tfs_z" => (json!(1), NO_SUCH_SAMPLER),
+        "use_beam_search" => (json!(false), NO_SUCH_SAMPLER),
+        "bad_words" | "allowed_token_ids" | "samplers" => (Value::Null, NO_SUCH_SAMPLER),
+        "best_of" => {
+            (json!(1), "log-probabilities are unchecked, so they cannot rank answers; use `n`")
+        }
+        "grammar" | "guided_grammar" | "structural_tag" | "whitespace_pattern" => (
+            Value::Null,
+            "an order carries a finite automaton; use a JSON schema or a regular expression",
+        ),
+        "stop_token_ids" => (Value::Null, "stop tokens are named by their text; use `stop`"),
+        "echo"
+        | "include_stop_str_in_output"
+        | "return_tokens_as_token_ids"
+        | "return_token_ids" => {
+            (json!(false), "the response has no such part; its `receipt` has the output's tokens")
+        }
+        "skip_special_tokens" => {
+            (json!(true), "control tokens have no text; `receipt` has their ids")
+        }
+        "add_generation_prompt" | "add_special_tokens" => (
+            json!(true),
+            "prompts are laid out as the model expects; send token ids for any other layout",
+        ),
+        "suffix" => (Value::Null, "the gateway knows no model's format for filling in the middle"),
+        "chat_template" => (Value::Null, "the template is part of the model; use /v1/completions"),
+        "functions" | "function_call" => {
+            (json!("auto"), "it has been replaced by `tools` and `tool_choice`")
+        }
+        "modalities" => (json!(["text"]), ONLY_TEXT),
+        "audio" => (Value::Null, ONLY_TEXT),
+        "previous_response_id" | "conversation" | "prompt" | "container" => (Value::Null, NO_STATE),
+        "background" => (json!(false), NO_STATE),
+        "truncate_prompt_tokens" | "transforms" | "context_management" => {
+            (Value::Null, NOTHING_IS_CUT)
+        }
+        "web_search_options" | "plugins" | "mcp_servers" => (
+            Value::Null,
+            "the gateway runs no tools itself; define a function, and run it in the client",
+        ),
+        "data_collection" => (json!("allow"), "servers and watchers read every prompt"),
+        "zdr" => (json!(false), "servers and watchers read every prompt"),
+        "ignore" | "max_price" => {
+            (Value::Null, "use `provider.only`, or the gateway's --max-price")
+        }
+        // An empty schema asks for JSON, so an unknown field is not harmless for being empty.
+        "extra_body" | "models" | "documents" => (Value::Null, "the gateway has no such setting"),
+        _ => return Some("the gateway does not know it, and it might change the answer"),
+    };
+    let is_neutral = *value == neutral || neutral.is_number() && value.as_f64() == neutral.as_f64();
+    let is_off = name == "function_call" && value == "none";
+    (!is_neutral && !is_off && !is_empty(value)).then_some(why)
+}
+
+pub fn is_empty(value: &Value) -> bool {
+    *value == json!("") || *value == json!([]) || *value == json!({})
+}

@@ -1,0 +1,128 @@
+//! A chat's messages, and the settings for its template.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Map, Value, json};
+use tollgate_model_import::{Conversation, Date, Json, Message, ToolCall};
+
+use super::body::Room;
+use super::fields::Fields;
+use crate::openai::error::ApiError;
+
+const CONTENT: &str = "a string, or a list of text parts; the model reads only text";
+
+/// The conversation, but for its tools.
+pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
+    let mut room = Room::default();
+    let messages = fields.list("messages")?.into_iter().map(|it| message(it, &mut room));
+    let mut messages = messages.collect::<Result<Vec<_>, _>>()?;
+    let mut prefill = String::new();
+    if fields.flag("continue_final_message")? {
+        fields.take::<bool>("add_generation_prompt", "true or false")?;
+        let last = messages.pop_if(|last| last.role == "assistant" && last.tool_calls.is_empty());
+        let wrong = || fields.invalid("messages", "a list that ends in the assistant's text");
+        prefill = last.ok_or_else(wrong)?.content;
+    }
+    if messages.is_empty() {
+        return Err(fields.invalid("messages", "a list of at least one message"));
+    }
+    let date = date(fields)?;
+    Ok(Conversation { date, settings: settings(fields)?, prefill, ..Conversation::new(messages) })
+}
+
+/// Never the gateway's own date, or a retry after midnight would be another purchase.
+fn date(fields: &mut Fields) -> Result<Date, ApiError> {
+    const EXPECTED: &str = "a date such as 2027-01-31";
+    let Some(date) = fields.take_filled::<String>("date", EXPECTED)? else {
+        return Ok(Conversation::DEFAULT_DATE);
+    };
+    date.parse().map_err(|_| fields.invalid("date", EXPECTED))
+}
+
+/// As in vLLM, settings for reasoning go to the template. One for a model that does not reason ignores them.
+fn settings(fields: &mut Fields) -> Result<BTreeMap<String, Json>, ApiError> {
+    let mut effort = fields.take_filled::<String>("reasoning_effort", "a string")?;
+    let mut is_enabled = None;
+    if let Some(mut reasoning) = fields.object("reasoning")? {
+        effort = reasoning.take("effort", "a string")?.or(effort);
+        is_enabled = reasoning.take::<bool>("enabled", "true or false")?;
+    }
+    let is_enabled = is_enabled.or(effort.as_ref().map(|effort| effort != "none"));
+    let mut settings = Map::new();
+    settings.extend(is_enabled.map(|it| ("enable_thinking".to_owned(), it.into())));
+    settings.extend(effort.map(|it| ("reasoning_effort".to_owned(), it.into())));
+    let given: Option<Map<_, _>> = fields.take_filled("chat_template_kwargs", "an object")?;
+    settings.extend(given.into_iter().flatten());
+    if let Some(name) = Conversation::RESERVED.iter().find(|&&name| settings.contains_key(name)) {
+        let expected = format!("without `{name}`, which the gateway sets");
+        return Err(fields.invalid("chat_template_kwargs", &expected));
+    }
+    Ok(settings.into_iter().map(|(name, value)| (name, value.into())).collect())
+}
+
+/// Clients send a response's message back with all that they have added to it, such as `parsed`. No
+/// template reads such fields, so they are passed over.
+fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
+    const ROLES: &str = "system, developer, user, assistant or tool";
+    let role = match fields.require::<String>("role", ROLES)?.as_str() {
+        "system" | "developer" => "system",
+        "user" => "user",
+        "assistant" => "assistant",
+        "tool" => "tool",
+        _ => return Err(fields.invalid("role", ROLES)),
+    };
+    let content = match role {
+        "assistant" => fields.take("content", CONTENT)?.unwrap_or(json!("")),
+        _ => fields.require("content", CONTENT)?,
+    };
+    let content = text_of(content).ok_or_else(|| fields.invalid("content", CONTENT))?;
+    let name = fields.take_filled("name", "a string")?;
+    let mut message = Message { name, ..Message::new(role, content) };
+    if role == "tool" {
+        message.tool_call_id = Some(fields.require("tool_call_id", "the id of a call")?);
+    } else if role == "assistant" {
+        let calls = fields.list("tool_calls")?.into_iter().map(|it| call(it, room));
+        message.tool_calls = calls.collect::<Result<_, _>>()?;
+    }
+    fields.finish_only(&["audio", "function_call"]).map(|()| message)
+}
+
+/// A string, or the text of a list of parts as any of the three APIs writes them.
+fn text_of(content: Value) -> Option<String> {
+    fn text(part: &Value) -> Option<&str> {
+        match part["type"].as_str()? {
+            "text" | "input_text" | "output_text" => part["text"].as_str(),
+            "refusal" => part["refusal"].as_str(),
+            _ => None,
+        }
+    }
+    match content {
+        Value::String(content) => Some(content),
+        Value::Array(parts) => Some(parts.iter().map(text).collect::<Option<Vec<_>>>()?.join("\n")),
+        _ => None,
+    }
+}
+
+/// The field `name` as text, for an API whose errors must name its own fields.
+pub fn take_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
+    let content = fields.take(name, CONTENT)?.unwrap_or(json!(""));
+    text_of(content).ok_or_else(|| fields.invalid(name, CONTENT))
+}
+
+/// The parsed arguments of all calls together are held to the limits of one body.
+fn parse_arguments(text: String, room: &mut Room) -> Value {
+    room.parse(text.as_bytes()).unwrap_or(text.into())
+}
+
+fn call(mut fields: Fields, room: &mut Room) -> Result<ToolCall, ApiError> {
+    let id = fields.require("id", "a string")?;
+    let function = fields.object("function")?;
+    let mut function = function.ok_or_else(|| fields.invalid("function", "an object"))?;
+    let name = function.require("name", "a string")?;
+    let arguments = match function.take_filled("arguments", "a string")?.unwrap_or(json!({})) {
+        // A model may have written arguments that are no JSON, and must be able to see its mistake.
+        Value::String(text) => parse_arguments(text, room),
+        object => object,
+    };
+    Ok(ToolCall { id, name, arguments: arguments.into() })
+}

@@ -1,0 +1,95 @@
+//! Rewrites a request to OpenAI's `/v1/responses` as the chat that means the same.
+
+use serde_json::{Value, json};
+
+use super::fields::Fields;
+use super::messages::take_text;
+use super::tools::require_function;
+use crate::openai::error::ApiError;
+
+/// Returns the settings that a response repeats.
+pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
+    let defaults = json!({"instructions": null, "max_output_tokens": null, "metadata": {},
+        "parallel_tool_calls": true, "temperature": 1, "top_p": 1, "tool_choice": "auto", "tools": [],
+        "text": {"format": {"type": "text"}}});
+    let given = |(name, default): (&String, &Value)| {
+        (name.clone(), fields.peek(name).unwrap_or(default).clone())
+    };
+    let repeated = defaults.as_object().into_iter().flatten().map(given).collect();
+
+    let mut messages = Vec::new();
+    let instructions = take_text(fields, "instructions")?;
+    if !instructions.is_empty() {
+        messages.push(json!({"role": "system", "content": instructions}));
+    }
+    if fields.peek("input").is_some_and(Value::is_string) {
+        messages.push(json!({"role": "user", "content": take_text(fields, "input")?}));
+    }
+    for item in fields.list("input")? {
+        add_item(&mut messages, item)?;
+    }
+    if messages.is_empty() {
+        return Err(fields.invalid("input", "a string, or a list of at least one message"));
+    }
+    fields.put("messages", messages.into())?;
+
+    let wrap = |mut tool: Fields| {
+        require_function(&mut tool)?;
+        Ok(json!({"type": "function", "function": tool.into_value()}))
+    };
+    let tools = fields.list("tools")?.into_iter().map(wrap).collect::<Result<_, ApiError>>()?;
+    fields.put("tools", tools)?;
+    if let Some(mut text) = fields.object("text")? {
+        if let Some(mut format) = text.object("format")? {
+            let kind: String = format.require("type", "text, json_object or json_schema")?;
+            let described = (kind == "json_schema").then(|| format.into_value());
+            fields.put("response_format", json!({"type": kind, "json_schema": described}))?;
+        }
+        text.finish()?;
+    }
+    if fields.take::<u32>("top_logprobs", "0")?.is_some_and(|count| count > 0) {
+        return Err(
+            fields.invalid("top_logprobs", "0; log-probabilities are on /v1/chat/completions")
+        );
+    }
+    fields.rename("max_output_tokens", "max_tokens")?;
+    Ok(Value::Object(repeated))
+}
+
+fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError> {
+    const TYPES: &str = "message, function_call, function_call_output or reasoning; the gateway keeps \
+        no items to refer to, so send `store: false`";
+    const ROLES: &str = "system, developer, user or assistant";
+    match item.take::<String>("type", TYPES)?.as_deref().unwrap_or("message") {
+        "message" => {
+            let role: String = item.require("role", ROLES)?;
+            if !["system", "developer", "user", "assistant"].contains(&role.as_str()) {
+                return Err(item.invalid("role", ROLES));
+            }
+            messages.push(json!({"role": role, "content": take_text(&mut item, "content")?}));
+        }
+        "function_call" => {
+            let mut string = |name| item.require::<String>(name, "a string");
+            let function = json!({"name": string("name")?, "arguments": string("arguments")?});
+            let call = json!({"id": string("call_id")?, "function": function});
+            // A turn's text and each of its calls are separate items.
+            if messages.last().is_none_or(|last| last["role"] != "assistant") {
+                messages.push(json!({"role": "assistant"}));
+            }
+            let last = messages.len() - 1;
+            match &mut messages[last]["tool_calls"] {
+                Value::Array(calls) => calls.push(call),
+                none => *none = json!([call]),
+            }
+        }
+        "function_call_output" => {
+            let id: String = item.require("call_id", "the id of a call")?;
+            let content = take_text(&mut item, "output")?;
+            messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
+        }
+        // Templates leave earlier reasoning out of the prompt.
+        "reasoning" => {}
+        _ => return Err(item.invalid("type", TYPES)),
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! The routes that buy nothing: counting tokens, and saying whether the gateway can sell.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::body::Body;
+use axum::extract::{Request as HttpRequest, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use tollgate_listener::Owner;
+
+use super::error::ApiError;
+use super::input::prompt_tokens;
+use super::request::{self, Endpoint, Request};
+use super::{Gateway, read_body};
+
+type Outcome = Result<Json<Value>, ApiError>;
+
+/// vLLM has the first three outside `/v1`, and its clients look for them there.
+pub fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/health", get(health))
+        .route("/tokenize", post(tokenize))
+        .route("/detokenize", post(detokenize))
+        .route("/v1/messages/count_tokens", post(count_tokens))
+}
+
+/// Anthropic's clients send their key in a header of its own.
+pub async fn accept_x_api_key(mut request: HttpRequest) -> HttpRequest {
+    let key = request.headers().get("x-api-key").map(HeaderValue::as_bytes);
+    if let Some(Ok(bearer)) = key.map(|key| HeaderValue::from_bytes(&[b"Bearer ", key].concat())) {
+        request.headers_mut().entry(AUTHORIZATION).or_insert(bearer);
+    }
+    request
+}
+
+/// It needs no key, so that a load balancer can ask.
+async fn health(State(gateway): State<Arc<Gateway>>) -> Outcome {
+    if gateway.is_stopping.load(Ordering::SeqCst) {
+        return Err(ApiError::stopping());
+    }
+    if gateway.servers() == 0 {
+        return Err(ApiError::unavailable("no_servers", "no server of this model answers"));
+    }
+    Ok(Json(json!({"status": "ok"})))
+}
+
+async fn tokenize(State(gateway): State<Arc<Gateway>>, headers: HeaderMap, body: Body) -> Outcome {
+    answer(&gateway, &headers, body, |gateway, body| {
+        let manifest = gateway.buyer.manifest();
+        let mut request = Request::to_tokenize(&manifest.name, body)?;
+        gateway.describe(&request.model)?;
+        let tokens = prompt_tokens(&request.prompt.clone(), &mut request, &gateway.tokenizer)?;
+        Ok(json!({"count": tokens.len(), "max_model_len": manifest.context, "tokens": tokens}))
+    })
+    .await
+}
+
+async fn detokenize(
+    State(gateway): State<Arc<Gateway>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Outcome {
+    answer(&gateway, &headers, body, |gateway, body| {
+        let (model, tokens) = request::to_detokenize(body)?;
+        model.map(|model| gateway.describe(&model)).transpose()?;
+        let text = gateway.tokenizer.decode(&tokens);
+        Ok(json!({"prompt": text.map_err(|why| ApiError::bad("tokens", "invalid_value", why))?}))
+    })
+    .await
+}
+
+async fn count_tokens(
+    State(gateway): State<Arc<Gateway>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Outcome {
+    answer(&gateway, &headers, body, |gateway, body| {
+        let mut request = Request::parse(Endpoint::Messages, body)?;
+        gateway.describe(&request.model)?;
+        Ok(json!({"input_tokens": prompt_tokens(&request.prompt.clone(), &mut request, &gateway.tokenizer)?.len()}))
+    })
+    .await
+}
+
+/// Runs `work` on a user's body, within the same limits as a purchase's reading.
+async fn answer(
+    gateway: &Arc<Gateway>,
+    headers: &HeaderMap,
+    body: Body,
+    work: fn(&Gateway, &[u8]) -> Result<Value, ApiError>,
+) -> Outcome {
+    let user = gateway.user(headers)?.key();
+    let _place = gateway.admit(user)?;
+    let body = read_body(body).await?;
+    gateway.read(Owner::Party(user), move |gateway| work(gateway, &body)).await.map(Json)
+}
