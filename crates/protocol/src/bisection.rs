@@ -146,6 +146,18 @@ impl<'a> Bisection<'a> {
         sizes.map(|units| self.rounds(units) as u8).iter().sum()
     }
 
+    /// The most moves between one challenger and one defender: a dissection in each round, the pick of
+    /// the last step, and its proof.
+    pub fn move_bound(&self, lengths: Lengths) -> u8 {
+        self.round_bound(lengths) + 2
+    }
+
+    /// The most of those that are the defender's. The challenge and each challenger's move but the
+    /// last demand one.
+    pub fn defender_move_bound(&self, lengths: Lengths) -> u8 {
+        self.round_bound(lengths) / 2 + 1
+    }
+
     fn ruler(&self, interval: Interval) -> Ruler {
         let position = self.graph.nodes_per_position();
         let (start, len, unit) = match interval {

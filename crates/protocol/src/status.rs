@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One of the two players of a game.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Side {
     /// Defends its claim, by dissecting.
     Server,
@@ -34,7 +36,7 @@ pub struct Verdict {
 }
 
 /// What decides a game.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum By {
     /// The judge ran one instruction.
     Step,

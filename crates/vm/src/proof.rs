@@ -44,7 +44,9 @@ pub struct Stepped {
     pub after: Machine,
     /// The segment that it wrote to, if any.
     pub written: Option<Segment>,
-    /// The root of that machine over the memory that it left.
+    /// The root of the memory that it left.
+    pub memory: Root,
+    /// The root of that machine over that memory.
     pub root: Root,
 }
 
@@ -63,12 +65,21 @@ impl Image {
     }
 
     /// The same, with what people want to see of the step.
-    pub fn run_step(&self, before: Root, mut proof: &[u8]) -> Result<Stepped, BadProof> {
+    pub fn run_step(&self, before: Root, proof: &[u8]) -> Result<Stepped, BadProof> {
+        self.run_step_from(|machine, memory| machine.root(memory) == before, proof)
+    }
+
+    /// The same, from any machine and root of memory that `is_start` accepts.
+    pub fn run_step_from(
+        &self,
+        is_start: impl FnOnce(&Machine, Root) -> bool,
+        mut proof: &[u8],
+    ) -> Result<Stepped, BadProof> {
         let mut machine = Machine::from_bytes(take(&mut proof)?);
         let roots: SegmentRoots = take(&mut proof)?;
         let [program, weights, ..] = roots;
         if Self::new(self.depths, program, weights) != *self
-            || machine.root(self.memory_root(roots)) != before
+            || !is_start(&machine, self.memory_root(roots))
         {
             return Err(BadProof::Start);
         }
@@ -77,8 +88,8 @@ impl Image {
         // A trap changes nothing, and that is its outcome.
         let _ = machine.step(&mut openings);
         let written = openings.written.map(|place| place.segment);
-        let root = machine.root(self.memory_root(openings.finish()?));
-        Ok(Stepped { before, after: machine, written, root })
+        let memory = self.memory_root(openings.finish()?);
+        Ok(Stepped { before, after: machine, written, memory, root: machine.root(memory) })
     }
 
     fn memory_root(&self, roots: SegmentRoots) -> Root {

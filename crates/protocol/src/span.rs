@@ -1,0 +1,84 @@
+//! An interval with the fingerprints at its ends, and the check of its one step.
+//!
+//! The judge cannot turn a fingerprint of memory into one of the machine around that memory. So a
+//! node's steps keep the two fingerprints of memory between which the node was picked, and the
+//! hand-over from the graph to the VM is checked in the proof, which carries the whole machine.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_vm::{BadProof, Machine};
+
+use crate::{Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, StepIndex};
+
+/// A stretch of a run. Both sides accept the state at its start, and only one that at its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// The stretch.
+    pub interval: Interval,
+    /// The state before it. Before a node's first step, that is the memory before the node.
+    pub start: Fingerprint,
+    /// The state after it. After a node's last step, that is the memory after the node.
+    pub end: Fingerprint,
+}
+
+impl Span {
+    /// A whole run of so many `nodes`, from the root that its order implies to the one that is claimed.
+    pub fn of_run(nodes: NodeIndex, start_root: Root, claimed_root: Root) -> Self {
+        Self {
+            interval: Interval::Nodes { start: NodeIndex(0), end: nodes },
+            start: Fingerprint::new(start_root, Cut::Node(NodeIndex(0)), start_root),
+            end: Fingerprint::new(start_root, Cut::Node(nodes), claimed_root),
+        }
+    }
+
+    /// Segment `index` of its `dissection`. With an empty dissection, it is its own only segment.
+    pub fn segment(
+        self,
+        bisection: Bisection<'_>,
+        dissection: &[Fingerprint],
+        index: u8,
+    ) -> Option<Self> {
+        if dissection.is_empty() {
+            return (index == 0).then_some(self);
+        }
+        let interval = bisection.segment(self.interval, index)?;
+        let index = usize::from(index);
+        let start = match index.checked_sub(1) {
+            Some(before) => *dissection.get(before)?,
+            None => self.start,
+        };
+        Some(Self { interval, start, end: dissection.get(index).copied().unwrap_or(self.end) })
+    }
+
+    /// Whether its one step leads from its start to its end, in the run that begins with `start_root`.
+    ///
+    /// A node's first step must begin with the machine that enters the node, or the proof is bad. Its
+    /// last step reaches the end only if the machine has halted.
+    pub fn check_step(
+        self,
+        manifest: &Manifest,
+        start_root: Root,
+        proof: &[u8],
+    ) -> Result<bool, BadProof> {
+        let (node, step) = self.interval.lone_step().ok_or(BadProof::Start)?;
+        let fingerprint = |cut, root| Fingerprint::new(start_root, cut, root);
+        let is_start = |machine: &Machine, memory| match step {
+            StepIndex(0) => {
+                *machine == Machine::entering(node)
+                    && fingerprint(Cut::Node(node), memory) == self.start
+            }
+            _ => fingerprint(Cut::Step(node, step), machine.root(memory)) == self.start,
+        };
+        let stepped = manifest.image.run_step_from(is_start, proof)?;
+
+        let next = StepIndex(step.0 + 1);
+        Ok(if next.0 == manifest.graph.steps(node) {
+            stepped.after == Machine::HALTED
+                && fingerprint(Cut::Node(NodeIndex(node.0 + 1)), stepped.memory) == self.end
+        } else {
+            fingerprint(Cut::Step(node, next), stepped.root) == self.end
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;
