@@ -33,6 +33,7 @@ and [rejoining](rejoining.md).
 
 | The game | |
 |---|---|
+| [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |

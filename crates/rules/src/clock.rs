@@ -29,13 +29,11 @@
 mod schedule;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_game_tree::Allowance;
 use tollgate_protocol::{GameParams, LogTime, Speed, Work};
 
 use self::schedule::{Lag, Schedule};
 use crate::effort::Effort;
-
-/// An allowance grows back by one millisecond for every this many.
-const REFILL_RATIO: u64 = 100;
 
 /// One party's time, over all its games.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -61,15 +59,6 @@ pub(crate) struct Backlog {
     pub largest: Work,
 }
 
-/// The cut-off that can still be survived. It starts out whole.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
-pub(crate) struct Allowance {
-    /// How much of it was missing at `spent_at`.
-    spent_ms: u64,
-    spent_at: LogTime,
-}
-
 /// What one answer's server has in hand against being cut off.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
@@ -84,27 +73,6 @@ pub(crate) struct AnswerAllowance {
 pub(crate) struct Debt {
     pub deadline: LogTime,
     pub effort: Effort,
-}
-
-impl Allowance {
-    /// What an answer has when a standby takes it over.
-    pub fn of_standby(settings: &GameParams, now: LogTime) -> Self {
-        Self { spent_ms: settings.allowance_ms - settings.standby_allowance_ms(), spent_at: now }
-    }
-
-    pub fn left_ms(self, settings: &GameParams, now: LogTime) -> u64 {
-        assert!(self.spent_at <= now, "log time never goes back");
-        let refilled_ms = now.since(self.spent_at) / REFILL_RATIO;
-        settings.allowance_ms - self.spent_ms.saturating_sub(refilled_ms)
-    }
-
-    /// A move that was due at `deadline` is made, or has been missed.
-    pub fn spend(&mut self, settings: &GameParams, now: LogTime, deadline: LogTime) {
-        let spare_ms = deadline.since(now);
-        if spare_ms < self.left_ms(settings, now) {
-            *self = Self { spent_ms: settings.allowance_ms - spare_ms, spent_at: now };
-        }
-    }
 }
 
 impl Backlog {
@@ -250,14 +218,6 @@ mod tests {
         assert!(debts.is_sorted_by_key(|debt| debt.deadline));
         debts.into_iter().for_each(|debt| clock.discharge(&settings, now, debt));
         assert_eq!(clock.owed_work(), Work(0));
-    }
-
-    #[test]
-    fn a_move_with_exactly_the_allowance_to_spare_does_not_set_its_regrowth_back() {
-        let (mut allowance, settings) = (Allowance::default(), GameParams::default());
-        allowance.spend(&settings, LogTime(0), LogTime(7));
-        allowance.spend(&settings, LogTime(REFILL_RATIO - 1), LogTime(REFILL_RATIO - 1 + 7));
-        assert_eq!(allowance.left_ms(&settings, LogTime(REFILL_RATIO)), 8);
     }
 
     #[test]

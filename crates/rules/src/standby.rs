@@ -21,9 +21,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_game_tree::Allowance;
 use tollgate_protocol::{Effect, GameParams, LogTime, PartyKey, Refusal, Root, SequenceNo};
 
-use crate::clock::{Allowance, Clock, Debt};
+use crate::clock::{Clock, Debt};
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
 use crate::state::State;

@@ -9,9 +9,9 @@
 //! So what an answer spends of its allowance comes off its deadlines only as that happens.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_game_tree::Allowance;
 use tollgate_protocol::{LogTime, Speed, Work};
 
-use super::REFILL_RATIO;
 use crate::effort::Effort;
 
 /// One server's.
@@ -45,7 +45,7 @@ impl Schedule {
         let computing = speed.time_for(effort.computing);
         let time_us = computing.max(effort.delivery).0;
         // A server that is never idle must make up for a cut-off as fast as its allowance grows back.
-        let time_us = time_us.saturating_add(time_us.div_ceil(REFILL_RATIO - 1));
+        let time_us = time_us.saturating_add(time_us.div_ceil(Allowance::REFILL_RATIO - 1));
         self.idle_us = self.idle_us_at(now);
         self.busy_until_us = self.busy_until_us.max(micros(now.0)).saturating_add(time_us);
         self.overlap = self.overlap.max(computing.min(effort.delivery));

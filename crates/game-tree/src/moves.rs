@@ -1,0 +1,170 @@
+//! The one move of both sides: a pick and a dissection.
+
+use std::sync::Arc;
+
+use tollgate_protocol::{AssertionNo, Dissection, Fingerprint, Move, Side, Span};
+
+use crate::assertion::{Assertion, Reply};
+use crate::host::{Foul, Host, Settlement};
+use crate::player::{Player, PlayerId, Stance, Standing};
+use crate::task::{Errand, Task};
+use crate::tree::{Contest, Tree, back, demand};
+
+/// What a move has led to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backed {
+    /// The assertion that the player now backs.
+    pub assertion: AssertionNo,
+    /// How many others backed it already. With none, the move has made it.
+    pub ahead: u32,
+}
+
+/// A move, with all that follows from the assertion that it replies to.
+struct Resolved {
+    reply: Reply,
+    span: Span,
+    end_asserted_by: Side,
+    fingerprints: Arc<[Fingerprint]>,
+}
+
+impl Tree {
+    /// A player replies to an opposing child of an assertion that it backs. It may do so before a
+    /// task has started its clock. A backup challenger starts by replying to a child of the challenge.
+    pub fn reply<H: Host>(
+        &mut self,
+        host: &mut H,
+        id: PlayerId,
+        made: &Move,
+    ) -> Result<Backed, H::Error> {
+        let mut player = host.player(id)?.ok_or(Foul::OutOfTurn)?;
+        let contest = self.contest.filter(|_| self.is_in_play(&player)).ok_or(Foul::GameOver)?;
+        let target = self.current(host, made.reply_to)?;
+        check_turn(host, contest, &player, &target)?;
+        let resolved = resolve(host, &target, made)?;
+        let mut stance = host.stance(id, target.no)?.unwrap_or(Stance::new(id, target.no));
+        if let Some(earlier) = stance.reply {
+            let is_same = host.assertion(earlier)?.reply == Some(resolved.reply);
+            return Err(if is_same { Foul::Repeated } else { Foul::OutOfTurn }.into());
+        }
+        if !target.is_live() {
+            return Err(Foul::Moot.into());
+        }
+        if stance.debt.is_some_and(|debt| host.is_late(debt)) {
+            return Err(Foul::Late.into());
+        }
+        let twin = host.made_by(resolved.reply)?.filter(Assertion::is_live);
+        let no = twin.map_or(self.next_assertion(), |twin| twin.no);
+        host.stance(id, no)?;
+        let parent = host.assertion(target.parent().ok_or(Foul::OutOfTurn)?)?;
+
+        if let Some(debt) = stance.debt.take() {
+            host.settle(&mut player, debt, Settlement::Met);
+        }
+        host.put_stance(Stance { reply: Some(no), ..stance });
+        if player.standing == Standing::Backup {
+            player.standing = Standing::Playing;
+            back(host, &player, parent);
+        }
+        match twin {
+            Some(twin) => back(host, &player, twin),
+            None => self.post(host, &mut player, target, resolved),
+        }
+        host.put_player(player);
+        Ok(Backed { assertion: no, ahead: twin.map_or(0, |twin| twin.backers) })
+    }
+
+    /// An assertion of the contest that is under way.
+    pub(crate) fn current<H: Host>(
+        &self,
+        host: &H,
+        no: AssertionNo,
+    ) -> Result<Assertion, H::Error> {
+        if no >= self.next_assertion() {
+            return Err(Foul::OutOfTurn.into());
+        }
+        if self.contest.is_none_or(|contest| no < contest.claim) {
+            return Err(Foul::Moot.into());
+        }
+        host.assertion(no)
+    }
+
+    fn post<H: Host>(
+        &mut self,
+        host: &mut H,
+        player: &mut Player<H::Deposit>,
+        mut target: Assertion,
+        Resolved { reply, span, end_asserted_by, fingerprints }: Resolved,
+    ) {
+        let no = self.next_assertion();
+        self.assertions += 1;
+        let assertion = Assertion {
+            no,
+            reply: Some(reply),
+            depth: target.depth + 1,
+            span,
+            end_asserted_by,
+            poster: player.id,
+            is_proven: false,
+            is_refuted: false,
+            backers: 1,
+            last_backer: player.id,
+            last_child: None,
+            previous_sibling: target.last_child.replace(no),
+        };
+        host.put_assertion(target);
+        host.add_assertion(assertion, fingerprints);
+        if assertion.is_proven_by_its_backers() {
+            return demand(host, player, &assertion);
+        }
+        host.put_stance(Stance::new(player.id, no));
+        host.defer(Task::each_backer(target.no, Errand::Demand(no)));
+        if player.fees_left > 0 {
+            player.fees_left -= 1;
+            host.burn_fee(player);
+        }
+    }
+}
+
+fn check_turn<H: Host>(
+    host: &H,
+    contest: Contest,
+    player: &Player<H::Deposit>,
+    target: &Assertion,
+) -> Result<(), H::Error> {
+    let id = player.id;
+    let parent = target.parent().ok_or(Foul::OutOfTurn)?;
+    let has_stance = host.stance(id, parent)?.is_some();
+    let starts = player.standing == Standing::Backup && parent == contest.challenge();
+    let backs_parent = target.side() != id.side && (has_stance || starts);
+    // A cheater's accomplices could otherwise burden its challengers while it misses no deadline.
+    let is_uncalled = id.side == Side::Server && contest.server.is_some_and(|server| server != id);
+    if backs_parent && !is_uncalled && !target.is_step() {
+        Ok(())
+    } else {
+        Err(Foul::OutOfTurn.into())
+    }
+}
+
+fn resolve<H: Host>(host: &H, target: &Assertion, made: &Move) -> Result<Resolved, H::Error> {
+    let bisection = host.bisection();
+    let picked_from = match target.dissection() {
+        Some(hash) => host.dissection(hash)?.ok_or(Foul::Moot)?,
+        None => Arc::default(),
+    };
+    let span = target.span.segment(bisection, &picked_from, made.segment);
+    let span = span.ok_or(Foul::NoSuchSegment)?;
+    // The last segment ends where its parent does. Every other ends at one of the parent's cuts.
+    let is_last = usize::from(made.segment) == picked_from.len();
+    let end_asserted_by = if is_last { target.end_asserted_by } else { target.side() };
+
+    let fingerprints = match &made.dissection {
+        Dissection::Stated(fingerprints) => fingerprints.clone(),
+        Dissection::Named(hash) => host.dissection(*hash)?.ok_or(Foul::UnknownDissection)?,
+    };
+    if fingerprints.len() != bisection.cuts(span.interval).count() {
+        return Err(Foul::WrongLength.into());
+    }
+    let dissection = (!fingerprints.is_empty()).then(|| made.dissection.hash());
+    let reply = Reply { to: target.no, segment: made.segment, dissection };
+    Ok(Resolved { reply, span, end_asserted_by, fingerprints })
+}

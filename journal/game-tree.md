@@ -1,0 +1,93 @@
+# One game tree: anyone may defend, and both sides dissect
+
+## The problem
+
+- A right answer fell by timeout beside a live honest watcher, since only the server or its standby could defend it. With servers lost for good, 239 of 330 right answers fell.
+- 36 of 40 lies became final while the only watcher was within its allowance, since finality waited for nobody.
+- `Resume` turned a recorded verdict back into an open game.
+- A round took two moves, and gave a staller a window.
+
+[W1](bug-W1-deaf-leader.md), [W13](bug-W13-two-keys.md), [W25](bug-W25-away-past-the-allowance.md) and [W28](bug-W28-only-followers.md) argue that a party which is away too long must lose. That holds.
+It does not follow that its *answer* must.
+
+The cure is the crate `game-tree`. It is written once, over a trait for rows, clocks and money. The model check and the rules are its two hosts, so the code that is checked is the code that ships.
+
+## The tree
+
+The crate's documentation has the rules and why they hold. In short:
+
+- A node is an **assertion**. The **claim** is at the top, then the **challenge**, then a defender's dissection of the whole run. Each later one is a pick and a dissection, and the sides alternate.
+- An assertion is its parent, its pick and the hash of its dissection. It records which side asserted its end: the last segment inherits that, and every other is the dissector's.
+- A player **backs** an assertion by posting it, or by sending the same again, in full or by hash. It then owes one reply to each child that an opponent backs. At a single step, the challengers owe the proof.
+- A timeout puts one player out. A proof puts out the backers of the step's assertion or of its parent, whichever is the losing side's.
+- A **contest** runs from a first challenge until the answer falls or the last challenger is out. **Volunteers** enrol while the server is in play, owe nothing until it is out, and then start from the top.
+  **Backup challengers** wait for the **lead** in the same way.
+- The answer falls by a step if the server loses one, and by timeout when no defender is left.
+
+| Answer | Rounds | Moves before | Moves now | The server's windows |
+|---|--:|--:|--:|--:|
+| `tiny`, 64 + 64 tokens | 6 | 13 | 8 | 6, now 4 |
+| 7B, 64 + 64 | 9 | 19 | 11 | 9, now 5 |
+| 7B, 6,300 + 250 | 10 | 21 | 12 | 10, now 6 |
+
+These are bounds at arity 32, without the challenge. A move takes 515 bytes at most, where a dissection took about 1,020, or 47 by hash. At the widest arity it takes 1,923. A 7B step proof stays at 3,712.
+`protocol/src/fingerprint.rs` argues why 16 bytes are enough, and `span.rs` has the checks of the hand-over and the halt.
+
+## The model check
+
+`cargo test -p tollgate-game-tree -- --nocapture` visits 2.25 million states of the tree and 0.68 million of the frontier, in about 65 s of processor time and 20 s on six cores.
+It also plays 1,000 random games of ten parties over up to five rounds. Every state is held against 23 promises (`tests/model/promises.rs`).
+
+| Search | Defenders | Challengers | States |
+|---|---|---|--:|
+| A lie | Cheater, 2 false volunteers | Honest, false | 14,976 |
+| The same in three rounds; at arity 3 | Cheater, 1 false | Honest, false | 9,561; 9,538 |
+| Two games each | Cheater, 1 false | Honest, false, lapsing | 30,911 |
+| Varied dissections | Honest server, 1 false | 3 false | 50,604 |
+| An orphaned answer | Lapsing server, honest, false | 2 false, twice each | 101,501 |
+| Moves between any two steps of deferred work | Cheater; lapsing server and honest volunteer | Honest and false; false | 572,197; 698,421 |
+| Clocks: the bound on delay is reached, and not passed | Cheater, 1 false | Honest, false | 172,292 |
+| Clocks, with every window used | Cheater, 1 false | Honest, false | 419,268 |
+| Clocks: three false volunteers add what one does | Cheater, 3 false | Honest | 95,327 |
+| Frontier: two seats that are away, and a false one | | | 426,837 |
+
+**What it does not show.** A state is either true or false at each cut, so hashes and the VM are outside it. Its clock has windows and allowances, but no work: `rules::clock::model` covers that, and nothing searches both at once.
+It has no money but the count of fees. States with no deferred work are merged if they differ only in numbering or in dead branches, and at most three tasks race. A volunteer's replay takes no time in it.
+
+The first version told all states apart. Three parties then did not finish in 40 s, since dead branches remember the order of every move.
+
+## Faults in the first design
+
+"Reading" means that it was found while the tree was written, and then shown by planting it. The states are those visited until the first counterexample.
+
+| The design said | What goes wrong | Found by | Now |
+|---|---|---|---|
+| Each new node burns a fee, but for the server's and a challenger's replies to volunteers | Two false challengers pick different segments. An honest volunteer must post three assertions, and has set two fees aside. With 50,000 it is priced out, and the right answer falls | Reading; 6,436 states | Defenders pay no fees. A volunteer's bond is higher instead |
+| A challenger's replies to volunteers are free | A cheater's challengers vary their dissections, and so buy its volunteers a backlog, for nothing | Reading; not modelled | A challenger pays for each new assertion until its reserve is spent, against anyone |
+| Volunteers are released when the last game ends | The server answers at its last moment, the challenger loses, and the server dies. The next challenge finds no allowance, so enrolment lasts one window. A watcher that is away for one tick misses it | Reading; 2,732 states | The server has a whole allowance in each contest. No honest challenger waits longer for that, since no contest ends while it plays |
+| The answer falls when the claim has no backer | A false volunteer throws a step, and an absent server's right answer is recorded as proven wrong | Reading; planted | That is a fall by timeout |
+| A backer owes a reply to each opposing child | A party times out against opponents that have all lost, and each newcomer must answer their whole wreckage | Reading; planted | An assertion with no backer is dead for good, and nothing is owed there. The same move makes a new one |
+| (The lead's pace was as before) | A slow lead moves just before the call is processed, and its pace starts again. So it holds its backups up in every round | The search, 191,796 states | Once slow, it stays so |
+| (Backups were taken to wait at no cost) | The server sits out its allowance on an accomplice's branch. The honest backup starts late, and that demand gets a whole allowance too | The search, 170,396 states | A duty of the player: it starts as soon as the lead strays |
+| A frontier follows half of the seats | If a new seat counts as having reported, new seats push a lie through. If it counts as silent, they take turns to stall for ever | Reading; 288 and 3,699 states | An answer's seats are those taken before its claim |
+| A late report spends the allowance | A seat that catches up in two reports is charged twice for one absence, and is lost | Reading; planted | The allowance runs from the last report, if that is later |
+
+Two things in it turned out to be needless. **Enrolment need not wait for the server to be late:** a volunteer owes nothing and is paid nothing until the deadline is missed, and a gate would only add a race.
+**Volunteers' moves need no holding back,** which would have been lodging again. They make none until they are called.
+
+The price of starting volunteers from the top is a second game's windows for a cheater that has one, its standby included. To continue from the server's place would bind an honest volunteer to what the server said.
+
+## Planted mistakes
+
+`crates/game-tree/planted/catch.sh` plants 37 mistakes, one at a time, and the searches catch each. Among them are assertions keyed by interval, a last segment that inherits nothing, backups that are not counted, and enrolment that stays open.
+
+The first run missed three, and each was a gap in the check. The frontier's model took an honest seat's refused report for a dead end, and not for a loss. No scene had a seat leave after passing an answer.
+And no game with moves out of turn was long enough for one to cost the server anything.
+
+## Limits
+
+- An answer falls if its server and every honest watcher are away at once: the server for its allowance, and the watchers for the half of it in which they are told. Watchers must also be able to replay the orphaned answers in that time.
+- A lie waits only for a *majority* of honest seats. Of two seats, one false one passes it.
+- The judge keeps a row for each pair of a challenger and a volunteer that differ. So 1,000 false volunteers and 50,000 challengers cause 50 million steps of deferred work for 51,000 bonds (calculated). Each step is bounded, and other disputes take turns with them.
+  If that matters, let a player owe at most 64 moves at one assertion at a time.
+- A fee prices delay at the server's speed. Accomplices that burden a slow false volunteer buy it up to 11 times cheaper at the default rates (calculated).
