@@ -17,7 +17,7 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
 use crate::parts::Parts;
-use crate::sources::{Patience, SILENCE, Source, Sources, Word};
+use crate::sources::{Patience, SILENCE, Source, Sources, Word, ask_for_epoch};
 use crate::stretch::Stretch;
 use crate::{QUORUM, accusing, snapshots};
 
@@ -134,27 +134,6 @@ async fn require_present_epoch(parts: &Parts, sources: &Sources) {
     // An answer from before a long wait would be stale.
     next_target(parts, &parts.tip()).await;
     ask_for_epoch(parts, sources).await;
-}
-
-/// Sets the tally's least epoch, to which all that comes from an upstream is held before it is kept.
-pub async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
-    let word = sources.present_epoch(parts).await;
-    let tip = parts.tip();
-    let known_epoch = tip.epoch().max(parts.tally.borrow().least_epoch());
-    let epoch = match word {
-        Word::Agreed(epoch) => epoch,
-        // That replica may lie. But to stand still until three can be heard shows nobody an undone state.
-        Word::Highest(epoch) if epoch > known_epoch => {
-            tracing::warn!(
-                epoch,
-                "a replica names a later epoch, so only entries that lead there are taken; if this \
-                 mirror stands still, let it reach three replicas"
-            );
-            epoch
-        }
-        _ => return,
-    };
-    parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
 }
 
 /// Returns once the judge works in a lower epoch than the mirror's log ends in, as it may after a restore

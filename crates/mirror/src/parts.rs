@@ -16,8 +16,10 @@ use crate::folder::Folder;
 use crate::history::History;
 use crate::log::Log;
 use crate::status::Status;
-use crate::stretch;
 use crate::tally::Tally;
+
+/// Where entries wait until their hash is known to be signed. A kill may leave it behind.
+pub const STRETCH_FILE: &str = "stretch";
 
 pub struct Parts {
     pub genesis: Genesis,
@@ -58,7 +60,7 @@ impl Parts {
                 }
                 base.check_rows(&genesis, &*folder)?;
                 base.discard_next(&*folder)?;
-                folder.remove(stretch::FILE)?;
+                folder.remove(STRETCH_FILE)?;
                 Ok((base, Status::read(&*folder)?, log.signed_up_to(u64::MAX)?))
             }
         });

@@ -15,11 +15,10 @@ use tollgate_wire::{LogPart, LogRequest};
 use crate::QUORUM;
 use crate::base::Base;
 use crate::evidence::is_fork;
-use crate::fetching::ask_for_epoch;
 use crate::folder::Draft;
 use crate::frames;
 use crate::parts::Parts;
-use crate::sources::{Patience, Source, Sources};
+use crate::sources::{Patience, Source, Sources, ask_for_epoch};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const TIMEOUT: Duration = Duration::from_secs(120);

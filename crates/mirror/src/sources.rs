@@ -382,3 +382,24 @@ impl Patience {
         part
     }
 }
+
+/// Sets the tally's least epoch, to which all that comes from an upstream is held before it is kept.
+pub async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
+    let word = sources.present_epoch(parts).await;
+    let tip = parts.tip();
+    let known_epoch = tip.epoch().max(parts.tally.borrow().least_epoch());
+    let epoch = match word {
+        Word::Agreed(epoch) => epoch,
+        // That replica may lie. But to stand still until three can be heard shows nobody an undone state.
+        Word::Highest(epoch) if epoch > known_epoch => {
+            tracing::warn!(
+                epoch,
+                "a replica names a later epoch, so only entries that lead there are taken; if this \
+                 mirror stands still, let it reach three replicas"
+            );
+            epoch
+        }
+        _ => return,
+    };
+    parts.tally.send_modify(|tally| tally.go_on_in(epoch, &tip));
+}

@@ -13,10 +13,8 @@ use tollgate_wire::Record;
 
 use crate::folder::Draft;
 use crate::log::Signatures;
-use crate::parts::Parts;
+use crate::parts::{Parts, STRETCH_FILE};
 
-/// A kill may leave it behind.
-pub const FILE: &str = "stretch";
 /// How much waits in memory before it goes to the file, or the log is flushed.
 const PIECE_BYTES: usize = 8 << 20;
 
@@ -55,7 +53,7 @@ impl<'a> Stretch<'a> {
                 // The other half is for the log.
                 None => Aside {
                     room_bytes: folder.free_bytes()? / 2,
-                    draft: folder.create(FILE)?,
+                    draft: folder.create(STRETCH_FILE)?,
                     pieces: 0,
                 },
             };
@@ -77,8 +75,8 @@ impl<'a> Stretch<'a> {
             let folder = self.parts.folder.clone();
             let reopen = move || {
                 draft.commit()?;
-                let file = folder.open(FILE)?.ok_or(io::ErrorKind::NotFound)?;
-                folder.remove(FILE).map(|()| file)
+                let file = folder.open(STRETCH_FILE)?.ok_or(io::ErrorKind::NotFound)?;
+                folder.remove(STRETCH_FILE).map(|()| file)
             };
             let mut file = self.parts.on_disk(reopen).await?;
             for _ in 0..pieces {
@@ -105,7 +103,7 @@ impl<'a> Stretch<'a> {
             *log = Head::link(FORMAT, *log, term, *index, &commands);
             let is_last = *index == target[0].body.index;
             if is_last && *log != target[0].body.log {
-                return Err(crate::base::damaged(FILE));
+                return Err(crate::base::damaged(STRETCH_FILE));
             }
             let record = Record { term, index: *index, commands: commands.into() };
             self.parts.log.append(&record, if is_last { target } else { &[] })?;
@@ -118,7 +116,7 @@ impl<'a> Stretch<'a> {
         let folder = self.parts.folder.clone();
         let remove = move || {
             drop(aside);
-            folder.remove(FILE)
+            folder.remove(STRETCH_FILE)
         };
         self.parts.on_disk(remove).await
     }
