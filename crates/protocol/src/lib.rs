@@ -49,7 +49,7 @@ pub use audit::{
 };
 pub use batch::Batch;
 pub use bisection::{Bisection, Interval};
-pub use chain::{Head, RowHasher, Snapshot, TERMS_PER_EPOCH};
+pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{Claim, ClaimPart, Equivocation, Receipt, SignedTokens};
 pub use claims_hash::ClaimSummary;
 pub use economics::Economics;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde::Serialize;
-use tollgate_upgrade::{Replica, Report, Upgrade};
+use tollgate_upgrade::{Converted, Replica, Report, Upgrade};
 use tollgate_wire::ReplicaSecrets;
 
 use crate::output::{Output, span};
@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     old_binary: Option<PathBuf>,
 
-    /// Where that backup is, or is to be put [default: upgrade-to-N/judge.backup in --data, or else in --dir]
+    /// Where that backup is, or is to be put. A mirror can do without it [default: upgrade-to-N/judge.backup in --data, or else in --dir]
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
 
@@ -73,12 +73,23 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(Report { backup, index, chain, grace_ms, old_files, .. }) = &self.report else {
+        let Some(Report { backup, old_files }) = &self.report else {
             return write!(f, "There is nothing to upgrade.");
         };
-        writeln!(f, "Upgraded from {}, the state at entry {index}.", backup.display())?;
-        writeln!(f, "The new chain begins with {chain}, on every host.")?;
-        writeln!(f, "Once the judge serves again, log time stands still for {}.", span(*grace_ms))?;
+        match backup {
+            Some(Converted { file, index, chain, grace_ms, .. }) => writeln!(
+                f,
+                "Upgraded from {}, the state at entry {index}.\n\
+                 The new chain begins with {chain}, on every host.\n\
+                 Once the judge serves again, log time stands still for {}.",
+                file.display(),
+                span(*grace_ms)
+            )?,
+            None => writeln!(
+                f,
+                "The mirror keeps its archive, and will take a snapshot from the judge."
+            )?,
+        }
         write!(f, "When all is well, the old files can be deleted:")?;
         old_files.iter().try_for_each(|folder| write!(f, "\n  {}", folder.display()))
     }

@@ -47,7 +47,11 @@ impl Conversion {
     }
 
     /// Whether `path` begins as a backup that needs a conversion does.
-    pub fn is_needed(path: &Path) -> bool {
+    pub(crate) fn is_needed(path: &Path) -> bool {
+        // To look into a pipe would use its bytes up.
+        if !path.is_file() {
+            return false;
+        }
         let state = BackupRows::open(path).and_then(State::new);
         let version = state.ok().and_then(|state| rules_version(&state));
         version.is_some_and(|version| version < FORMAT)

@@ -13,6 +13,7 @@
 //! | `conversion` | begins the new hash chain, and gives the grace |
 //! | `replica`, `mirror` | refuse a disk that holds more than the backup, and write the new files |
 //! | `directory` | puts those in the place of the old, such that a kill loses nothing |
+//! | `restore` | converts an old backup for `tollgate operator restore` |
 //!
 //! Gateways, servers and watchers read their earlier files as they are, and need nothing from here.
 
@@ -23,8 +24,10 @@ mod mirror;
 mod old_judge;
 mod procedure;
 mod replica;
+mod restore;
 mod steps;
 
 pub use self::conversion::Conversion;
 pub use self::old_judge::Replica;
-pub use self::procedure::{Report, Upgrade};
+pub use self::procedure::{Converted, Report, Upgrade};
+pub use self::restore::restore;

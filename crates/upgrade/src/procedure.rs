@@ -37,8 +37,17 @@ pub struct Upgrade {
 /// What an upgrade has done.
 #[derive(Serialize)]
 pub struct Report {
-    /// The backup that was converted.
-    pub backup: PathBuf,
+    /// None for a mirror that has been given no backup, and will take a snapshot from the judge.
+    pub backup: Option<Converted>,
+    /// Where the old files of each converted directory are now.
+    pub old_files: Vec<PathBuf>,
+}
+
+/// The backup that an upgrade has converted.
+#[derive(Serialize)]
+pub struct Converted {
+    /// Where it is.
+    pub file: PathBuf,
     /// Its last entry.
     pub index: u64,
     /// The version of the rules that wrote it.
@@ -47,10 +56,6 @@ pub struct Report {
     pub chain: String,
     /// For how long log time stands still once the judge serves.
     pub grace_ms: u64,
-    /// The data directories that have been converted.
-    pub upgraded: Vec<PathBuf>,
-    /// Where their old files are now.
-    pub old_files: Vec<PathBuf>,
 }
 
 impl Upgrade {
@@ -128,6 +133,11 @@ impl Upgrade {
             about(data, data.lock_old_state().and_then(|_lock| check_kind(&data.path)))?;
         }
 
+        if let ([mirror], [], None) = (&due[..], &self.replicas[..], backup) {
+            about(mirror, keep_only_history(mirror))?;
+            return Ok(Some(Report { backup: None, old_files: vec![mirror.old_files()] }));
+        }
+
         let backup = backup.map_or_else(|| self.work.join("judge.backup"), Path::to_owned);
         let conversion = self.obtain_backup(&backup, old_binary, &due)?;
 
@@ -146,15 +156,15 @@ impl Upgrade {
         let chain = conversion.head().log.to_string();
         due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
         due.iter().try_for_each(|data| about(data, self.convert(data, &conversion)))?;
-        Ok(Some(Report {
-            backup,
+        let converted = Converted {
+            file: backup,
             index: conversion.position().index,
             old_rules: conversion.old_rules,
             chain,
             grace_ms: conversion.grace_ms(),
-            upgraded: due.iter().map(|data| data.path.clone()).collect(),
-            old_files: due.iter().map(|data| data.old_files()).collect(),
-        }))
+        };
+        let old_files = due.iter().map(|data| data.old_files()).collect();
+        Ok(Some(Report { backup: Some(converted), old_files }))
     }
 
     /// The directories that are yet to be converted.
@@ -254,6 +264,13 @@ impl Upgrade {
         })?;
         Ok(conversion.expect("the wait has ended"))
     }
+}
+
+/// Leaves a mirror its archive and its findings. With no state, it takes a signed snapshot when it starts.
+fn keep_only_history(data: &DataDirectory) -> anyhow::Result<()> {
+    let _lock = data.lock_old_state()?;
+    data.seal("no-backup")?;
+    data.replace(mirror::is_replaced, |_| Ok(()))
 }
 
 fn work_folder(dir: &Path) -> PathBuf {

@@ -118,12 +118,26 @@ fn hosts_that_upgrade_apart_get_the_same_state_and_chain() {
     for fixture in RELEASES.map(Fixture::unpack) {
         let ids = [Some(0), Some(1), Some(2), Some(3), Some(4), None];
         let reports = NODES.iter().zip(ids).map(|(node, id)| upgrade_host(&fixture, node, id));
-        let chains = Vec::from_iter(reports.map(|report| report.unwrap().unwrap().chain));
+        let chains =
+            Vec::from_iter(reports.map(|report| report.unwrap().unwrap().backup.unwrap().chain));
         assert_eq!(chains, vec![chains[0].clone(); 6]);
         let data = fixture.path("market/data");
         let digests = Vec::from_iter(NODES[..5].iter().map(|node| digest(&data.join(node))));
         assert_eq!(digests, [digests[0]; 5]);
         assert!(upgrade(&fixture, "last.backup").unwrap().is_none());
+    }
+}
+
+#[test]
+fn an_old_backup_is_restored_as_the_rows_that_an_upgrade_makes_of_it() {
+    for fixture in RELEASES.map(Fixture::unpack) {
+        let [file, restored] = ["last.backup", "restored"].map(|name| fixture.path(name));
+        let position = tollgate_upgrade::restore(&genesis(&fixture), &file, &restored).unwrap();
+        let report = upgrade(&fixture, "last.backup").unwrap().unwrap();
+        assert_eq!(position.index, report.backup.unwrap().index);
+        assert_eq!(digest(&restored), digest(&fixture.path("market/data/judge-0")));
+        let refusal = tollgate_upgrade::restore(&genesis(&fixture), &file, &restored).unwrap_err();
+        assert!(refusal.to_string().contains("not empty"), "{refusal}");
     }
 }
 

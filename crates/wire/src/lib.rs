@@ -28,6 +28,7 @@ mod socket;
 mod ticket;
 mod tls;
 mod unread;
+mod version;
 
 pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;

@@ -189,6 +189,7 @@ impl Judge for Remote {
         let (mut client, directory) = (self.client.clone(), self.directory.clone());
         let overhear = move |heartbeat: &proto::Pulse| {
             directory.iter().for_each(|directory| directory.hear(&heartbeat.relocations));
+            crate::version::hear(heartbeat.rules_version);
         };
         let request = proto::PulsesRequest { resting: pace == Pace::Resting };
         let call = async move { client.pulses(request).await };

@@ -12,9 +12,8 @@ use crate::ledger::Ledger;
 use crate::state::{Head, State};
 use crate::{ForeignStore, Rules};
 
-/// Changes in every release in which rows, or what an entry does, have changed. `tollgate-upgrade` must
-/// convert the rows of each earlier release.
-pub const FORMAT: u32 = 36;
+/// The version of the rows, which is that of the rules.
+pub const FORMAT: u32 = tollgate_protocol::RULES_VERSION;
 
 /// The key in [`Table::Singles`] of the row that names the format and the genesis. Every release
 /// must keep it, with the format first, so that any other can tell whose the rows are.

@@ -61,11 +61,21 @@ const CHATS_AT_ONCE: u64 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
+    #[serde(default)]
+    format: Format,
     pub model: ModelName,
     pub servers: u8,
     pub cheaters: u8,
     pub cheater_play: Option<Play>,
     pub watchers: u8,
+}
+
+/// The file's version. Releases before it had one wrote the first.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+enum Format {
+    #[default]
+    #[serde(rename = "tollgate plan 1")]
+    First,
 }
 
 impl Wishes {
@@ -116,6 +126,7 @@ impl Wishes {
             model => model,
         };
         let new = Plan {
+            format: Format::First,
             model: model.clone().unwrap_or(ModelName::Tiny),
             servers: 1,
             cheaters: 0,
@@ -130,6 +141,7 @@ impl Wishes {
             old.model
         );
         Ok(Plan {
+            format: Format::First,
             servers: self.servers.unwrap_or(old.servers),
             cheaters: self.cheaters.unwrap_or(old.cheaters),
             cheater_play: self.cheater_play.or(old.cheater_play),

@@ -69,6 +69,17 @@ async fn assert_money_adds_up(local: &Local, spent: u64) {
     assert_eq!(held + overview.burned, overview.issued);
 }
 
+fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
+    let game = &answer["games"][0];
+    assert_eq!((&game["by"], &answer["refunded"]), (&"step".into(), &true.into()), "{answer}");
+    let [id, challenger] = [&answer["id"], &game["challenger"]].map(|it| it.as_str().unwrap());
+    let path = format!("answers/{id}/games/{challenger}");
+    let history = shown(local, &path, |it| it["ruling"]["winner"] == "challenger");
+    // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
+    let first_round = &history["story"][0];
+    assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
+}
+
 fn goes_on(fixture: &Fixture) {
     let dir = fixture.path("market");
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
@@ -98,13 +109,7 @@ fn goes_on(fixture: &Fixture) {
         let archived = shown(&local, &format!("answers/{id}"), |it| it["status"] != "pending");
         assert_eq!(archived["status"], new["status"], "{name}");
         if is_lie {
-            let game = &new["games"][0];
-            assert_eq!((&game["by"], &new["refunded"]), (&"step".into(), &true.into()), "{name}");
-            let path = format!("answers/{id}/games/{}", game["challenger"].as_str().unwrap());
-            let history = shown(&local, &path, |it| it["ruling"]["winner"] == "challenger");
-            // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
-            let first_round = &history["story"][0];
-            assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
+            assert_overturned_with_its_history(&local, &new);
         } else {
             spent += new["price"].as_u64().unwrap();
         }
@@ -134,4 +139,24 @@ fn a_market_of_the_last_release_goes_on_whole_after_an_upgrade_that_is_killed_ag
     assert!(refusal.contains("run `tollgate upgrade` first"), "{refusal}");
     upgrade_despite_kills(&fixture);
     goes_on(&fixture);
+}
+
+#[test]
+fn an_old_backup_restores_a_judge_and_an_old_mirror_that_has_no_backup_keeps_its_history() {
+    let fixture = Fixture::unpack("4071d756");
+    let dir = fixture.path("market");
+    for replica in 0..5 {
+        fs::remove_dir_all(dir.join(format!("data/judge-{replica}"))).unwrap();
+    }
+    let mut restore = tollgate(&dir, "operator restore");
+    restore.arg(fixture.path("last.backup")).arg("--data").arg(dir.join("data/judge-0"));
+    assert!(restore.status().unwrap().success());
+    let mut mirror = tollgate(&dir, "upgrade");
+    assert!(mirror.arg("--data").arg(dir.join("data/mirror-0")).status().unwrap().success());
+
+    let local = Local::up(&dir, "--cheater-play prompt");
+    for name in ["overturned", "in_play"] {
+        let id = fixture.facts["answers"][name]["id"].as_str().unwrap();
+        assert_overturned_with_its_history(&local, &local.settled(id));
+    }
 }

@@ -31,6 +31,9 @@ const MOST_EXCEPTIONS: usize = 4096;
 /// The extension of an empty file which says that the bookmark beside it is worth nothing.
 const VOID: &str = "void";
 
+/// The file's first line. Releases before there was one wrote the same lines after it.
+const HEADER: &str = "tollgate bookmark 1\n";
+
 /// What a bookmark is good for.
 #[derive(Clone, Copy)]
 pub struct Watch {
@@ -105,11 +108,12 @@ impl Bookmark {
                 tracing::warn!(%error, "cannot remove {}; it keeps no bookmark", file.display());
             }
         }
-        let bytes = file.as_ref().filter(|_| void.is_none()).and_then(|file| fs::read(file).ok());
-        let found = bytes.as_ref().and_then(|bytes| watch.unseal(bytes));
-        if bytes.is_some() && found.is_none() {
+        let saved = file.as_ref().filter(|file| void.is_none() && file.exists());
+        let found = saved.and_then(|file| watch.unseal(&fs::read(file).ok()?));
+        if let Some(file) = saved.filter(|_| found.is_none()) {
             tracing::warn!(
-                "its bookmark is damaged, or is for another epoch, model, key or share; \
+                file = %file.display(),
+                "its bookmark is damaged, or is for another epoch, model, key, share or release; \
                  checking every open answer again"
             );
         }
@@ -342,7 +346,7 @@ fn file_in(data: &Path, cluster: ClusterId) -> PathBuf {
 }
 
 impl Watch {
-    /// A line with the frontier and the exceptions, one with the landmarks, one with the place and the finds,
+    /// The header, a line with the frontier and the exceptions, one with the landmarks, one with the place and the finds,
     /// one for each word of checked answers, and one with the hash.
     fn seal(&self, mark: &Mark) -> String {
         let numbers = [&mark.frontier].into_iter().chain(&mark.exceptions);
@@ -361,11 +365,12 @@ impl Watch {
         lines.extend(mark.checked.iter().map(|(word, bits)| format!("\n{word} {bits:x}")));
         let Self { cluster, epoch, model, key, share } = self;
         let covered = format!("{cluster} {epoch} {model} {key} {share} {lines}");
-        format!("{lines}\n{}\n", blake3::hash(covered.as_bytes()))
+        format!("{HEADER}{lines}\n{}\n", blake3::hash(covered.as_bytes()))
     }
 
     fn unseal(&self, bytes: &[u8]) -> Option<Mark> {
         let text = str::from_utf8(bytes).ok()?;
+        let text = text.strip_prefix(HEADER).unwrap_or(text);
         let mut lines = text.lines();
         let mut numbers = lines.next()?.split(' ').map(|it| it.parse().ok().map(AnswerNo));
         let word = |line: &str| {
@@ -399,7 +404,7 @@ impl Watch {
             exceptions: numbers.collect::<Option<_>>()?,
             checked: lines.map_while(word).collect(),
         };
-        (self.seal(&mark) == text).then_some(mark)
+        (self.seal(&mark)[HEADER.len()..] == *text).then_some(mark)
     }
 }
 

@@ -24,11 +24,19 @@ impl Convert<proto::Pulse> for Heartbeat {
     fn to_proto(&self) -> proto::Pulse {
         let Self { term, leader, now, lag_ms, history } = *self;
         let history = history.to_proto();
-        proto::Pulse { term, leader, now: now.to_proto(), lag_ms, history, relocations: vec![] }
+        proto::Pulse {
+            term,
+            leader,
+            now: now.to_proto(),
+            lag_ms,
+            history,
+            rules_version: tollgate_protocol::RULES_VERSION,
+            relocations: vec![],
+        }
     }
 
     fn from_proto(heartbeat: proto::Pulse) -> Converted<Self> {
-        let proto::Pulse { term, leader, now, lag_ms, history, relocations: _ } = heartbeat;
+        let proto::Pulse { term, leader, now, lag_ms, history, .. } = heartbeat;
         Ok(Self { term, leader, now: get(now)?, lag_ms, history: get(history)? })
     }
 }

@@ -37,9 +37,15 @@ pub fn keep_presence(replica: &Replica, path: PathBuf) -> impl Future<Output = (
 }
 
 fn read(path: &Path) -> Option<Vec<u8>> {
-    let bytes = fs::read(path).ok()?;
-    let (body, sum) = bytes.split_last_chunk()?;
-    (xxh3_64(body).to_le_bytes() == *sum).then(|| body.to_vec())
+    let bytes = fs::read(path).unwrap_or_default();
+    let whole = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
+    if whole.is_none() && path.exists() {
+        tracing::warn!(
+            "{} is damaged; it will learn anew which parties are present",
+            path.display()
+        );
+    }
+    whole.map(|(body, _)| body.to_vec())
 }
 
 fn write(path: &Path, body: &[u8]) -> io::Result<()> {
