@@ -46,7 +46,7 @@ A new mirror followed such an upstream, and then stopped. To drop every higher h
 If three name a lower one, they work in it after that head was made. The mirror then ignores the upstream's higher heads up to that one. A head beyond it shows a judge that lives, and counts as before.
 An upstream's snapshot must now be of the very epoch that the replicas have named.
 
-**Tests.** `a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch` and `such_an_upstream_stops_a_mirror_only_if_it_goes_on` failed without it. It was not tried on real processes.
+**Tests.** `a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch` and `an_upstream_in_a_higher_epoch_stops_a_mirror_only_if_it_goes_on` failed without it. It was not tried on real processes.
 
 **Cost.** A mirror that reaches only its upstream hears of a new epoch 5 s later. One whose three replicas have been given up, and still serve in an epoch other than the first, is warned by its upstream only while that moves.
 
@@ -97,7 +97,7 @@ All of it needs three wrong clocks, and a disk or a mirror from before the resto
   That has [no fix](#an-old-disk-of-a-higher-epoch-two-fixes-that-lost-data). `two_such_disks_shut_nobody_out` and `nor_does_one_that_starts_while_there_is_no_leader` are expected to fail.
   By reading, an old disk of the same epoch can shut the others out too, if its roster has later starts.
 - **A mirror still believes an upstream that stopped in the higher epoch** if it starts while no three replicas answer, or if that upstream lies about its last head. It then stops.
-  The first hears just what it would after a true restore, and the second what it would if its replicas had been given up. It must believe the upstream in those cases. `nor_does_one_that_starts_while_no_replica_answers` is expected to fail.
+  The first hears just what it would after a true restore, and the second what it would if its replicas had been given up. It must believe the upstream in those cases. `a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch` is expected to fail.
 - **A salvage can still get the number of another salvage or a restore,** and nothing tells their disks apart. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)). The second must go on from disks that the first gave up, with the clocks at the same second.
   `nor_does_a_disk_of_another_salvage_with_the_same_epoch` is expected to fail. The fix for restores was not extended to it: replicas that run on through a salvage call no roll, and so would not learn its first term.
   By reading, two restores are not told apart either by a chance of one in 65,536, or by a process of the first that still runs.

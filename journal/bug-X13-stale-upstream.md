@@ -17,10 +17,10 @@ The upstream's snapshot must be of such an epoch too.
 The log before the present epoch now comes in one stretch, from one source. If that is over 2 GiB, or no source has all of it, the mirror starts from a snapshot and has less history.
 
 **A tester broke the first fix,** in 3 runs of 8. A restored judge makes no head until its log time passes a whole second, so a mirror that started just then was told the old epoch.
-It now also takes the epoch from each replica's first pulse. `nor_does_it_before_the_new_epoch_has_a_head` shows it.
+It now also takes the epoch from each replica's first pulse. `a_new_mirror_takes_nothing_from_a_stale_upstream_before_the_new_epoch_has_a_head` shows it.
 
 **A sound upstream with over an hour of the old epoch's log was of no use.** Its old heads filled the room that a mirror has for one source, so its connection was given up every 5 s, and its heads of the new epoch were never reached.
-A new mirror now keeps no head from before the present epoch. `it_does_so_however_long_the_old_epoch_was` failed without that.
+A new mirror now keeps no head from before the present epoch. `a_new_mirror_passes_over_a_stale_upstream_however_long_the_old_epoch_was` failed without that.
 
 For an upstream that stopped in a *higher* epoch, see [L17](bug-L17-epoch-from-one-clock.md#an-upstream-that-stopped-in-the-higher-epoch).
 
@@ -34,7 +34,7 @@ The mirror came back, took the undone entries from that upstream, showed a balan
 **Fix.** Every mirror asks whenever it turns to its upstream, and its next stretch must end in that epoch. That also covers one that was cut off and not restarted.
 It keeps the old epoch's heads up to its own last, since they may prove a fork.
 
-**Tests.** `a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream` and `nor_does_one_that_was_cut_off` failed without it.
+**Tests.** `a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream` and `a_mirror_that_was_cut_off_takes_no_undone_entry` failed without it.
 `a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in` guards the heads that are kept.
 
 **Cost.** A mirror that cannot reach three replicas waits 5 s each time that it turns to its upstream, and then follows it as it is.
@@ -59,7 +59,7 @@ It does not check the signatures on the old epoch's heads in that stretch, so it
 
 **Fix.** If a stretch from the upstream is complete 5 s or more after the one before, the mirror asks for the present epoch before it keeps it. It discards a stretch that ends in an earlier one.
 
-**Test.** `nor_does_one_that_was_paused` failed without it.
+**Test.** `a_mirror_that_was_paused_takes_no_undone_entry` failed without it.
 
 **Cost.** Nothing while heads come each second. After such a gap, a mirror that cannot reach three replicas waits 5 s more. One that was paused through a new epoch needs one source with all the entries up to that epoch, like one that was restarted.
 
@@ -77,7 +77,7 @@ The tester's other finds are in the next sections.
 **Fix.** A mirror already received each replica's pulses, and now keeps the latest. Before it keeps a stretch from its upstream, it also asks if any pulse names a later epoch, or if it has just lost touch with a quorum.
 With that, four mirrors of four followed the judge. Those are one run each.
 
-**Tests.** `nor_does_one_that_is_behind_its_upstream_at_the_salvage` and `nor_does_one_that_is_behind_its_upstream_at_a_vouch` failed without it.
+**Tests.** `a_mirror_that_is_behind_its_upstream_at_a_salvage_takes_no_undone_entry` and `a_mirror_that_is_behind_its_upstream_at_a_vouch_takes_no_undone_entry` failed without it.
 
 **Cost.** A mirror waits up to 5 s when it loses its quorum. A replica whose pulses name a false epoch costs it one round of questions for each stretch.
 
@@ -88,7 +88,7 @@ With that, four mirrors of four followed the judge. Those are one run each.
 **Fix.** If no three replicas agree within 5 s, the mirror takes the highest epoch that any names, unless it has caught that replica deviating. Such a word only ever raises the epoch.
 While it waits for that epoch it keeps asking, and three that agree overrule it. With that, four of four followed the judge, in one run.
 
-**Tests.** `nor_does_one_that_reaches_only_two_replicas` and `a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_agree` failed without it.
+**Tests.** `a_mirror_that_reaches_only_two_replicas_takes_no_undone_entry` and `a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_agree` failed without it.
 
 **Cost.** One lying replica can make a mirror with an upstream stand still for as long as no three that it reaches agree. The mirror logs that and raises `MirrorBehind`. If it is cut off from the liar, it must also be restarted.
 That cost cannot be avoided, since the mirror hears the same from a liar as from the one honest replica that it reaches after a salvage. To stand still shows nobody a wrong state.
@@ -125,7 +125,7 @@ The pulses are not signed. But a mirror that takes a snapshot within an epoch al
 **Fix.** A mirror keeps the epoch of each replica's last pulse after the connection ends, and goes on reading pulses until it dials again. That epoch counts towards the highest that any names.
 It does not count towards three that agree, since an empty disk names the first epoch.
 
-**Test.** `nor_does_one_that_reaches_only_replicas_that_are_rejoining` failed without it.
+**Test.** `a_mirror_that_reaches_only_rejoining_replicas_takes_no_undone_entry` failed without it.
 
 **Cost.** A replica that has named a false epoch and gone down counts as if it were still up, until it names another or the mirror is restarted. Three that agree still overrule it.
 
@@ -137,14 +137,14 @@ It does not count towards three that agree, since an empty disk names the first 
 
 **Fix.** A mirror asks for the epoch once its upstream's snapshot is complete and signed, and discards one of another epoch. Stretches and snapshots are all that it keeps of an upstream's.
 
-**Test.** `nor_does_it_take_a_snapshot_that_was_undone_on_its_way` failed without it.
+**Test.** `a_mirror_takes_no_snapshot_that_was_undone_on_its_way` failed without it.
 
 **Cost.** A mirror that cannot reach three replicas installs such a snapshot 5 s later. A download during which a new epoch begins is wasted, even if that epoch undid nothing.
 
 ## What is left
 
 - **A mirror that hears no replica of the new epoch** follows a stale upstream as it is. It stops and warns once it hears that epoch, and the operator must start another.
-  No fix exists. It receives the same bytes at the same times as a mirror behind a relay whose judge was never restored, and that one must follow. `nor_does_one_that_reaches_no_replica` is expected to fail.
+  No fix exists. It receives the same bytes at the same times as a mirror behind a relay whose judge was never restored, and that one must follow. `a_mirror_that_reaches_no_replica_takes_no_undone_entry` is expected to fail.
   The same holds for the moment that a pulse takes to arrive, and for a salvage between the replicas' answer and the write that follows it.
 - **A sound mirror that reaches one or two replicas stands still** if its next entry is gone and a new epoch has begun, though that epoch undid nothing. A tester found this cost of heeding so few replicas.
   It refuses its upstream's base, which is of the old epoch, and a snapshot of the new one needs the word of three. It goes on once it reaches three, unless the next point applies by then. It shows no wrong state.

@@ -22,7 +22,7 @@ Fixed.
 
 **Fix.** At each start, a stopped mirror runs its own log as far as it had verified, and flushes until nothing is left to copy. It asks no source for anything.
 
-**Tests.** `an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verified` and `it_has_every_account_though_they_take_several_flushes` failed without it.
+**Tests.** `an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verified` and `a_new_archive_has_every_account_though_they_take_several_flushes` failed without it.
 
 **Cost.** A stopped mirror does the work of any other at its start, and fails like any other if its log is damaged.
 
@@ -34,6 +34,6 @@ Fixed.
 
 **Fix.** A mirror runs all the log that it started with before it judges the heads that it hears, or stops for a lower epoch. Wrong signatures in that log itself are still charged at once.
 
-**Test.** `so_it_has_if_the_mirror_was_down_during_the_restore` failed without it. The wait before a stop for a lower epoch has no test.
+**Test.** `a_new_archive_is_complete_though_its_mirror_was_down_during_the_restore` failed without it. The wait before a stop for a lower epoch has no test.
 
 **Cost.** After a start, a fork or a dissenting replica is reported later, by the time that the stored log takes to run.

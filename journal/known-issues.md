@@ -10,7 +10,7 @@ These bugs are open, wholly or in part, and each breaks a promise. Each test ass
 ### Lost data, or a wrong state
 
 - **[L3](bug-L3-advice-that-loses-data.md).** An old image of a whole file system, or old files written over the present ones in place, look whole. If three replicas that held an entry come back on those, the judge goes on without it in the same epoch. To all five that is a power cut. Mirrors report a fork, running parties start again, and a watcher that was down checks every open answer again, but for three narrow cases in the journal. Copies are detected; so are moved-aside directories, if a surviving replica met the stand-in. Test: `three_old_copies_of_disks_undo_nothing_unannounced`.
-- **[L17](bug-L17-epoch-from-one-clock.md).** A restore or a salvage numbers its epoch by the middle one of the five hosts' clocks. If three are wrong, a later restore can get a lower epoch, or rarely the same, and no choice of number can prevent that. Parties and mirrors notice a lower one, `salvage` does not choose among epochs, and one disk from before it stops if the judge has a leader. But two such disks, or one that starts while there is no leader, shut the others out until the operator moves the old ones aside and salvages. With two, the right replicas also stop as if they were the old ones. No rule can mend that without losing data when the clocks are right. Replicas tell two restores with the same epoch apart, but not a salvage, whose old disk then rejoins with the other history's log, as in L3. A mirror that starts while no three replicas answer believes an upstream that stopped in the higher epoch, and stops. Tests: `a_second_restore_begins_a_later_epoch_though_every_clock_is_behind`, `two_such_disks_shut_nobody_out`, `nor_does_one_that_starts_while_there_is_no_leader`, `nor_does_a_disk_of_another_salvage_with_the_same_epoch`, `nor_does_one_that_starts_while_no_replica_answers`.
+- **[L17](bug-L17-epoch-from-one-clock.md).** A restore or a salvage numbers its epoch by the middle one of the five hosts' clocks. If three are wrong, a later restore can get a lower epoch, or rarely the same, and no choice of number can prevent that. Parties and mirrors notice a lower one, `salvage` does not choose among epochs, and one disk from before it stops if the judge has a leader. But two such disks, or one that starts while there is no leader, shut the others out until the operator moves the old ones aside and salvages. With two, the right replicas also stop as if they were the old ones. No rule can mend that without losing data when the clocks are right. Replicas tell two restores with the same epoch apart, but not a salvage, whose old disk then rejoins with the other history's log, as in L3. A mirror that starts while no three replicas answer believes an upstream that stopped in the higher epoch, and stops. Tests: `a_second_restore_begins_a_later_epoch_though_every_clock_is_behind`, `two_such_disks_shut_nobody_out`, `nor_does_one_that_starts_while_there_is_no_leader`, `nor_does_a_disk_of_another_salvage_with_the_same_epoch`, `a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch`.
 - **[L23](bug-L23-second-vouch.md).** A plain `vouch` is the operator's word that no disk is an old image. If that is false, and the missing replicas have been in a later epoch, they undo what was confirmed after the `vouch` when they come back. No disk that answers knows of that epoch. `--accept-loss` takes its epoch from the clocks, and is not affected. Test: `a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of`.
 - **[L26](bug-L26-three-that-wake.md).** Three replicas that a salvage gave up, and that still run where the others cannot tell them so, go on as a judge of their own. What they confirm is lost. Behind a cut no fix is possible: they see just what they would if the other two had died. So the operator must keep them from running. Three that were frozen, and reach another replica within 3 s of waking, confirm nothing while it turns them away, which it does even if their successors are down. Once they have also heard of the `replace`, that is for good. Test: `three_replicas_that_were_given_up_confirm_nothing_behind_a_cut`.
 - **[L30](bug-L30-stand-in-unannounced.md#what-is-left).** A directory that was moved aside can still look whole, though a survivor met its stand-in. That survivor must go down in one moment of the stand-in's start, while another replica is wiped or stood in for too. If three disks are then lost and the old directory is brought back, the judge goes on without confirmed writes, in the same epoch. The plain case is fixed, and these two have fixes that were not tried. So never bring back a directory once its replica has started on another. Test: `nor_is_it_if_a_second_stand_in_took_that_peers_part`.
@@ -36,7 +36,7 @@ These bugs are open, wholly or in part, and each breaks a promise. Each test ass
 - **[W53](bug-W53-standby-dropped.md).** A standby that a new process has dropped is named again if the old process runs for 15 s more, and stays so until the next start. No verdict or credit is affected. The new process cannot tell that from a successor that has added a standby, and to drop that one lost right answers. Test: `a_standby_that_a_server_has_dropped_stays_dropped`.
 - **[X8](bug-X8-cheap-delay.md).** Delay is not always paid for. An accomplice in a seat adds up to two hours to its server's deadlines for one seat bond, which on `tiny` is under a hundredth of that time's price. Lies fall later, and no verdict changes. Two fixes were built: one refused an honest auditor's challenges, and a cheater escaped the other by unstaking. The judge cannot tell the two seats apart, so only a far larger bond can make the seat pay. Tests: `delay_costs_a_seat_what_it_costs_any_other_challenger`, `so_it_does_a_seat_that_has_no_other_stake`.
 - **[X10](bug-X10-swamped-for-ever.md).** An audited answer can stay pending for far longer than the 7 days of [number 134](../testing/promises.md). A former seat that keeps half a week of games open is awaited for as long as it pays, some 30,240,000 credits each time. An honest watcher in a flood makes the same acts, so forgetting it would let lies through. The free ways are bounded, at about a week for each audit ahead. The operator can put that key out. Test: `an_audit_waits_a_bounded_time_though_a_former_seat_pays_to_stay_swamped`.
-- **[X13](bug-X13-stale-upstream.md#what-is-left).** A mirror that hears no replica of a new epoch can take entries from its upstream that a restore or a salvage has already undone. It shows the undone state, and stops with a warning once it hears the new epoch. This has no cure: it hears the same as a mirror behind a relay whose judge was never restored. Let each mirror reach the replicas. The fix for the other cases can also hold up a sound mirror that needs its upstream's snapshot from before a new epoch, for as long as it reaches only one or two replicas. That shows no wrong state. Tests: `nor_does_one_that_reaches_no_replica`, `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept`.
+- **[X13](bug-X13-stale-upstream.md#what-is-left).** A mirror that hears no replica of a new epoch can take entries from its upstream that a restore or a salvage has already undone. It shows the undone state, and stops with a warning once it hears the new epoch. This has no cure: it hears the same as a mirror behind a relay whose judge was never restored. Let each mirror reach the replicas. The fix for the other cases can also hold up a sound mirror that needs its upstream's snapshot from before a new epoch, for as long as it reaches only one or two replicas. That shows no wrong state. Tests: `a_mirror_that_reaches_no_replica_takes_no_undone_entry`, `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept`.
 - **[X19](bug-X19-silence-outlasts-a-goodbye.md).** If most bonded parties fall silent at one replica and then leave for good by another, that replica can still report them as silent. The clock then waits for the whole reserve, or until enough of them connect. That costs time and no verdict. The judge cannot tell which came last, so it holds the clock. A fix that let the goodbye win was tried, and ran the clock against parties that were cut off again. A safe one needs lines that name their process, which was not built. Test: `a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another`.
 - **[X26](bug-X26-undone-after-a-restart.md).** A replica that has restarted writes over its undone entries, and does not stop, if they all lie in the last half second of its log. It cannot tell them from entries that were never committed. Its answers are right, but that record of what the operator gave up is gone. Test: `so_does_one_that_lost_power_just_after_the_first_of_them`.
 - **[X29](bug-X29-far-replicas.md).** If replicas are 150 ms or more apart, there and back, heartbeats alone may not hold the leader's lease. The judge can then stand still while two replicas are down and a third needs a snapshot, or with a long `--max-tick`. That costs time and no verdict. Three fixes were tried: one did too little, one left a deaf leader in place, and one doubled every wait for a silent leader. Tests: `with_two_replicas_down_a_snapshot_arrives_from_240_ms_away`, `with_long_ticks_a_leader_stays_240_ms_from_the_others`.

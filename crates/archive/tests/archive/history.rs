@@ -62,7 +62,7 @@ fn it_follows_a_game_that_is_lost_and_resumed() {
 }
 
 #[test]
-fn so_it_does_if_the_timeout_the_resumption_and_the_end_share_one_entry() {
+fn it_follows_a_game_whose_timeout_resumption_and_end_share_one_entry() {
     for script in [Script::with_a_resumption(), Script::with_a_vain_resumption()] {
         for end in [script.resumption() + 1, script.entries.len()] {
             let mut mirror = Mirror::new(&script);
@@ -135,7 +135,7 @@ fn a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner() {
     assert!(games > 0);
 }
 
-/// W49. An older answer is pending at the second gap, so the settled one is copied again.
+/// An older answer is pending at the second gap, so the settled one is copied again.
 #[test]
 fn a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap() {
     let script = Script::with_pruning();
@@ -154,7 +154,7 @@ fn a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap() {
     assert!(cases > 0);
 }
 
-/// W49. The mirror lives through the gap, with changes to the answer that it has not yet written.
+/// The mirror lives through the gap, with changes to the answer that it has not yet written.
 #[test]
 fn a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_written() {
     let script = Script::with_pruning();
@@ -172,7 +172,6 @@ fn a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_writt
     assert!(story.game.is_outcome_unknown(&answer));
 }
 
-/// X25.
 #[test]
 fn a_proof_has_the_ends_of_its_step_whichever_entry_was_in_a_gap() {
     let script = Script::new();

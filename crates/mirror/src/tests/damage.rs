@@ -133,9 +133,9 @@ async fn a_mirror_that_is_new_since_a_restore_takes_nothing_from_an_upstream_tha
     tokio::join!(born(false), born(true));
 }
 
-/// X13. The judge has been restored, and has not yet made a head.
+/// The judge has been restored, and has not yet made a head.
 #[tokio::test]
-async fn nor_does_it_before_the_new_epoch_has_a_head() {
+async fn a_new_mirror_takes_nothing_from_a_stale_upstream_before_the_new_epoch_has_a_head() {
     let (lost, mut judge) = (Scripted::after(3).await, Scripted::after(1).await);
     let stale = Running::start(&lost).await;
     stale.until_level_with(&lost).await;
@@ -164,9 +164,9 @@ async fn a_new_mirror_takes_the_whole_log_from_an_upstream_that_has_gone_on_into
     assert_eq!(mirror.until_level_with(&judge).await.skipped, 0);
 }
 
-/// X13. The upstream has signatures on more heads of the old epoch than a mirror keeps from one source.
+/// The upstream has signatures on more heads of the old epoch than a mirror keeps from one source.
 #[tokio::test]
-async fn it_does_so_however_long_the_old_epoch_was() {
+async fn a_new_mirror_passes_over_a_stale_upstream_however_long_the_old_epoch_was() {
     let mut judge = Scripted::after(3).await;
     let old = judge.second(issue(100)).await;
     judge.term = TERMS_PER_EPOCH;
@@ -233,7 +233,6 @@ async fn assert_follows(mirror: &Running, judge: &Scripted) {
     assert_eq!((tip.epoch(), tip.index), (1, judge.last_index()), "it has taken the undone log");
 }
 
-/// X13.
 #[tokio::test]
 async fn a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream() {
     let (lost, judge) = salvaged().await;
@@ -242,9 +241,9 @@ async fn a_mirror_that_was_away_takes_no_undone_entry_from_its_upstream() {
     assert_follows(&Running::start_in(data, &judge, upstream).await, &judge).await;
 }
 
-/// X13. The upstream's heads come first, and the mirror has not been restarted.
+/// The upstream's heads come first, and the mirror has not been restarted.
 #[tokio::test]
-async fn nor_does_one_that_was_cut_off() {
+async fn a_mirror_that_was_cut_off_takes_no_undone_entry() {
     let (lost, judge) = salvaged().await;
     let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
     let (seen, mirror) = early(line).await;
@@ -253,9 +252,9 @@ async fn nor_does_one_that_was_cut_off() {
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13. The upstream's connection lasts, and what it has sent is the first thing that the mirror reads.
+/// The upstream's connection lasts, and what it has sent is the first thing that the mirror reads.
 #[tokio::test]
-async fn nor_does_one_that_was_paused() {
+async fn a_mirror_that_was_paused_takes_no_undone_entry() {
     let (lost, judge) = salvaged().await;
     let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
     let (seen, mirror) = early(line).await;
@@ -289,24 +288,22 @@ async fn assert_follows_though_it_met(down: Range<usize>, rejoining: Range<usize
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13.
 #[tokio::test]
-async fn nor_does_one_that_reaches_only_two_replicas() {
+async fn a_mirror_that_reaches_only_two_replicas_takes_no_undone_entry() {
     tokio::join!(assert_follows_though_it_missed(0..3), assert_follows_though_it_missed(0..4));
 }
 
-/// X13.
 #[tokio::test]
-async fn nor_does_one_that_reaches_only_replicas_that_are_rejoining() {
+async fn a_mirror_that_reaches_only_rejoining_replicas_takes_no_undone_entry() {
     tokio::join!(
         assert_follows_though_it_met(0..3, 3..5),
         assert_follows_though_it_met(0..0, 0..5)
     );
 }
 
-/// X13. The download lasts until the upstream sends two more signatures.
+/// The download lasts until the upstream sends two more signatures.
 #[tokio::test]
-async fn nor_does_it_take_a_snapshot_that_was_undone_on_its_way() {
+async fn a_mirror_takes_no_snapshot_that_was_undone_on_its_way() {
     let (mut lost, judge) = salvaged().await;
     let script = stale(&lost);
     let undone = lost.snapshot().await;
@@ -323,7 +320,7 @@ async fn nor_does_it_take_a_snapshot_that_was_undone_on_its_way() {
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13, which is open. The upstream has a base after the mirror's last entry, and all the log since.
+/// A known limit, so the test expects to fail. The upstream has a base after the mirror's last entry, and all the log since.
 #[tokio::test]
 #[should_panic(expected = "it has refused a sound base")]
 async fn a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept() {
@@ -350,14 +347,13 @@ async fn a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch
     assert!(outcome, "it has refused a sound base");
 }
 
-/// X13, which is open. It hears just what it would if there had been no salvage.
+/// A known limit, so the test expects to fail. It hears just what it would if there had been no salvage.
 #[tokio::test]
 #[should_panic(expected = "it has taken the undone log")]
-async fn nor_does_one_that_reaches_no_replica() {
+async fn a_mirror_that_reaches_no_replica_takes_no_undone_entry() {
     assert_follows_though_it_missed(0..5).await;
 }
 
-/// X13.
 #[tokio::test]
 async fn a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_agree() {
     let mut judge = Scripted::after(3).await;
@@ -372,9 +368,9 @@ async fn a_replica_that_names_a_false_epoch_holds_a_mirror_up_only_until_three_a
     assert!(!mirror.until_level_with(&judge).await.stopped);
 }
 
-/// X13. The mirror has its upstream's heads, and the entries are on their way.
+/// The mirror has its upstream's heads, and the entries are on their way.
 #[tokio::test]
-async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
+async fn a_mirror_that_is_behind_its_upstream_at_a_salvage_takes_no_undone_entry() {
     // A mirror that a busy machine holds up asks for the epoch, and is right by chance.
     for _ in 0..10 {
         let (lost, judge) = salvaged().await;
@@ -389,9 +385,9 @@ async fn nor_does_one_that_is_behind_its_upstream_at_the_salvage() {
     }
 }
 
-/// X13. The replicas keep their connections, as at a vouch, and so only their heartbeats tell.
+/// The replicas keep their connections, as at a vouch, and so only their heartbeats tell.
 #[tokio::test]
-async fn nor_does_one_that_is_behind_its_upstream_at_a_vouch() {
+async fn a_mirror_that_is_behind_its_upstream_at_a_vouch_takes_no_undone_entry() {
     let (lost, judge) = salvaged().await;
     let (upstream, line) = upstream_with(stale(&Scripted::after(1).await)).await;
     let (seen, mirror) = early(line).await;
@@ -407,7 +403,7 @@ async fn nor_does_one_that_is_behind_its_upstream_at_a_vouch() {
     assert_follows(&mirror, &judge).await;
 }
 
-/// X13. Only the upstream has the entries.
+/// Only the upstream has the entries.
 #[tokio::test]
 async fn a_backlog_of_any_length_leads_a_mirror_into_a_new_epoch() {
     let data = early(None).await.1.kill().await;
@@ -429,7 +425,7 @@ async fn a_backlog_of_any_length_leads_a_mirror_into_a_new_epoch() {
     }
 }
 
-/// X13. The mirror ends at entry 2 of term 1, and the entries that follow are gone.
+/// The mirror ends at entry 2 of term 1, and the entries that follow are gone.
 #[tokio::test]
 async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_kept_its_log() {
     let goes_on_after = async |term, index| {
@@ -450,7 +446,6 @@ async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_
     assert_eq!(outcomes, (true, false, false));
 }
 
-/// X13.
 #[tokio::test]
 async fn a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in() {
     let data = early(None).await.1.kill().await;
@@ -471,7 +466,7 @@ async fn a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in(
     assert_eq!(tally.take_up_to(head.number).len(), 2);
 }
 
-/// X13. The mirror hears its upstream before it hears any replica.
+/// The mirror hears its upstream before it hears any replica.
 #[tokio::test]
 async fn what_was_signed_and_undone_does_not_count_as_lag() {
     let (lost, judge) = salvaged().await;
@@ -504,7 +499,6 @@ async fn restored_into_a_lower_epoch() -> (Scripted, Scripted) {
     (judge, lost)
 }
 
-/// L17.
 #[tokio::test]
 async fn a_mirror_stops_and_says_so_when_the_judge_works_in_a_lower_epoch() {
     let (judge, lost) = restored_into_a_lower_epoch().await;
@@ -515,7 +509,6 @@ async fn a_mirror_stops_and_says_so_when_the_judge_works_in_a_lower_epoch() {
     assert!(status.restored && status.deviants.is_empty(), "{status:?}");
 }
 
-/// L17.
 #[tokio::test]
 async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_epoch() {
     let (judge, lost) = restored_into_a_lower_epoch().await;
@@ -527,7 +520,7 @@ async fn a_new_mirror_takes_nothing_from_an_upstream_that_stopped_in_a_higher_ep
     assert_eq!(status.verified, judge.last_index(), "it has taken the undone log");
 }
 
-/// L17. The mirror hears its upstream's heads while it reaches two replicas, and gets no entry from it.
+/// The mirror hears its upstream's heads while it reaches two replicas, and gets no entry from it.
 #[tokio::test]
 async fn what_was_signed_in_a_higher_epoch_does_not_hide_lag() {
     let (mut judge, lost) = restored_into_a_lower_epoch().await;
@@ -548,10 +541,10 @@ async fn what_was_signed_in_a_higher_epoch_does_not_hide_lag() {
     panic!("an undone head is still the latest");
 }
 
-/// L17, which is open. It hears just what it would if the upstream's epoch were the present one.
+/// A known limit, so the test expects to fail. It hears just what it would if the upstream's epoch were the present one.
 #[tokio::test]
 #[should_panic(expected = "it has taken the undone log")]
-async fn nor_does_one_that_starts_while_no_replica_answers() {
+async fn a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch() {
     let (judge, lost) = restored_into_a_lower_epoch().await;
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     judge.edit(|script| script.down = 0..5);
@@ -560,9 +553,9 @@ async fn nor_does_one_that_starts_while_no_replica_answers() {
     assert_eq!(mirror.mirror.parts.tip().index, 0, "it has taken the undone log");
 }
 
-/// L17. The mirror begins from a snapshot, and is restarted.
+/// The mirror begins from a snapshot, and is restarted.
 #[tokio::test]
-async fn such_an_upstream_stops_a_mirror_only_if_it_goes_on() {
+async fn an_upstream_in_a_higher_epoch_stops_a_mirror_only_if_it_goes_on() {
     let (mut judge, mut lost) = restored_into_a_lower_epoch().await;
     let stale = Running::start(&lost).await;
     stale.until_level_with(&lost).await;
@@ -604,7 +597,7 @@ async fn an_archive_that_is_made_anew_still_says_why_its_mirror_has_stopped() {
     assert_eq!(notice(&mirror.data), Some(before));
 }
 
-/// X20. The state's last checkpoint is older than that.
+/// The state's last checkpoint is older than that.
 #[tokio::test]
 async fn an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verified() {
     let (mut judge, mirror) = based().await;
@@ -619,9 +612,9 @@ async fn an_archive_that_is_made_anew_has_all_that_its_stopped_mirror_had_verifi
     assert_eq!(mirror.mirror.status().borrow().verified, before.verified);
 }
 
-/// X20. The mirror hears of the fork while it runs its log again from the last checkpoint.
+/// The mirror hears of the fork while it runs its log again from the last checkpoint.
 #[tokio::test]
-async fn so_it_has_if_the_mirror_was_down_during_the_restore() {
+async fn a_new_archive_is_complete_though_its_mirror_was_down_during_the_restore() {
     let (lost, mut judge) = (Scripted::after(40).await, Scripted::after(1).await);
     let mirror = Running::start(&lost).await;
     let before = mirror.until_level_with(&lost).await;
@@ -638,9 +631,8 @@ async fn so_it_has_if_the_mirror_was_down_during_the_restore() {
     assert_eq!(Archive::open(mirror.data.path()).unwrap().head.last_entry, before.verified);
 }
 
-/// X20.
 #[tokio::test]
-async fn it_has_every_account_though_they_take_several_flushes() {
+async fn a_new_archive_has_every_account_though_they_take_several_flushes() {
     let (mut judge, parties) = (Scripted::new().await, 30_000);
     let mirror = Running::start(&judge).await;
     for first in (0..parties).step_by(10_000) {

@@ -168,7 +168,7 @@ fn forget_all_heads_but_the_last(judge: &Scripted) {
     judge.edit(|script| script.signed.iter_mut().for_each(|it| drop(it.drain(..it.len() - 1))));
 }
 
-/// C18. Cutting a log frees nothing, so each lie would be added to those before it.
+/// Cutting a log frees nothing, so each lie would be added to those before it.
 #[tokio::test]
 async fn false_entries_never_reach_the_log_nor_fill_the_disk() {
     const FREE_MIB: u64 = 32;
