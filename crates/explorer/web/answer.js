@@ -9,6 +9,7 @@ import {
   exactly,
   harmless,
   hash,
+  isUnchecked,
   outcome,
   party,
   plural,
@@ -95,6 +96,10 @@ function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }) {
 
 /** What has become of it, or how long it may still be challenged. */
 export function standing(answer) {
+  if (isUnchecked(answer)) {
+    const caution = " It passed no audit, so nobody is known to have checked it. It may be wrong.";
+    return h("p.banner.disputed", answer.settlement, caution);
+  }
   if (answer.settlement) return h(`p.banner.${answer.status}`, answer.settlement);
   const [opensMs, closesMs] = [answer.claimed_at.log_ms, answer.window_closes_at.log_ms];
   const leftMs = Math.max(0, closesMs - answer.log_time_ms);

@@ -30,7 +30,24 @@ function present(children) {
   return children.flat(Infinity).filter((child) => child != null && child !== false);
 }
 
+/**
+ * Puts each row with a `data-key` where it is now wanted, so that it stays the same element when
+ * others come or go above it.
+ */
+function alignRows(parent, wanted) {
+  const focused = document.activeElement;
+  const keys = new Set(wanted.map((row) => row.dataset.key));
+  const rows = new Map([...parent.children].map((row) => [row.dataset.key, row]));
+  for (const row of [...parent.children]) if (!keys.has(row.dataset.key)) row.remove();
+  wanted.forEach((node, place) => {
+    const row = rows.get(node.dataset.key) ?? node;
+    if (parent.children[place] !== row) parent.insertBefore(row, parent.children[place] ?? null);
+  });
+  if (focused !== document.activeElement && focused?.isConnected) focused.focus();
+}
+
 function reconcile(parent, wanted) {
+  if (wanted.length && wanted.every((node) => node.dataset?.key)) alignRows(parent, wanted);
   const existing = [...parent.childNodes];
   existing.slice(wanted.length).forEach((node) => node.remove());
   wanted.forEach((node, place) => {
@@ -69,10 +86,14 @@ export function table(rows, whenEmpty, columns) {
   if (!rows.length) return h("p.empty", whenEmpty);
   const headings = columns.map(([heading, , classes = ""]) => h(`th${classes}`, heading));
   const cells = (row) => columns.map(([, cell, classes = ""]) => h(`td${classes}`, cell(row)));
-  const body = h(
-    "tbody",
-    rows.map((row) => h("tr", cells(row))),
-  );
+  const line = (row) => {
+    const tr = h("tr", cells(row));
+    // A row's first link is to what the row is about.
+    const link = tr.querySelector("a");
+    if (link) tr.dataset.key = link.getAttribute("href");
+    return tr;
+  };
+  const body = h("tbody", rows.map(line));
   return h("div.scroll", h("table", h("thead", h("tr", headings)), body));
 }
 

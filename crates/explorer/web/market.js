@@ -11,6 +11,8 @@ const SPANS_S = [60, 3600, 86_400, 30 * 86_400];
 /** Rates are over this many samples. */
 const SMOOTHING = 2;
 const LISTED = 8;
+const LEAD = `Tollgate is a market for model answers from servers that nobody trusts. Any watcher can run
+an answer again, and prove a wrong one wrong to the judge. Its buyer is then refunded, and its server loses a stake.`;
 
 export function marketPage(main) {
   document.title = "Market · Tollgate";
@@ -23,7 +25,7 @@ export function marketPage(main) {
   const noAnswers = () => ["Nobody has bought an answer yet. ", first.cloneNode(true)];
   const noCheats = () => "No answer has been overturned.";
   main.append(
-    h("div.title", h("h1", "Market"), spans),
+    h("div", h("div.title", h("h1", "Market"), spans), h("p.aside", LEAD)),
     warnings,
     totals,
     judge,

@@ -16,13 +16,19 @@ export const onMirror = (draw) => listeners.push(draw);
 
 /** On every page, says so if what is shown is out of date or the judge has broken its rules. */
 export function watchMirror() {
-  follow("mirror", 1000, (mirror) => {
-    report("state", trouble(mirror));
-    listeners.forEach((draw) => draw(mirror));
-  });
+  let latest;
+  const draw = (mirror) => {
+    latest = { ...mirror, is_stale: mirror.age_ms > STALE_MS };
+    report("state", trouble(latest));
+    listeners.forEach((draw) => draw(latest));
+  };
+  const failed = () => latest && listeners.forEach((draw) => draw({ ...latest, is_stale: true }));
+  follow("mirror", 1000, draw, null, failed);
 }
 
-const isSigning = (signature) => signature !== null && signature.age_ms < STALE_MS;
+/** As of the mirror's last write, so that a mirror which has stopped blames no replica. */
+const isSigning = (signature, { age_ms }) =>
+  signature !== null && signature.age_ms - age_ms < STALE_MS;
 
 function behind({ signatures, verified }) {
   const signed = signatures.map((it) => it?.entry ?? 0).sort((a, b) => b - a);
@@ -33,10 +39,10 @@ function trouble(mirror) {
   if (mirror.has_stopped) {
     return `The judge has broken its rules, and the mirror has stopped. ${harmless(mirror.deviation)}`;
   }
-  if (mirror.age_ms > STALE_MS) {
+  if (mirror.is_stale) {
     return `The mirror has written nothing for ${span(mirror.age_ms)}. These pages may be out of date.`;
   }
-  if (mirror.signatures.filter(isSigning).length < QUORUM) {
+  if (mirror.signatures.filter((it) => isSigning(it, mirror)).length < QUORUM) {
     return "The judge does not answer the mirror. If it is down, every deadline waits for it.";
   }
   const entries = behind(mirror);
@@ -57,7 +63,11 @@ export function mirrorPage(main) {
       h(
         "div.tiles",
         tile("Verified", count(mirror.verified), "entries of the log"),
-        tile("Behind", count(behind(mirror)), "entries that three have signed"),
+        tile(
+          "Behind",
+          mirror.is_stale ? "unknown" : count(behind(mirror)),
+          "entries that three have signed",
+        ),
         tile("Gaps", count(mirror.gaps.length), "where it took a snapshot"),
         tile("To copy", count(mirror.uncopied), "answers from a snapshot"),
       ),
@@ -85,9 +95,11 @@ function verdict({ deviation, has_stopped }) {
   return h("p.banner.overturned", `Deviation: ${harmless(deviation)}`, h("br"), evidence);
 }
 
-export function replicas({ signatures, now }) {
+export function replicas(mirror) {
+  const { signatures, now } = mirror;
   const replica = (signature, id) => {
-    const standing = isSigning(signature) ? "signing" : "silent";
+    const known = isSigning(signature, mirror) ? "signing" : "silent";
+    const standing = mirror.is_stale ? "unknown" : known;
     const title = signature ? `has signed entry ${count(signature.entry)}` : "has signed nothing";
     return h(`li.${standing}`, { title }, h("b", `Replica ${id}`), h("span", standing));
   };

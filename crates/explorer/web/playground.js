@@ -6,6 +6,9 @@ import { follow, request } from "./live.js";
 import { count, harmless, status } from "./words.js";
 
 const KEY_SLOT = "tollgate-api-key";
+const PURCHASE_SLOT = "tollgate-purchase";
+/** How long the gateway may be silent before the page says so. */
+const SILENCE_MS = 4000;
 const QUESTION = "What is the capital of France, and what is it known for?";
 
 export function playgroundPage(main) {
@@ -18,6 +21,8 @@ export function playgroundPage(main) {
   const offer = ({ rows }) => {
     const listed = rows.filter((row) => row.offer?.is_listed);
     const servers = listed.map((row) => ({ ...row.party, ...row.offer }));
+    const waiting = "No server has an offer. This page opens by itself once one has.";
+    show(main, servers.length === 0 && notice("No server", waiting));
     return servers.length > 0 && open(main, servers);
   };
   follow("mirror", 1000, ({ has_playground }) => {
@@ -32,12 +37,14 @@ function open(main, servers) {
   const lead =
     "Ask an honest server or a cheater. A watcher runs every answer again, and disputes a wrong one.";
   main.append(h("div", h("div.title", h("h1", "Playground")), h("p.aside", lead)), form, result);
+  showLastPurchase(form, result);
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const { key, server, prompt, limit, send } = form.elements;
     sessionStorage.setItem(KEY_SLOT, key.value.trim());
     const purchase = h("div.stack");
     result.replaceChildren(purchase);
+    sessionStorage.removeItem(PURCHASE_SLOT);
     send.disabled = true;
     await buy(purchase, key.value.trim(), {
       model: servers.find((row) => row.key === server.value).model,
@@ -52,6 +59,20 @@ function open(main, servers) {
     send.disabled = false;
   });
   return true;
+}
+
+/** Puts back this tab's last answer, for a reader who comes back from its game. */
+function showLastPurchase(form, result) {
+  const { order, completion } = JSON.parse(sessionStorage.getItem(PURCHASE_SLOT)) ?? {};
+  if (!order) return;
+  const { server, prompt, limit } = form.elements;
+  prompt.value = order.messages[0].content;
+  limit.value = order.max_tokens;
+  for (const option of server.options) option.selected = option.value === order.provider.only[0];
+  const fate = h("div.stack");
+  const output = card("Output", null, h("p.quote", harmless(completion.text)));
+  result.append(h("div.stack", output, fate));
+  pursue(fate, completion);
 }
 
 function orderForm(servers) {
@@ -85,14 +106,25 @@ function orderForm(servers) {
 async function buy(purchase, key, order) {
   const [output, fate] = [h("p.quote"), h("div.stack")];
   const headers = { authorization: `Bearer ${key}` };
-  const response = await request("ask", { method: "POST", headers, body: JSON.stringify(order) });
+  const words = "The gateway has not answered yet. It may be busy, or stopped. Still waiting…";
+  const silence = h("p.banner.disputed", { role: "status" }, words);
+  const timer = setTimeout(() => purchase.append(silence), SILENCE_MS);
+  const asking = request("ask", { method: "POST", headers, body: JSON.stringify(order) });
+  const response = await asking.finally(() => {
+    clearTimeout(timer);
+    silence.remove();
+  });
   purchase.append(card("Output", null, output), fate);
   let text = "";
   for await (const chunk of chunks(response)) {
     if (chunk.error) throw new Error(chunk.error.message);
     text += chunk.choices[0]?.delta.content ?? "";
     show(output, harmless(text));
-    if (chunk.receipt) return pursue(fate, { id: chunk.id, text, receipt: chunk.receipt });
+    if (chunk.receipt) {
+      const completion = { id: chunk.id, text, receipt: chunk.receipt };
+      sessionStorage.setItem(PURCHASE_SLOT, JSON.stringify({ order, completion }));
+      return pursue(fate, completion);
+    }
   }
   throw new Error("The gateway hung up before it had a receipt.");
 }

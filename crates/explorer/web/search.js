@@ -6,7 +6,7 @@ import { follow } from "./live.js";
 import { hash, party } from "./words.js";
 
 const HELP = `Search by an answer's number, by an id or a key, or by a server's name.
-The start of one is enough: four digits of an id or a key.`;
+The start of one is enough: four digits of an id or a key. A new answer takes a second or two to show.`;
 
 export function searchPage(main) {
   document.title = "Search · Tollgate";
@@ -19,7 +19,8 @@ export function searchPage(main) {
     ];
     if (paths.length === 1) location.replace(paths[0]);
     else show(main, paths.length ? results(answers, parties) : notice("Nothing found", HELP));
-    return true;
+    // The mirror shows a new answer a second or two late.
+    return paths.length > 0;
   });
 }
 

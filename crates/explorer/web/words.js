@@ -65,8 +65,12 @@ export function party({ key, name }) {
   return h("a.party", attributes, label, h("code", key.slice(0, name ? 6 : 10)));
 }
 
-/** A pending answer that is being disputed says so. */
+/** A window that closed in silence shows nothing. Only a passed audit counts as a check. */
+export const isUnchecked = ({ status, audit }) => status === "final" && audit?.status !== "passed";
+
+/** A pending answer that is being disputed says so, and so does a final one that nobody checked. */
 export function status(answer) {
+  if (isUnchecked(answer)) return pill("unchecked", "final, unchecked");
   return answer.open_games ? pill("disputed", "in dispute") : pill(answer.status);
 }
 

@@ -20,26 +20,38 @@ pub fn shown(local: &Local, path: &str, is_so: impl Fn(&Value) -> bool) -> Value
     })
 }
 
-#[test]
-fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_hostile_text() {
+/// Node, ready to run `script` in Chromium. None if either is missing, and the test is then skipped.
+fn browser(script: &str) -> Option<Command> {
     let modules = source("target/sdks/node/node_modules");
     let path = std::env::var_os("PATH").unwrap_or_default();
     let chromium =
         std::env::split_paths(&path).map(|dir| dir.join("chromium")).find(|it| it.exists());
     let Some(chromium) = chromium.filter(|_| modules.join("playwright-core").exists()) else {
-        return crate::skip("there is no browser; install chromium, and run .ci/install-sdks");
+        crate::skip("there is no browser; install chromium, and run .ci/install-sdks");
+        return None;
     };
+    let mut node = Command::new("node");
+    node.arg(source("crates/tollgate/tests/market/explorer").join(script));
+    node.env("NODE_PATH", modules).env("CHROMIUM", chromium);
+    Some(node)
+}
+
+#[test]
+fn a_browser_is_told_what_is_late_stopped_or_unchecked() {
+    let Some(mut browser) = browser("troubles.cjs") else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let _local = Local::up(dir.path(), "--watchers 0 --challenge-window 5s");
+    assert!(browser.env("CLUSTER_DIR", dir.path()).status().unwrap().success());
+}
+
+#[test]
+fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_hostile_text() {
+    let Some(mut browser) = browser("browse.cjs") else { return };
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 1h");
     rename(&mut local, "cheater-0", HOSTILE_NAME);
 
-    let status = Command::new("node")
-        .arg(source("crates/tollgate/tests/market/explorer/browse.cjs"))
-        .env("NODE_PATH", modules)
-        .env("CHROMIUM", chromium)
-        .env("CLUSTER_DIR", dir.path())
-        .env("CHEATER", HOSTILE_NAME)
-        .status();
+    let status = browser.env("CLUSTER_DIR", dir.path()).env("CHEATER", HOSTILE_NAME).status();
     assert!(status.unwrap().success());
     let saved = |name| verify(dir.path(), &dir.path().join(name)).unwrap();
     let (receipt, proof) = (saved("receipt.json"), saved("proof.json"));
