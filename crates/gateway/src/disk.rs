@@ -1,7 +1,7 @@
 //! Writing files that outlast a power cut.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -20,6 +20,35 @@ pub fn has_a_file_to_spare() -> bool {
 /// What is on a disk that has failed counts as missing. So the only error is a [shortage](is_shortage).
 pub fn if_readable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })
+}
+
+/// The version of the names and meanings of a gateway's files. The first release wrote none, and had this one.
+const FORMAT: &str = "1";
+
+/// Fails with `InvalidData` if `folder` is of a format that this release does not know. The version
+/// is in a file beside it, which is made if need be.
+pub fn check_format(folder: &Path) -> io::Result<()> {
+    let path = folder.with_added_extension("format");
+    let found = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        found => found?,
+    };
+    match String::from_utf8_lossy(&found).trim() {
+        FORMAT => Ok(()),
+        "" => {
+            make_folder(folder)?;
+            // On a disk that cannot be written, what is there can still be read.
+            _ = update(&path, |mut file| writeln!(file, "{FORMAT}"));
+            Ok(())
+        }
+        other => {
+            let problem = format!(
+                "{} says format {other:.20}, and this release reads format {FORMAT}; run the release that wrote it",
+                path.display()
+            );
+            Err(io::Error::new(io::ErrorKind::InvalidData, problem))
+        }
+    }
 }
 
 /// Makes `folder` and those above it, if need be.

@@ -11,7 +11,6 @@ mod explorer;
 #[cfg(test)]
 #[path = "../../party/src/far_judge.rs"]
 mod far_judge;
-mod gateway;
 mod judge;
 mod key;
 mod lab;
@@ -33,7 +32,7 @@ use std::sync::Arc;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tollgate_allocator as _;
 
-use tollgate_party::{NoHooks, account, device, link, patience, raise, startup as party};
+use tollgate_party::{NoHooks, device, link, patience, raise, startup as party};
 use tollgate_server::{role as server, standby};
 use tollgate_watcher::role as watcher;
 
@@ -87,7 +86,7 @@ enum Command<R: Rigs> {
     #[command(subcommand)]
     Key(key::Command),
     /// Serve the OpenAI API on behalf of some users
-    Gateway(gateway::Args),
+    Gateway(tollgate_gateway::role::Args),
     /// Sell answers, and defend them
     Server(server::Args),
     /// Defend the answers of servers that are late or lost
@@ -153,7 +152,7 @@ impl<R: Rigs> Command<R> {
             Self::Stake(args) => buy::stake::stake(&args, output),
             Self::Unstake(args) => buy::stake::unstake(&args, output),
             Self::Key(command) => key::execute(command, output),
-            Self::Gateway(args) => gateway::execute(args),
+            Self::Gateway(args) => tollgate_gateway::role::run(args),
             Self::Server(args) => server::run(args, Arc::new(NoHooks)),
             Self::Standby(args) => standby::run(args, Arc::new(NoHooks)),
             Self::Watcher(args) => watcher::run(args, Arc::new(NoHooks)),

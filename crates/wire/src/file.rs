@@ -30,9 +30,13 @@ impl FileError {
 }
 
 pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, FileError> {
-    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    let text = read_text(path).map_err(|error| FileError::new(path, error))?;
     // A whole TOML error quotes the offending line, which may be a secret.
-    let malformed = |error: toml::de::Error| FileError::new(path, error.message());
+    let malformed = |error: toml::de::Error| {
+        let line =
+            error.span().map(|span| format!("line {}: ", line_at(text.as_bytes(), span.start)));
+        FileError::new(path, line.unwrap_or_default() + error.message())
+    };
     let mut table: toml::Table = text.parse().map_err(malformed)?;
     if table.remove("version") != Some(T::VERSION.into()) {
         let problem = format!("expected `version = {}`; use the release that wrote it", T::VERSION);
@@ -41,15 +45,33 @@ pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, Fi
     table.try_into().map_err(malformed)
 }
 
+/// The text of a file that a person may have saved, without any byte-order mark.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    let text = String::from_utf8(fs::read(path)?).map_err(|error| {
+        let line = line_at(error.as_bytes(), error.utf8_error().valid_up_to());
+        io::Error::other(format!("line {line} is in another encoding; save it as UTF-8"))
+    })?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn line_at(text: &[u8], offset: usize) -> usize {
+    1 + text.iter().take(offset).filter(|&&byte| byte == b'\n').count()
+}
+
 pub(crate) fn read_secret<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, FileError> {
     check_secret(path).and_then(|()| read(path))
 }
 
-/// Checks that only its owner can read the file at `path`.
+/// Checks that only its owner can read the file at `path`. Mode 0440 passes too, since Kubernetes
+/// mounts a secret so, with the pod's own group.
 pub fn check_secret(path: &Path) -> Result<(), FileError> {
     let metadata = fs::metadata(path).map_err(|error| FileError::new(path, error))?;
-    if metadata.permissions().mode() & 0o077 != 0 {
-        return Err(FileError::new(path, "others can read this secret; run `chmod 600` on it"));
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 && mode != 0o440 {
+        return Err(FileError::new(
+            path,
+            "others can read this secret; run `chmod 600` on it, or mount it with mode 0440",
+        ));
     }
     Ok(())
 }

@@ -33,7 +33,7 @@ mod version;
 pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;
 pub use encoded::Encodings;
-pub use file::{FileError, check_secret};
+pub use file::{FileError, check_secret, read_text};
 pub use founding::{Founding, found};
 pub use history::{History, Position};
 pub use judge::{

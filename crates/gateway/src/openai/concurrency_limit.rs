@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_protocol::PartyKey;
 
 /// The most requests under way, unless there are over half as many users.
@@ -13,44 +13,62 @@ const PLACES: usize = 1024;
 const FILES_PER_PLACE: u64 = 4;
 
 pub struct ConcurrencyLimit {
-    own: BTreeMap<PartyKey, Arc<Semaphore>>,
-    shared: Arc<Semaphore>,
-    total: usize,
     /// The places that there are files for. They run out first only if there are more users than that.
-    with_files: Arc<Semaphore>,
+    with_files: usize,
+    taken: Arc<Mutex<Taken>>,
+}
+
+#[derive(Default)]
+struct Taken {
+    /// Of each user's own places, if any.
+    own: BTreeMap<PartyKey, usize>,
+    shared: usize,
+    all: usize,
 }
 
 /// One request's, until this is dropped.
-pub type Place = [OwnedSemaphorePermit; 2];
+pub struct Place {
+    taken: Arc<Mutex<Taken>>,
+    /// None for a shared place.
+    owner: Option<PartyKey>,
+}
 
 impl ConcurrencyLimit {
-    pub fn new(users: impl Iterator<Item = PartyKey>) -> Self {
+    pub fn new() -> Self {
         // The listener raises the limit to this.
         let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-        let with_files = (files / FILES_PER_PLACE).min(Semaphore::MAX_PERMITS as u64) as usize;
-        let most = with_files.min(PLACES);
-        let own: BTreeMap<_, _> = users.map(|user| (user, Arc::new(Semaphore::new(0)))).collect();
-        let each = (most / 2 / own.len().max(1)).max(1);
-        own.values().for_each(|places| places.add_permits(each));
-        let reserved = each * own.len();
-        let shared = (most - reserved.min(most / 2)).min(with_files.saturating_sub(reserved));
-        Self {
-            own,
-            shared: Arc::new(Semaphore::new(shared)),
-            total: reserved + shared,
-            with_files: Arc::new(Semaphore::new(with_files)),
-        }
+        Self { with_files: (files / FILES_PER_PLACE) as usize, taken: Arc::default() }
     }
 
-    pub fn take(&self, user: PartyKey) -> Option<Place> {
-        let mut choices = self.own.get(&user).into_iter().chain([&self.shared]);
-        let place = choices.find_map(|places| places.clone().try_acquire_owned().ok())?;
-        Some([place, self.with_files.clone().try_acquire_owned().ok()?])
+    /// A place for `user`, who is one of so many `users` just now.
+    pub fn take(&self, user: PartyKey, users: usize) -> Option<Place> {
+        let most = self.with_files.min(PLACES);
+        let each = (most / 2 / users.max(1)).max(1);
+        let reserved = each * users;
+        let shared = (most - reserved.min(most / 2)).min(self.with_files.saturating_sub(reserved));
+        let mut taken = self.taken.lock();
+        let is_own = taken.own.get(&user).is_none_or(|&own| own < each);
+        if taken.all >= self.with_files || (!is_own && taken.shared >= shared) {
+            return None;
+        }
+        taken.all += 1;
+        *if is_own { taken.own.entry(user).or_default() } else { &mut taken.shared } += 1;
+        Some(Place { taken: self.taken.clone(), owner: is_own.then_some(user) })
     }
 
     pub fn taken(&self) -> usize {
-        let all = self.own.values().chain([&self.shared]);
-        self.total - all.map(|places| places.available_permits()).sum::<usize>()
+        self.taken.lock().all
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut taken = self.taken.lock();
+        taken.all -= 1;
+        let Some(user) = self.owner else { return taken.shared -= 1 };
+        if let Some(own @ 2..) = taken.own.remove(&user) {
+            taken.own.insert(user, own - 1);
+        }
     }
 }
 
@@ -59,26 +77,26 @@ mod tests {
     use super::*;
     use crate::disk::few_files;
 
-    /// W22.
     #[test]
     fn requests_and_connections_leave_a_quarter_of_the_files() {
         if few_files::is_limited() {
             let user = PartyKey([1; 32]);
-            let places = ConcurrencyLimit::new([user].into_iter());
-            let taken = Vec::from_iter(std::iter::from_fn(|| places.take(user)));
+            let places = ConcurrencyLimit::new();
+            let taken = Vec::from_iter(std::iter::from_fn(|| places.take(user, 1)));
             assert_eq!(taken.len(), few_files::LIMIT / 4);
         }
     }
 
     #[test]
-    fn so_they_do_with_any_number_of_users_and_each_has_a_place_if_there_are_enough() {
+    fn any_number_of_users_leave_a_quarter_of_the_files_and_each_has_a_place_if_there_are_enough() {
         if !few_files::is_limited() {
             return;
         }
         for count in [50, 200] {
             let users = (0..count).map(|no| PartyKey([no; 32]));
-            let places = &ConcurrencyLimit::new(users.clone());
-            let take_all = |user| Vec::from_iter(std::iter::from_fn(|| places.take(user)));
+            let places = &ConcurrencyLimit::new();
+            let take_all =
+                |user| Vec::from_iter(std::iter::from_fn(|| places.take(user, count.into())));
             let taken = Vec::from_iter(users.map(take_all));
             assert_eq!(taken.iter().flatten().count(), few_files::LIMIT / 4);
             let served = taken.iter().filter(|it| !it.is_empty()).count();

@@ -1,6 +1,7 @@
 //! The OpenAI API in front of a [`Buyer`].
 
 mod account;
+mod auth;
 mod budget;
 mod choices;
 mod completion;
@@ -8,6 +9,7 @@ mod concurrency_limit;
 mod dispatch;
 mod error;
 mod hang_up;
+mod headers;
 mod idempotency;
 mod input;
 mod logprobs;
@@ -16,7 +18,6 @@ mod request;
 mod stop;
 mod utility;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
-use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::middleware::{from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -45,8 +46,10 @@ use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{keyed_nonce, table as retry_table};
 use self::input::{Input, Prepared};
 use self::request::{Endpoint, Request};
+use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
+use crate::disk;
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -63,7 +66,7 @@ pub struct Config {
     /// That model's.
     pub tokenizer: Tokenizer,
     /// Each API key, and the user whose credits it spends.
-    pub users: BTreeMap<String, Identity>,
+    pub users: ApiKeys,
     /// The most that it pays.
     pub ceiling: Tariff,
     /// How long a request waits for an audit.
@@ -80,8 +83,7 @@ pub struct Gateway {
     client: Client,
     buyer: Buyer,
     tokenizer: Arc<Tokenizer>,
-    /// By the hash of the API key, so that the time a lookup takes tells nothing about the keys.
-    users: BTreeMap<[u8; 32], Identity>,
+    api_keys: ApiKeys,
     directory: Directory,
     idempotency: Idempotency,
     budgets: Budgets,
@@ -102,8 +104,8 @@ impl Gateway {
         let idempotency = Idempotency::new(seed);
         tokio::spawn(idempotency.keep_time());
         Arc::new(Self {
-            places: ConcurrencyLimit::new(users.values().map(Identity::key)),
-            users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
+            places: ConcurrencyLimit::new(),
+            api_keys: users,
             idempotency,
             budgets: Budgets::default(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
@@ -119,8 +121,10 @@ impl Gateway {
 
     /// Keeps unfinished purchases and signed tokens in `folder` from now on, and takes up any that an earlier gateway left there.
     /// No other running gateway may have the same folder. Those whose folders are beside it share their retries.
+    /// An error of the kind `InvalidData` means that a later release wrote it.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
-        self.buyer.remember_in(folder.clone(), self.users.values().cloned())?;
+        disk::check_format(&folder)?;
+        self.buyer.remember_in(folder.clone(), self.api_keys.users())?;
         self.idempotency.remember_in(folder)
     }
 
@@ -149,7 +153,9 @@ impl Gateway {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
-            .layer(axum::middleware::map_request(utility::accept_x_api_key))
+            .layer(from_fn_with_state(self.api_keys.clone(), auth::refresh_keys))
+            .layer(map_request(utility::accept_x_api_key))
+            .layer(from_fn(headers::add))
             .with_state(self)
     }
 
@@ -176,17 +182,11 @@ impl Gateway {
     /// A place among the requests under way.
     fn admit(&self, user: PartyKey) -> Result<Place, ApiError> {
         let full = || ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
-        self.places.take(user).ok_or_else(full)
+        self.places.take(user, self.api_keys.user_count()).ok_or_else(full)
     }
 
-    fn user(&self, headers: &HeaderMap) -> Result<&Identity, ApiError> {
-        let credentials =
-            headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let key = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        key.and_then(|(_, key)| self.users.get(&key_hash(key.trim()))).ok_or_else(|| {
-            let message = "the API key is missing or wrong; send `Authorization: Bearer KEY`";
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })
+    fn user(&self, headers: &HeaderMap) -> Result<Identity, ApiError> {
+        Ok(auth::api_key(&self.api_keys, headers)?.user.clone())
     }
 
     /// Parses or tokenizes on a thread that may block, when it is `owner`'s turn.
@@ -232,7 +232,7 @@ async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let user = gateway.user(&headers)?.clone();
+    let user = gateway.user(&headers)?;
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
@@ -359,10 +359,6 @@ fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
         uri.path()
     );
     ApiError::new(status, "unknown_url", message)
-}
-
-fn key_hash(api_key: &str) -> [u8; 32] {
-    blake3::hash(api_key.as_bytes()).into()
 }
 
 #[cfg(test)]

@@ -12,7 +12,6 @@ use tollgate_protocol::{Credits, Economics, MILLION, Manifest, Permit, Refusal, 
 use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
 use super::plan::{Plan, Wishes, write_whole};
-use crate::gateway::{ApiKeys, read_api_keys};
 
 /// The name of the key whose credits the API key spends.
 pub const USER: &str = "user";
@@ -234,10 +233,12 @@ fn api_key(layout: &Layout) -> anyhow::Result<(String, PathBuf)> {
     let (path, user) = (layout.dir().join("api-keys.json"), Layout::key_path(Path::new(""), USER));
     if !path.exists() {
         let key = format!("sk-tollgate-{}", hex::encode(tollgate_wire::random::<16>()));
-        write_whole(&path, &ApiKeys::from([(key, user.clone())]))?;
+        write_whole(&path, &serde_json::json!({key: user}))?;
     }
-    let found = read_api_keys(&path)?.into_iter().find(|(_, file)| *file == user);
-    let (key, _) =
+    let found = tollgate_gateway::api_keys::read_entries(&path)?
+        .into_iter()
+        .find(|entry| entry.key_file == user);
+    let entry =
         found.with_context(|| format!("{} has no key for {USER}; delete it", path.display()))?;
-    Ok((key, path))
+    Ok((entry.api_key, path))
 }

@@ -9,6 +9,7 @@ mod explorer;
 mod failover;
 mod floods;
 mod games;
+mod gateway_settings;
 mod gpus;
 mod local;
 mod logs;

@@ -1,4 +1,5 @@
 mod counted;
+mod first_release;
 mod memory;
 mod restarts;
 

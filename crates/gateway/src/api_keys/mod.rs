@@ -1,0 +1,296 @@
+//! Who may buy: the API keys, and the file that they follow.
+//!
+//! Each request waits for a look at the file that began after it came. So a key that has been
+//! deleted buys nothing more, with no signal and no delay.
+
+mod file;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{anyhow, ensure};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+use tollgate_protocol::{Credits, Identity};
+use tollgate_wire::{check_secret, read_key, read_text};
+
+pub use self::file::Entry;
+use crate::disk;
+
+/// With a disk that hangs, a request goes ahead on the keys that were last read.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A file that changed this lately can change again and keep its times, so it is read at each look.
+const SETTLED_AFTER_S: u64 = 2;
+
+/// Keys are looked up by their hash, so that the time of a lookup tells nothing about them.
+type KeyHash = [u8; 32];
+
+/// What one API key may do.
+#[derive(Debug)]
+pub struct ApiKey {
+    /// What its usage is recorded under. A user's keys with one name count as one.
+    pub name: String,
+    /// Who signs and pays.
+    pub user: Identity,
+    /// The most that it may spend.
+    pub limit: Option<Credits>,
+}
+
+/// Why a request's key cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denial {
+    /// There is no such key.
+    Unknown,
+    /// It has gone from a file that does not parse, and may be back once that is whole.
+    Suspended,
+}
+
+/// A gateway's API keys. Clones are the same keys.
+#[derive(Clone)]
+pub struct ApiKeys(Arc<Shared>);
+
+struct Shared {
+    keys: RwLock<KeySet>,
+    source: Option<Source>,
+}
+
+#[derive(Default)]
+struct KeySet {
+    valid: BTreeMap<KeyHash, Arc<ApiKey>>,
+    suspended: BTreeSet<KeyHash>,
+    /// How many users the valid keys have.
+    users: usize,
+    first_user: Option<Identity>,
+}
+
+struct Source {
+    path: PathBuf,
+    last_read: Mutex<LastRead>,
+    looks_begun: AtomicU64,
+    looks_ended: watch::Sender<u64>,
+    wake: std::sync::OnceLock<mpsc::Sender<()>>,
+    is_reload_due: AtomicBool,
+    has_problems: AtomicBool,
+}
+
+#[derive(Default)]
+struct LastRead {
+    /// The file's inode, length and time of change, once those can be trusted.
+    stamp: Option<(u64, u64, i64, i64)>,
+    /// Of its text, or of why it had none.
+    digest: Option<blake3::Hash>,
+    identities: BTreeMap<PathBuf, Identity>,
+}
+
+impl ApiKeys {
+    /// Reads the file at `path`, and follows it from then on. Here any problem with it is an error.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let mut last_read = LastRead::default();
+        let (keys, problems) = last_read.load(path, read_entries(path)?);
+        ensure!(problems.is_empty(), "{}: {}", path.display(), problems.join("; "));
+        let source = Source {
+            path: path.to_owned(),
+            last_read: last_read.into(),
+            looks_begun: 0.into(),
+            looks_ended: watch::Sender::new(0),
+            wake: <_>::default(),
+            is_reload_due: false.into(),
+            has_problems: false.into(),
+        };
+        Ok(Self(Shared { keys: keys.into(), source: Some(source) }.into()))
+    }
+
+    /// Waits until the keys are those of the file as it is now.
+    pub async fn refresh(&self) {
+        let Some(source) = &self.0.source else { return };
+        let begun = source.looks_begun.load(SeqCst);
+        let wake = source.wake.get_or_init(|| {
+            let (wake, woken) = mpsc::channel(1);
+            tokio::spawn(look_when_woken(Arc::downgrade(&self.0), woken));
+            wake
+        });
+        // If the channel is full, a look is about to begin.
+        _ = wake.try_send(());
+        let mut ended = source.looks_ended.subscribe();
+        _ = timeout(LOOK_TIMEOUT, ended.wait_for(|&ended| ended > begun)).await;
+    }
+
+    /// Reads the file and every key file again, changed or not.
+    pub async fn reload(&self) {
+        self.0.source.iter().for_each(|source| source.is_reload_due.store(true, SeqCst));
+        self.refresh().await;
+    }
+
+    /// What `api_key` may do, as of the last [refresh](Self::refresh).
+    pub fn find(&self, api_key: &str) -> Result<Arc<ApiKey>, Denial> {
+        let (keys, hash) = (self.0.keys.read(), hash(api_key));
+        let denial =
+            if keys.suspended.contains(&hash) { Denial::Suspended } else { Denial::Unknown };
+        keys.valid.get(&hash).cloned().ok_or(denial)
+    }
+
+    /// The user of each key.
+    pub fn users(&self) -> Vec<Identity> {
+        self.0.keys.read().valid.values().map(|key| key.user.clone()).collect()
+    }
+
+    /// The user of the file's first key.
+    pub fn first_user(&self) -> Option<Identity> {
+        self.0.keys.read().first_user.clone()
+    }
+
+    /// How many different users there are.
+    pub fn user_count(&self) -> usize {
+        self.0.keys.read().users
+    }
+
+    /// Whether some of the file could not be used when it was last read.
+    pub fn has_problems(&self) -> bool {
+        self.0.source.as_ref().is_some_and(|source| source.has_problems.load(SeqCst))
+    }
+}
+
+/// Keys that never change, with no names or limits.
+impl FromIterator<(String, Identity)> for ApiKeys {
+    fn from_iter<I: IntoIterator<Item = (String, Identity)>>(users: I) -> Self {
+        let key = |(api_key, user): (String, _)| {
+            (hash(&api_key), ApiKey { name: default_name(&api_key), user, limit: None }.into())
+        };
+        let keys = KeySet::new(users.into_iter().map(key).collect());
+        Self(Shared { keys: keys.into(), source: None }.into())
+    }
+}
+
+impl<const N: usize> From<[(String, Identity); N]> for ApiKeys {
+    fn from(users: [(String, Identity); N]) -> Self {
+        users.into_iter().collect()
+    }
+}
+
+/// The entries of the file at `path`, if all of them are well formed.
+pub fn read_entries(path: &Path) -> anyhow::Result<Vec<Entry>> {
+    check_secret(path)?;
+    let text = read_text(path).map_err(|error| error.to_string());
+    let parsed = text.and_then(|text| file::parse(&text));
+    let parsed = parsed.map_err(|problem| anyhow!("{}: {problem}", path.display()))?;
+    ensure!(parsed.problems.is_empty(), "{}: {}", path.display(), parsed.problems.join("; "));
+    Ok(parsed.entries)
+}
+
+async fn look_when_woken(shared: Weak<Shared>, mut woken: mpsc::Receiver<()>) {
+    while woken.recv().await.is_some()
+        && let Some(shared) = shared.upgrade()
+    {
+        let look = move || {
+            let source = shared.source.as_ref().expect("only a file is followed");
+            let number = source.looks_begun.fetch_add(1, SeqCst) + 1;
+            source.look(&shared.keys);
+            source.looks_ended.send_replace(number);
+        };
+        _ = tokio::task::spawn_blocking(look).await;
+    }
+}
+
+impl Source {
+    /// A mistake in the file never keeps a deleted key working, and costs no key that is still there. It blocks.
+    fn look(&self, keys: &RwLock<KeySet>) {
+        let mut last_read = self.last_read.lock();
+        if self.is_reload_due.swap(false, SeqCst) {
+            *last_read = LastRead::default();
+        }
+        let Some(text) = last_read.read_if_changed(&self.path) else { return };
+        let parsed = text.clone().and_then(|text| file::parse(&text));
+        let mut problems = match parsed {
+            Ok(file::Parsed { entries, mut problems }) => {
+                let (loaded, unreadable) = last_read.load(&self.path, entries);
+                tracing::info!(keys = loaded.valid.len(), "has read the API keys");
+                *keys.write() = loaded;
+                problems.extend(unreadable);
+                problems
+            }
+            Err(problem) => {
+                let present =
+                    BTreeSet::from_iter(file::quoted(&text.unwrap_or_default()).map(hash));
+                let KeySet { valid, suspended, .. } = &mut *keys.write();
+                suspended
+                    .extend(valid.extract_if(.., |it, _| !present.contains(it)).map(|it| it.0));
+                vec![format!(
+                    "{problem}; until it is mended, only the keys that are still in it work"
+                )]
+            }
+        };
+        problems.extend(check_secret(&self.path).err().map(|error| error.to_string()));
+        self.has_problems.store(!problems.is_empty(), SeqCst);
+        for problem in problems {
+            tracing::error!("{}: {problem}", self.path.display());
+        }
+    }
+}
+
+impl LastRead {
+    /// The file's text or why it has none, unless that is as before or cannot be known just now.
+    fn read_if_changed(&mut self, path: &Path) -> Option<Result<String, String>> {
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        let stamp =
+            fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+        if stamp.is_some() && stamp == self.stamp {
+            return None;
+        }
+        let text = match read_text(path) {
+            Err(error) if disk::is_shortage(&error) => return None,
+            text => text.map_err(|error| error.to_string()),
+        };
+        self.stamp =
+            stamp.filter(|&(_, _, changed_at_s, _)| now_s.abs_diff(changed_at_s) > SETTLED_AFTER_S);
+        let (Ok(said) | Err(said)) = &text;
+        let digest = Some(blake3::hash(said.as_bytes()));
+        (std::mem::replace(&mut self.digest, digest) != digest).then_some(text)
+    }
+
+    /// The keys whose key files can be read, and what is wrong with the others.
+    fn load(&mut self, path: &Path, entries: Vec<Entry>) -> (KeySet, Vec<String>) {
+        let mut earlier = std::mem::take(&mut self.identities);
+        let mut valid = BTreeMap::new();
+        let mut problems = Vec::new();
+        let mut first_user = None;
+        for Entry { api_key, key_file, name, limit, line } in entries {
+            let key_file = path.parent().unwrap_or(path).join(key_file);
+            let known =
+                self.identities.get(&key_file).cloned().or_else(|| earlier.remove(&key_file));
+            match known.map_or_else(|| read_key(&key_file), Ok) {
+                Ok(user) => {
+                    first_user.get_or_insert_with(|| user.clone());
+                    self.identities.insert(key_file, user.clone());
+                    let name = name.unwrap_or_else(|| default_name(&api_key));
+                    valid.insert(hash(&api_key), ApiKey { name, user, limit }.into());
+                }
+                Err(error) => problems.push(format!("line {line}: {error}")),
+            }
+        }
+        (KeySet { first_user, ..KeySet::new(valid) }, problems)
+    }
+}
+
+impl KeySet {
+    fn new(valid: BTreeMap<KeyHash, Arc<ApiKey>>) -> Self {
+        let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
+        Self { valid, suspended: BTreeSet::new(), users, first_user: None }
+    }
+}
+
+fn hash(api_key: &str) -> KeyHash {
+    blake3::hash(api_key.as_bytes()).into()
+}
+
+fn default_name(api_key: &str) -> String {
+    format!("key-{}", hex::encode(&hash(api_key)[..6]))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,147 @@
+use std::os::unix::fs::PermissionsExt;
+
+use tempfile::TempDir;
+use tollgate_wire::write_key;
+
+use super::*;
+
+const BOTH: &str = "{\n\"sk-ann-1234567890\": \"ann.key\",\n\"sk-bob-1234567890\": \"bob.key\"\n}";
+const ANN: &str = "sk-ann-1234567890";
+const BOB: &str = "sk-bob-1234567890";
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new(text: &str) -> Self {
+        let folder = Self(tempfile::tempdir().unwrap());
+        for (name, byte) in [("ann.key", 1), ("bob.key", 2)] {
+            write_key(&folder.0.path().join(name), &Identity::from_secret([byte; 32])).unwrap();
+        }
+        folder.write(text);
+        folder.set_mode("api-keys.json", 0o600);
+        folder
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.path().join("api-keys.json")
+    }
+
+    fn write(&self, text: impl AsRef<[u8]>) {
+        fs::write(self.path(), text).unwrap();
+    }
+
+    fn set_mode(&self, name: &str, mode: u32) {
+        fs::set_permissions(self.0.path().join(name), fs::Permissions::from_mode(mode)).unwrap();
+    }
+
+    fn refusal(&self) -> String {
+        format!("{:#}", ApiKeys::open(&self.path()).err().expect("it is refused"))
+    }
+}
+
+/// Why Ann's and Bob's keys are denied.
+async fn denials(keys: &ApiKeys) -> [Option<Denial>; 2] {
+    keys.refresh().await;
+    [ANN, BOB].map(|api_key| keys.find(api_key).err())
+}
+
+#[tokio::test]
+async fn a_key_stops_working_with_the_write_that_deletes_it() {
+    let folder = Folder::new(BOTH);
+    let keys = ApiKeys::open(&folder.path()).unwrap();
+    // The edits keep the length, and come faster than a file's times change.
+    for _ in 0..100 {
+        folder.write(BOTH.replace("sk-bob", "sk-cat"));
+        assert_eq!(denials(&keys).await, [None, Some(Denial::Unknown)]);
+        folder.write(BOTH);
+        assert_eq!(denials(&keys).await, [None, None]);
+    }
+}
+
+#[tokio::test]
+async fn a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other() {
+    let cases = [
+        (format!(r#"{{"{ANN}": "ann.key",}}"#), Denial::Suspended),
+        (BOTH.replace("\"sk-bob", "// \"sk-bob"), Denial::Suspended),
+        (format!(r#"{{"{ANN}": "ann.key", "sk-new": "missing.key"}}"#), Denial::Unknown),
+        (BOTH.replace('}', &format!(r#", "{BOB}": "ann.key"}}"#)), Denial::Unknown),
+    ];
+    for (text, denial) in cases {
+        let folder = Folder::new(BOTH);
+        let keys = ApiKeys::open(&folder.path()).unwrap();
+        folder.write(&text);
+        assert_eq!(denials(&keys).await, [None, Some(denial)], "{text}");
+        assert!(keys.has_problems());
+        folder.write(BOTH);
+        assert_eq!(denials(&keys).await, [None, None]);
+        assert!(!keys.has_problems());
+    }
+}
+
+#[tokio::test]
+async fn no_key_works_once_the_file_has_gone() {
+    let folder = Folder::new(BOTH);
+    let keys = ApiKeys::open(&folder.path()).unwrap();
+    fs::remove_file(folder.path()).unwrap();
+    assert_eq!(denials(&keys).await, [Some(Denial::Suspended); 2]);
+}
+
+#[tokio::test]
+async fn a_reload_reads_the_key_files_again() {
+    let folder = Folder::new(BOTH);
+    let keys = ApiKeys::open(&folder.path()).unwrap();
+    fs::copy(folder.0.path().join("bob.key"), folder.0.path().join("ann.key")).unwrap();
+    keys.reload().await;
+    assert_eq!(keys.find(ANN).unwrap().user.key(), Identity::from_secret([2; 32]).key());
+    assert_eq!(keys.user_count(), 1);
+}
+
+#[test]
+fn files_are_read_as_windows_saves_them_and_as_kubernetes_mounts_them() {
+    let folder = Folder::new(&format!("\u{feff}{}", BOTH.replace('\n', "\r\n")));
+    let key_file = folder.0.path().join("ann.key");
+    fs::write(&key_file, format!("\u{feff}{}", fs::read_to_string(&key_file).unwrap())).unwrap();
+    ["api-keys.json", "ann.key"].into_iter().for_each(|name| folder.set_mode(name, 0o440));
+    let ann = ApiKeys::open(&folder.path()).unwrap().find(ANN).unwrap();
+    assert_eq!(ann.user.key(), Identity::from_secret([1; 32]).key());
+    for mode in [0o444, 0o460] {
+        folder.set_mode("api-keys.json", mode);
+        assert!(folder.refusal().contains("chmod 600"));
+    }
+}
+
+#[test]
+fn a_key_may_have_a_name_and_a_limit() {
+    let folder = Folder::new(r#"{"sk": {"key_file": "ann.key", "name": "ci", "limit": 7}}"#);
+    let key = ApiKeys::open(&folder.path()).unwrap().find("sk").unwrap();
+    assert_eq!((&key.name[..], key.limit), ("ci", Some(Credits(7))));
+}
+
+#[test]
+fn a_file_that_cannot_work_is_refused_with_its_line_and_without_its_secrets() {
+    let cases = [
+        (
+            BOTH.replace("sk-bob", "sk-ann"),
+            "line 3: the API key `sk-a...7890` is listed twice, first on line 2",
+        ),
+        (BOTH.replace(',', ""), "line 3"),
+        (BOTH.replace("bob.key", "missing.key"), "line 3: "),
+        (BOTH.replace("\"bob.key\"", "7"), "line 3: the API key `sk-b...7890` needs"),
+        (BOTH.replace("\"bob.key\"", r#"{"key_file": "bob.key", "limt": 1}"#), "line 3: "),
+        (BOTH.replace("\"bob.key\"", r#"{"key_file": "bob.key", "limit": -1}"#), "line 3: "),
+        (BOTH.replace("sk-bob", " sk-bob"), "line 3: no client could send"),
+        (BOTH.replace("sk-bob", "sk-bøb"), "line 3: no client could send"),
+        (format!("\"{ANN}\""), "line 1: it must be a JSON object"),
+        (format!("{{\"keys\": {BOTH}}}"), "line 1: "),
+        (String::new(), "line 1"),
+    ];
+    for (text, expected) in cases {
+        let refusal = Folder::new(&text).refusal();
+        assert!(refusal.contains("api-keys.json: ") && refusal.contains(expected), "{refusal}");
+        assert!(!refusal.contains("1234567890"), "{refusal}");
+    }
+    let utf16 = Folder::new("");
+    utf16
+        .write(Vec::from_iter(format!("\u{feff}{BOTH}").encode_utf16().flat_map(u16::to_le_bytes)));
+    assert!(utf16.refusal().contains("save it as UTF-8"));
+}

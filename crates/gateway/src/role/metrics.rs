@@ -1,0 +1,60 @@
+//! What a gateway publishes at /metrics and /readyz.
+
+use std::sync::Arc;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use tollgate_client::Client;
+use tollgate_party::account;
+use tollgate_service::Probes;
+
+use crate::api_keys::ApiKeys;
+use crate::buyer::Failure;
+use crate::openai::{Gateway, Observer};
+
+const NO_SERVER: &str =
+    "no server offers the model and answers; one at a private address needs --allow-network";
+
+pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, client: Client) {
+    let gauge = |name, help, read: fn(&Gateway) -> f64| {
+        let gateway = gateway.clone();
+        probes.gauge(name, help, move || read(&gateway));
+    };
+    gauge("servers", "Servers that offer the model and answer", |it| it.servers() as f64);
+    gauge("auditors", "Seats for the model's audits", |it| it.auditors().into());
+    gauge("requests", "Requests under way", |it| it.requests() as f64);
+    probes.gauge(
+        "api_keys_faulty",
+        "1 while some of the API keys file cannot be used",
+        move || u8::from(api_keys.has_problems()).into(),
+    );
+    let gateway = gateway.clone();
+    probes.ready_when(move || {
+        account::readiness(&client)?;
+        (gateway.servers() > 0).then_some(()).ok_or(NO_SERVER.to_owned())
+    });
+}
+
+pub fn count_purchases(probes: &Probes) -> Observer {
+    let purchases = Family::<[(&str, &str); 1], Counter>::default();
+    probes.register("purchases", "Purchases, by how they ended", purchases.clone());
+    // An alert cannot see a counter rise unless it was there, at zero, before.
+    purchases.get_or_create(&[("outcome", "cheated")]).inc_by(0);
+    Box::new(move |result| {
+        let outcome = match result {
+            Ok(_) => "bought",
+            Err(Failure::Declined(_) | Failure::Spent { .. }) => "declined",
+            Err(Failure::Unserved | Failure::JudgeAway) => "unserved",
+            Err(Failure::NoAuditor | Failure::AuditOverdue { .. } | Failure::Unaudited { .. }) => {
+                "unaudited"
+            }
+            Err(
+                Failure::Contradicted
+                | Failure::Overturned
+                | Failure::Diverged
+                | Failure::Challenged { .. },
+            ) => "cheated",
+        };
+        purchases.get_or_create(&[("outcome", outcome)]).inc();
+    })
+}

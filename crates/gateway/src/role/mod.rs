@@ -1,0 +1,175 @@
+//! `tollgate gateway`: the OpenAI API, on behalf of some users.
+
+mod metrics;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::FutureExt;
+use tokio::signal::unix::{SignalKind, signal};
+use tollgate_client::Client;
+use tollgate_model_import::{Catalog, ModelName, Tokenizer};
+use tollgate_party::link;
+use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff};
+use tollgate_wire::market::{Connections, Network, Reach};
+use tollgate_wire::read_key;
+
+use crate::api_keys::ApiKeys;
+use crate::buyer::Buyer;
+use crate::openai::{Config, Gateway};
+
+/// A gateway's settings.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// A JSON object that maps each API key to the key file of the user who pays. Changes apply at once
+    #[arg(long, value_name = "FILE")]
+    api_keys: PathBuf,
+    // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
+    // no ticket waited from 0.3 s to over 10 (journal/bonded-parties-first.md). The gain over a
+    // user's ticket, which is the default, was not measured (journal/bug-W11-buyer-kept-out.md). It
+    // is off by default because it needs a stake. Turn it on if strangers can reach the judge.
+    /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it,
+    /// and log time waits for its contradictions [default: one of its users' keys]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The model to offer: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    #[arg(long)]
+    model: ModelName,
+    /// What the judge calls it, if the operator registered it with --name
+    #[arg(long)]
+    name: Option<String>,
+    /// The most that a server may ask for a token [default: 20 times the least that the judge lists]
+    #[arg(long, value_name = "CREDITS")]
+    max_price: Option<u64>,
+    // Lets the gateway buy from servers on a private network; there is no gain to measure. It is
+    // off by default because any server could otherwise have the gateway dial into the buyer's
+    // network. Name only the networks where your servers are. The nearest journal entry is
+    // journal/routing.md; the reason is attack 25 in testing/attacks.md.
+    /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
+    /// or loopback if all the replicas are there]
+    #[arg(long, value_name = "CIDR", value_delimiter = ',')]
+    allow_network: Vec<Network>,
+    /// How long a request with "audit": true waits for its audit
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = some_time)]
+    audit_timeout: Duration,
+    /// Where to serve the API, under /v1
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
+    listen: SocketAddr,
+    /// Where to serve /livez, /readyz and /metrics
+    #[arg(long, value_name = "ADDRESS")]
+    http: SocketAddr,
+}
+
+fn some_time(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(!duration.is_zero(), "nothing can happen in no time; use a duration such as 2m");
+    Ok(duration)
+}
+
+/// Runs a gateway until it is stopped.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let is_one_port = args.listen == args.http && args.listen.port() != 0;
+    ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
+    let directory = link::directory(&args.cluster, None)?;
+    let api_keys = ApiKeys::open(&args.api_keys)?;
+    // A user's account is enough to keep it out of the line in which addresses wait.
+    let owner = args.key.as_deref().map(read_key).transpose()?.or_else(|| api_keys.first_user());
+    let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
+    tollgate_service::run_probed(args.http, async |probes, stop| {
+        reload_at_sighup(api_keys.clone())?;
+        let model = args.model.clone();
+        let tokenizer = move || Catalog::from_env().tokenizer(&model);
+        let tokenizer = tokio::task::spawn_blocking(tokenizer).await??;
+        let client = Client::follow(&directory);
+        link::restart_at_a_restore(&client, stop.clone());
+        link::publish(probes, &client, &directory);
+        let api = tollgate_service::listen(args.listen)?;
+        let manifest = registered_model(&client, &args, &tokenizer).await?;
+        let title = manifest.name.clone();
+        let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
+        let config = Config {
+            ceiling: ceiling(args.max_price, client.overview().await.terms, &manifest)?,
+            buyer: Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest),
+            tokenizer,
+            users: api_keys.clone(),
+            audit_timeout: args.audit_timeout,
+            seed: tollgate_wire::random(),
+            on_purchase: metrics::count_purchases(probes),
+        };
+        let gateway = Gateway::open(client.clone(), config).await;
+        use_cache(&gateway, args.listen)?;
+        metrics::publish(probes, &gateway, api_keys, client);
+        tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
+        let router = gateway.clone().router();
+        Ok(tollgate_service::serve(api, router, stop.map(move |()| gateway.wind_down())).map(Ok))
+    })
+}
+
+/// From this call on, the signal no longer kills the process.
+fn reload_at_sighup(api_keys: ApiKeys) -> io::Result<()> {
+    let mut signals = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while signals.recv().await.is_some() {
+            api_keys.reload().await;
+        }
+    });
+    Ok(())
+}
+
+/// A gateway has no weights and so no root. The name says which model to buy, and that model's
+/// manifest says which tokenizer is its own.
+async fn registered_model(
+    client: &Client,
+    args: &Args,
+    tokenizer: &Tokenizer,
+) -> anyhow::Result<Manifest> {
+    let title = args.name.clone().unwrap_or_else(|| args.model.title());
+    let manifest = client.models().await.into_iter().find(|manifest| manifest.name == title);
+    let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
+    ensure!(
+        manifest.tokenizer == Some(tokenizer.digest()),
+        "the judge's {title} has another tokenizer or chat template; \
+         use the file that the operator registered"
+    );
+    Ok(manifest)
+}
+
+/// The most that the gateway pays. By default that is about ten times a server's default tariff.
+fn ceiling(
+    max_price: Option<u64>,
+    terms: Economics,
+    manifest: &Manifest,
+) -> anyhow::Result<Tariff> {
+    let least = tollgate_rules::least_tariff(terms, manifest, Speed::new(u64::MAX));
+    let needed = least.prompt_token.max(least.output_token);
+    ensure!(
+        max_price.is_none_or(|price| Credits(price) >= needed),
+        "no server can meet --max-price: the judge lists none that asks under {needed} for a token"
+    );
+    let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
+    Ok(Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) })
+}
+
+/// Only one gateway at a time can listen at an address, so that names its folder. A cache that
+/// cannot be written stops nothing, but one of a later release must not be misread.
+fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
+    let remember = || {
+        let folder = Catalog::from_env().cache()?.join("gateways").join(address.to_string());
+        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())
+    };
+    let Err(error) = remember() else { return Ok(()) };
+    if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::InvalidData) {
+        return Err(error);
+    }
+    tracing::warn!(
+        "a restart will forget unfinished purchases, and their signed tokens: {error:#}"
+    );
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! A gateway's API keys and settings, as its operator changes them.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::json;
+use tollgate_devnet::Ports;
+
+use crate::local::{Local, agent, eventually, signal};
+
+fn status(local: &Local, api_key: &str) -> u16 {
+    let body = json!({"model": local.roster.model, "prompt": "Hello", "max_tokens": 1});
+    let request = agent().post(format!("{}/completions", local.roster.gateway));
+    let response =
+        request.header("Authorization", format!("Bearer {api_key}")).send(body.to_string());
+    response.expect("the gateway is alive").status().as_u16()
+}
+
+#[test]
+fn a_deleted_key_stops_buying_at_once_and_sighup_reads_the_key_files_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0");
+    let path = dir.path().join("api-keys.json");
+    let first = &local.roster.api_key;
+    let user = serde_json::from_slice::<serde_json::Value>(&fs::read(&path).unwrap()).unwrap();
+    let user = user[first].as_str().unwrap();
+    assert_eq!(status(&local, first), 200);
+
+    fs::write(&path, json!({"sk-second": user, "sk-late": "late.key"}).to_string()).unwrap();
+    assert_eq!([first, "sk-second", "sk-late"].map(|key| status(&local, key)), [401, 200, 401]);
+
+    fs::copy(dir.path().join(user), dir.path().join("late.key")).unwrap();
+    let gateway = local.roster.nodes.iter().find(|node| node.name.starts_with("gateway"));
+    signal(gateway.unwrap().pid, Signal::HUP);
+    eventually("the new key file is read", || (status(&local, "sk-late") == 200).then_some(()));
+}
+
+#[test]
+fn a_setting_that_cannot_work_is_refused_by_name() {
+    let (dir, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let _local = Local::up(dir.path(), "--servers 0 --watchers 0");
+    let mut ports = Ports::starting_at(0).unwrap();
+    let [api, http] = [(); 2].map(|()| ports.take().unwrap());
+    fs::create_dir(cache.path().join("gateways")).unwrap();
+    fs::write(cache.path().join(format!("gateways/{api}.format")), "2\n").unwrap();
+    let cases = [
+        (format!("--http {api}"), "--listen and --http"),
+        (format!("--http {http} --audit-timeout 0s"), "--audit-timeout"),
+        (format!("--http {http} --max-price 0"), "--max-price"),
+        (format!("--http {http}"), ".format says format 2"),
+    ];
+    for (flags, name) in cases {
+        let mut gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))
+            .args(["gateway", "--cluster", "cluster.toml", "--api-keys", "api-keys.json"])
+            .args(["--model", "tiny", "--listen", &api.to_string()])
+            .args(flags.split(' '))
+            .env("TOLLGATE_CACHE", cache.path())
+            .current_dir(dir.path())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        eventually("the gateway ends", || gateway.try_wait().unwrap());
+        let said = String::from_utf8(gateway.wait_with_output().unwrap().stderr).unwrap();
+        assert!(said.contains(name), "{said}");
+    }
+}
