@@ -243,6 +243,7 @@ impl Run {
             match spell.fault {
                 Fault::CorruptBlocks(node) => self.replace_damaged_disk(node),
                 Fault::Restore => self.restore(),
+                Fault::Expect(expected) => self.survey.end_expectation(&self.world, expected),
                 _ => {}
             }
         }
@@ -268,6 +269,7 @@ impl Run {
             Fault::CorruptBlocks(_) => return,
             Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
             Fault::StalledMove(node) => self.send_a_move(node),
+            Fault::Expect(_) => self.survey.begin_expectation(),
             Fault::HandOver(heir) => self.hand_over(heir),
             Fault::Lose(node) => {
                 self.kill(node, Outage::Killed);

@@ -128,6 +128,25 @@ fn reads_that_take_many_seconds_cost_nobody_a_verdict() {
 }
 
 #[test]
+fn an_unfit_leader_is_soon_replaced_and_a_fit_one_is_not() {
+    let events = ["a fast election", "a new leader", "no election", "partitions", "stalled rules"];
+    assert_holds_through(&conduct(Kind::Leaders, 24, cores()), &events);
+}
+
+#[test]
+fn a_crowd_that_takes_every_slot_keeps_no_party_out_for_long() {
+    let events = [
+        "accounts displaced",
+        "evictions of players",
+        "handshakes refused",
+        "overturned by a step",
+        "parties told to wait",
+        Pause::PortCrowded.name(),
+    ];
+    assert_holds_through(&conduct(Kind::Crowd, 16, cores()), &events);
+}
+
+#[test]
 fn log_time_waits_while_parties_cannot_be_heard_and_the_leader_says_why() {
     let reasons = Pause::ALL.into_iter().filter(|&it| it != Pause::PortCrowded).map(Pause::name);
     let events = Vec::from_iter(reasons.chain(["final answers", "overturned by a step"]));
@@ -174,6 +193,8 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Audits, 4),
         (Kind::Restores, 2),
         (Kind::Clock, 2),
+        (Kind::Leaders, 2),
+        (Kind::Crowd, 2),
     ] {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
@@ -197,6 +218,8 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Shortened, 1000),
         (Kind::Restores, 1000),
         (Kind::Clock, 1000),
+        (Kind::Leaders, 1000),
+        (Kind::Crowd, 500),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

@@ -2,6 +2,7 @@
 
 mod auditor;
 mod challengers;
+mod crowd;
 mod flooders;
 mod freeloader;
 mod gateway;
@@ -137,6 +138,7 @@ impl Actor {
     async fn attack(self) {
         match &self.world.clone().scenario.attack {
             Some(Attack::Scheme(scheme)) => self.scheme(scheme).await,
+            Some(Attack::Crowd(crowd)) => self.crowd_the_ports(*crowd).await,
             Some(Attack::Flood(flood)) => self.overload(flood).await,
             None => {}
         }

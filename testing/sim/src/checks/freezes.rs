@@ -72,7 +72,10 @@ impl Freezes {
 
 /// Whether no replica is slow, and three that serve from good disks can all talk to each other.
 fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
-    let is_slow = |node: Node| conditions[node].cpu_delay_ms + conditions[node].disk_delay_ms > 0;
+    let is_slow = |node: Node| {
+        let health = conditions[node];
+        health.cpu_delay_ms + health.disk_delay_ms > 0 || health.are_rules_stalled
+    };
     let has_good_disk = |node: &Node| {
         !conditions[*node].is_disk_full && !world.disks[node.index()].lock().is_damaged
     };

@@ -5,6 +5,7 @@
 
 mod answers;
 mod audits;
+mod exclusion;
 mod freezes;
 mod history;
 mod pauses;
@@ -54,6 +55,10 @@ pub enum Promise {
     Vigilance,
     /// While three sound replicas can talk, log time does not stand still for long, however busy the judge is.
     Pace,
+    /// An unfit leader is soon replaced, and a fit one is not.
+    Leadership,
+    /// No crowd keeps a bonded party from connecting for much more than half a response window.
+    Admission,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,
     /// A call with no key pays once however it is retried, and gets an answer of its own.

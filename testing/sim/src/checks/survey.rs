@@ -4,9 +4,11 @@ use tollgate_judge::{Replica, Role, Status};
 use tollgate_meter::LIMIT_NS;
 use tollgate_protocol::LogTime;
 
+use super::exclusion::Exclusion;
 use super::freezes::Freezes;
 use super::pauses::Pauses;
 use super::require;
+use crate::faults::Expected;
 use crate::world::{Conditions, Node, World};
 
 /// A leader's clock may run this fast, as a percentage of true time.
@@ -30,6 +32,11 @@ pub struct Survey {
     is_restored: bool,
     pub freezes: Freezes,
     pauses: Pauses,
+    exclusion: Exclusion,
+    /// The highest term that any replica has shown.
+    term: u64,
+    /// The leader and the term when the present expectation began.
+    expected_from: (Option<Node>, u64),
 }
 
 impl Survey {
@@ -42,12 +49,28 @@ impl Survey {
         self.freezes.handle_restore();
     }
 
+    pub fn begin_expectation(&mut self) {
+        self.expected_from = (self.leader, self.term);
+    }
+
+    pub fn end_expectation(&self, world: &World, expected: Expected) {
+        let (leader, term) = self.expected_from;
+        let is_met = match expected {
+            Expected::Election => self.term > term,
+            Expected::NewLeader => self.leader != leader,
+            Expected::NoElection => self.term == term,
+        };
+        let record = &mut world.history.lock().story;
+        require!(record, Leadership, is_met, "{expected} was due after term {term}");
+    }
+
     /// `calm_since_ms` is when the last fault ended, if it has.
     pub fn take(&mut self, world: &World, calm_since_ms: Option<u64>) {
         let status = |node| Some((node, world.network.service::<Replica>(node)?.status()));
         let statuses = Vec::from_iter(Node::REPLICAS.into_iter().filter_map(status));
         let serving = statuses.iter().filter(|(_, status)| status.role != Role::Rejoining);
         self.serving = serving.map(|(node, _)| *node).collect();
+        self.term = statuses.iter().map(|(_, status)| status.term).fold(self.term, u64::max);
         let leaders = statuses.iter().filter(|(_, status)| status.role == Role::Leader);
         let leader = leaders.max_by_key(|(_, status)| status.term);
         leader.inspect(|(node, status)| self.follow_leader(world, *node, status));
@@ -62,6 +85,7 @@ impl Survey {
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
         let conditions = world.conditions.lock().clone();
         self.check_pace(world, &conditions, passed_ms);
+        self.exclusion.check(world, &conditions, passed_ms);
         self.pauses.check(world, leader, passed_ms);
         self.freezes.check(world, &conditions, now, &self.serving);
 

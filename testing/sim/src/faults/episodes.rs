@@ -3,7 +3,7 @@
 //! Some of what a replicated log must survive takes three or four faults in the right order on the
 //! right replicas, which independent draws would all but never produce.
 
-use super::{Fault, Loss, Spell};
+use super::{Expected, Fault, Loss, Spell};
 use crate::rng::SharedRng;
 use crate::scenario::{Kind, SLOWEST_READ_MS, Scenario};
 use crate::world::{Node, Obstacle, Outage};
@@ -42,6 +42,16 @@ const HANGS: [Episode; 3] =
 /// Those that no party notices, so that all of them meet a restore at once.
 const BESIDE_A_RESTORE: [Episode; 2] = [HAND_OVER, |script| script.stop_some()];
 
+/// Those that make a party dial again, or a replica forget who was waiting.
+const IN_A_CROWD: [Episode; 3] = [
+    HAND_OVER,
+    |script| script.stop_some(),
+    |script| {
+        let party = script.rng.choose(&HONEST);
+        script.add(0, 200, Fault::Crash(party, Outage::Killed, Loss::Unflushed));
+    },
+];
+
 /// Those that leave a party at floor speed as fast as that, by the judge's clock.
 const OUTAGES: [Episode; 7] = [
     HAND_OVER,
@@ -72,6 +82,49 @@ const OBSTACLES: [Episode; 10] = [
     |script| script.restart_the_judge_in_an_outage(),
 ];
 
+/// Raft by itself waits 600 ms from the leader's last message.
+const FAST_ELECTION_MS: u64 = 500;
+/// The rules stop for this long again and again, which is never long enough to count as stuck.
+const STALL_MS: u64 = 1700;
+const BETWEEN_STALLS_MS: u64 = 40;
+
+/// Faults that make the leader unfit, and others that only seem to. Each comes with what the replicas
+/// must have done by a deadline, which follows from the documented thresholds.
+const LEADERS: [Episode; 7] = [
+    |script| {
+        let leader = script.replicas[0];
+        let crash = script.crash(leader, Loss::Unflushed);
+        script.add(0, 2000, if script.rng.one_in(2) { Fault::Pause(leader) } else { crash });
+        script.expect(FAST_ELECTION_MS, Expected::Election);
+    },
+    |script| {
+        script.add(0, OBSTACLE_MS, Fault::StalledRules(script.replicas[0]));
+        script.expect(3500, Expected::NewLeader);
+    },
+    |script| {
+        script.slow_the_rules(1);
+        script.expect(OBSTACLE_MS, Expected::NewLeader);
+    },
+    |script| {
+        script.cut_the_leader_from(2);
+        script.expect(OBSTACLE_MS, Expected::NewLeader);
+    },
+    |script| {
+        script.slow_the_rules(5);
+        script.expect(OBSTACLE_MS, Expected::NoElection);
+    },
+    |script| {
+        script.cut_the_leader_from(1);
+        script.expect(OBSTACLE_MS, Expected::NoElection);
+    },
+    |script| {
+        for follower in [script.replicas[1], script.replicas[2]] {
+            script.add(0, OBSTACLE_MS, script.crash(follower, Loss::Unflushed));
+        }
+        script.expect(OBSTACLE_MS, Expected::NoElection);
+    },
+];
+
 /// Decides a run's faults.
 pub struct Nemesis {
     rng: SharedRng,
@@ -94,6 +147,8 @@ impl Nemesis {
             Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
             Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
             Kind::Retries => unreachable!("such a run has no market"),
+            Kind::Leaders => (&LEADERS[..], [500, 1000, 2000]),
+            Kind::Crowd => (&IN_A_CROWD[..], [6000, 12_000, 24_000]),
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
@@ -110,7 +165,7 @@ impl Nemesis {
         };
         let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));
         // Only parties that have staked and connected can be missed.
-        let strikes_alone = scenario.kind == Kind::Clock;
+        let strikes_alone = matches!(scenario.kind, Kind::Clock | Kind::Leaders);
         let next_ms = now_ms + rng.within(0..=gap_ms) + if strikes_alone { NOTICING_MS } else { 0 };
         let mut script = Script { rng: &rng, replicas: Node::REPLICAS, now_ms, spells: vec![] };
         if scenario.kind == Kind::Siege {
@@ -439,5 +494,25 @@ impl Script<'_> {
         for replica in self.replicas {
             self.add(2000, 200, self.crash(replica, Loss::Unflushed));
         }
+    }
+}
+
+impl Script<'_> {
+    fn expect(&mut self, within_ms: u64, expected: Expected) {
+        self.add(0, within_ms, Fault::Expect(expected));
+    }
+
+    /// Of so many replicas, the leader first.
+    fn slow_the_rules(&mut self, count: usize) {
+        for at_ms in (0..OBSTACLE_MS - STALL_MS).step_by((STALL_MS + BETWEEN_STALLS_MS) as usize) {
+            for replica in self.replicas.into_iter().take(count) {
+                self.add(at_ms, STALL_MS, Fault::StalledRules(replica));
+            }
+        }
+    }
+
+    fn cut_the_leader_from(&mut self, followers: usize) {
+        let cut = Fault::Cut(vec![self.replicas[0]], self.replicas[1..=followers].to_vec());
+        self.add(0, OBSTACLE_MS, cut);
     }
 }

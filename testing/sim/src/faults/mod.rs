@@ -43,6 +43,10 @@ pub enum Fault {
     SlowPort(Node, u64),
     /// It checks no signature, and the honest server has sent it a move.
     StalledMove(Node),
+    /// The thread of its rules runs nothing.
+    StalledRules(Node),
+    /// What the replicas must have done about the other faults by the time that this ends.
+    Expect(Expected),
     /// What the other faults in force mean for log time.
     Obstacle(Obstacle),
     ClockJump(Node, u64),
@@ -64,6 +68,19 @@ pub enum Fault {
     Lose(Node),
     /// When it ends, all five disks are lost, and one is restored from the operator's backup.
     Restore,
+}
+
+#[derive(Clone, Copy)]
+pub enum Expected {
+    Election,
+    NewLeader,
+    NoElection,
+}
+
+impl fmt::Display for Expected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(Fault::Expect(*self).kind())
+    }
 }
 
 /// What a crash takes from a disk.
@@ -110,12 +127,14 @@ impl Spell {
             Fault::DeafToPeers(node) => conditions[node].is_deaf_to_peers = true,
             Fault::JammedPort(node) => conditions[node].is_port_jammed = true,
             Fault::SlowPort(node, ms) => conditions[node].buyers_turn_ms = ms,
+            Fault::StalledRules(node) => conditions[node].are_rules_stalled = true,
             Fault::StalledMove(node) => conditions[node].are_signatures_stalled = true,
             Fault::Obstacle(obstacle) => conditions.obstacle = Some(obstacle),
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
             Fault::ClockJump(..)
             | Fault::Restore
+            | Fault::Expect(_)
             | Fault::CorruptBlocks(_)
             | Fault::HandOver(_)
             | Fault::Lose(_) => {}
@@ -140,11 +159,11 @@ impl Fault {
             }
             Self::Noise | Self::Unnoticed | Self::Restore => true,
             Self::DeafToPeers(_) | Self::JammedPort(_) | Self::SlowPort(..) => true,
-            Self::StalledMove(_) | Self::Obstacle(_) => true,
+            Self::StalledMove(_) | Self::StalledRules(_) | Self::Obstacle(_) => true,
             Self::NarrowForParties(_) => false,
             Self::HungDisk(_) | Self::SlowReads(..) | Self::SlowTranscripts(_) => false,
             Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
-            Self::Flood | Self::HandOver(_) | Self::Lose(_) => false,
+            Self::Flood | Self::Expect(_) | Self::HandOver(_) | Self::Lose(_) => false,
         }
     }
 
@@ -161,6 +180,10 @@ impl Fault {
             Self::JammedPort(_) => "jammed ports",
             Self::SlowPort(..) => "slow ports",
             Self::StalledMove(_) => "stalled moves",
+            Self::StalledRules(_) => "stalled rules",
+            Self::Expect(Expected::Election) => "a fast election",
+            Self::Expect(Expected::NewLeader) => "a new leader",
+            Self::Expect(Expected::NoElection) => "no election",
             Self::Obstacle(_) => "obstacles to log time",
             Self::NarrowIn(_) | Self::NarrowOut(_) => "narrow links",
             Self::NarrowForParties(_) => "narrow ways from parties",
@@ -203,6 +226,8 @@ impl fmt::Display for Fault {
             Self::DeafToPeers(node) => write!(f, "no replica can call {node}"),
             Self::JammedPort(node) => write!(f, "no party can connect to {node}"),
             Self::SlowPort(node, ms) => write!(f, "buyers wait {ms} ms for each turn at {node}"),
+            Self::StalledRules(node) => write!(f, "{node}'s rules are stalled"),
+            Self::Expect(expected) => write!(f, "{expected} is expected"),
             Self::StalledMove(node) => write!(f, "a move waits for its signature check at {node}"),
             Self::Obstacle(it) => write!(f, "log time must wait while {}", it.what),
             Self::NarrowIn(node) => write!(f, "large messages to {node} are lost"),

@@ -62,6 +62,10 @@ pub enum Kind {
     Restores,
     /// One fault at a time keeps parties from being heard, and log time must wait. Only when asked for.
     Clock,
+    /// One fault at a time makes the leader unfit, or only seems to. Only when asked for.
+    Leaders,
+    /// More bonded keys dial than the replicas have slots for. Only when asked for.
+    Crowd,
 }
 
 /// What the servers' standby is like.
@@ -94,7 +98,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 16] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -109,6 +113,8 @@ impl Kind {
         Self::Shortened,
         Self::Restores,
         Self::Clock,
+        Self::Leaders,
+        Self::Crowd,
     ];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
@@ -137,7 +143,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened, restores and clock",
+             reads, retries, steered, shortened, restores, clock, leaders and crowd",
         )
     }
 }
@@ -284,6 +290,13 @@ impl Scenario {
         self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
     }
 
+    /// Messages take little time, so that a fast election can be told from Raft's own.
+    pub(super) fn try_the_leader(&mut self) {
+        self.watch_the_clock();
+        self.step_ms = 4;
+        self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+    }
+
     /// The words are anything, since a buyer may send anything.
     pub(super) fn steer_orders(&mut self, rng: &SharedRng) {
         for errand in self.errands.iter_mut().filter(|_| !rng.one_in(3)) {
@@ -294,7 +307,7 @@ impl Scenario {
         }
     }
 
-    fn make_room_for_attackers(&mut self, count: usize, rng: &SharedRng) {
+    pub(super) fn make_room_for_attackers(&mut self, count: usize, rng: &SharedRng) {
         self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
         // An attack makes a run long enough without stalling.
         self.plays.retain(|&play| play != Play::LastMoment);

@@ -1,6 +1,7 @@
 //! What a seed decides before its run begins.
 
 mod auditing;
+mod crowd;
 mod flood;
 mod kinds;
 mod scheme;
@@ -21,6 +22,7 @@ use tollgate_vm::tokens_root;
 
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
+pub use self::crowd::Crowd;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine, SLOWEST_READ_MS, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
@@ -83,6 +85,7 @@ pub struct Scenario {
 pub enum Attack {
     Scheme(Scheme),
     Flood(Flood),
+    Crowd(Crowd),
 }
 
 /// A purchase, and when the gateway is asked for it.
@@ -158,6 +161,8 @@ impl Scenario {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
             Kind::Clock => scenario.watch_the_clock(),
+            Kind::Leaders => scenario.try_the_leader(),
+            Kind::Crowd => scenario.gather_a_crowd(&rng),
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
             Kind::Overload => scenario.overload_the_judge(&rng),
@@ -215,6 +220,12 @@ impl Scenario {
         match (&self.attack, self.judge_machine) {
             (Some(Attack::Flood(flood)), Some(machine)) => {
                 flood.burden(machine, self.genesis.settings.max_tick_ms)
+            }
+            // A second of log time spans two rounds. In each, every key may ask for a turn, wait
+            // for it, and be waited for.
+            (Some(Attack::Crowd(crowd)), _) => {
+                let round_ms = 2 * 12_000 + 100 * crowd.keys as u64;
+                Burden { log_second_ms: 2 * round_ms, ..Burden::default() }
             }
             _ => Burden::default(),
         }

@@ -65,6 +65,7 @@ pub struct Health {
     /// How long a buyer waits for each turn to be read there.
     pub buyers_turn_ms: u64,
     pub are_signatures_stalled: bool,
+    pub are_rules_stalled: bool,
     /// Whether large messages to it, and from it, are lost.
     pub is_narrow_in: bool,
     pub is_narrow_out: bool,

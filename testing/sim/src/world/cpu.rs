@@ -21,8 +21,12 @@ pub struct Processor {
 impl Processor {
     pub fn new(world: &Arc<World>, node: Node) -> Arc<Self> {
         let (rules, mut jobs) = mpsc::unbounded_channel();
+        let watched = world.clone();
         tokio::spawn(async move {
             while let Some((delay_ms, job)) = jobs.recv().await {
+                while watched.conditions.lock()[node].are_rules_stalled {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
                 run_after(delay_ms, job).await;
             }
         });

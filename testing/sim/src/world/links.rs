@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, Shared, ready};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use prost::Message;
 use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::{Replica, Request, Response};
@@ -48,6 +48,8 @@ struct Line {
     owner: Option<PartyKey>,
     /// If it was dialled, the connection stays open until the last clone is dropped.
     connection: Option<Arc<Connection>>,
+    /// If it has passed a gate, this ends when the connection is evicted, and its calls end with it.
+    evicted: Option<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl Interface {
@@ -72,6 +74,7 @@ impl Interface {
             ends: [self.node, to],
             owner: self.owner,
             connection: None,
+            evicted: None,
         }
     }
 }
@@ -92,6 +95,21 @@ impl Line {
             })
         };
         Self { connection: Some(Arc::new(keep_connected(call))), ..self }
+    }
+
+    /// The same once it has been let in by the replica's gate.
+    async fn admitted(self) -> Result<Self, Unavailable> {
+        let Line { world, ends, owner, .. } = self.clone();
+        let mut connection = self.ask(move |_: &Replica| world.pass_gate(ends, owner));
+        only(&mut connection).await?;
+        Ok(Self { evicted: Some(connection.collect().boxed().shared()), ..self })
+    }
+
+    fn until_evicted<T: 'static>(&self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
+        match self.evicted.clone() {
+            Some(evicted) => items.take_until(evicted).boxed(),
+            None => items,
+        }
     }
 
     /// A large message waits until neither end is narrow, and those behind it wait too.
@@ -128,7 +146,9 @@ impl Line {
         &self,
         serve: impl FnOnce(&S) -> BoxStream<'static, A> + Send + 'static,
     ) -> BoxStream<'static, A> {
-        until_broken(self.world.call(self.ends, stream::empty::<()>().boxed(), |it, _| serve(it)))
+        let responses =
+            self.world.call(self.ends, stream::empty::<()>().boxed(), |it, _| serve(it));
+        self.until_evicted(until_broken(responses))
     }
 
     /// A call in which a noisy network repeats some requests, up to seconds later.
@@ -148,7 +168,7 @@ impl Line {
                 });
             }
         };
-        self.world.call(self.ends, requests.inspect(echo).boxed(), serve)
+        self.until_evicted(self.world.call(self.ends, requests.inspect(echo).boxed(), serve))
     }
 }
 
@@ -158,7 +178,7 @@ fn until_broken<A: Send + 'static>(
     responses.filter_map(|response| ready(response.ok())).boxed()
 }
 
-async fn only<A>(mut responses: BoxStream<'static, A>) -> Result<A, Unavailable> {
+async fn only<A>(mut responses: impl Stream<Item = A> + Unpin) -> Result<A, Unavailable> {
     responses.next().await.ok_or_else(|| Unavailable("the connection broke".to_owned()))
 }
 
@@ -193,6 +213,9 @@ impl Dial for Interface {
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
         let replica = Node::REPLICAS[replica as usize];
         let (line, world) = (self.line(replica), self.world.clone());
+        if world.scenario.crowd().is_some() {
+            return line.admitted().map(|line| Ok(line?.connected().tapped())).boxed();
+        }
         let accepted = async move { world.wait_while_port_is_jammed(replica).await };
         let greeting = line.ask(|_: &Replica| accepted.into_stream().boxed());
         only(greeting).map(|greeted| greeted.map(|()| line.connected().tapped())).boxed()

@@ -5,6 +5,7 @@ mod cores;
 mod cpu;
 mod disk;
 mod folder;
+mod gate;
 mod links;
 mod log;
 mod network;
@@ -23,6 +24,7 @@ pub use self::conditions::{Conditions, Obstacle, Outage};
 pub use self::cores::{Cores, compute};
 pub use self::cpu::Processor;
 pub use self::disk::{Disk, Drive};
+use self::gate::Gates;
 pub use self::links::Interface;
 pub use self::network::Network;
 pub use self::port::Port;
@@ -94,6 +96,7 @@ pub struct World {
     /// For latencies and the like.
     pub rng: SharedRng,
     pub network: Network,
+    pub gates: Gates,
     pub conditions: Mutex<Conditions>,
     pub disks: [Mutex<Disk>; Node::COUNT],
     pub history: Mutex<History>,
@@ -105,6 +108,7 @@ impl World {
         Self {
             rng: SharedRng::new(scenario.seed, "timing"),
             network: Network::default(),
+            gates: Gates::default(),
             conditions: Mutex::default(),
             disks: Default::default(),
             history: History::new(&scenario).into(),

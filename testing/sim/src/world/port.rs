@@ -11,10 +11,11 @@ use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tollgate_judge::{Padder, PortProbes, Reader, Replica, SlotQueue};
+use tollgate_judge::{Gate, Padder, PortProbes, Reader, Replica, SlotQueue};
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Echo, End, Judge, Pace, Sign};
 
+use super::gate::wait_until_accepting;
 use super::network::Broken;
 use super::{Node, World};
 
@@ -41,6 +42,7 @@ pub struct Port {
     world: Arc<World>,
     node: Node,
     replica: Replica,
+    gate: Option<Arc<Gate>>,
 }
 
 impl Port {
@@ -48,7 +50,8 @@ impl Port {
     pub fn open(world: &Arc<World>, node: Node, replica: &Replica) {
         replica.restore_presence(&world.disks[node.index()].lock().presence);
         replica.track_presence();
-        replica.watch_port(Self { world: world.clone(), node, replica: replica.clone() });
+        let gate = world.open_gate(node, replica);
+        replica.watch_port(Self { world: world.clone(), node, replica: replica.clone(), gate });
         let (world, replica) = (world.clone(), replica.clone());
         tokio::spawn(async move {
             loop {
@@ -63,6 +66,9 @@ impl Port {
 impl PortProbes for Port {
     async fn dial_self(&self) -> bool {
         self.world.wait_while_port_is_jammed(self.node).await;
+        if let Some(gate) = &self.gate {
+            wait_until_accepting(gate).await;
+        }
         self.replica.heartbeats(Pace::Quick).next().await.is_some()
     }
 
@@ -76,13 +82,13 @@ impl PortProbes for Port {
     fn favour_buyers(&self, _: bool) {}
 
     fn slot_queue(&self) -> SlotQueue {
-        SlotQueue {
+        self.gate.as_ref().map(|gate| gate.slot_queue(0)).unwrap_or(SlotQueue {
             evictions: 0,
             is_awaited: false,
             first_turn: None,
             last_turn: Instant::now().into_std(),
             retry_within: Duration::ZERO,
-        }
+        })
     }
 }
 
