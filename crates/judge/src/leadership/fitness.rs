@@ -126,7 +126,13 @@ impl Fitness {
             decided_at: now,
             applying: Stall::default(),
             connectivity: Connectivity::default(),
-            speed: Speed { due_at: now, committed: 0, slow_applies: 0, search: None },
+            speed: Speed {
+                due_at: now,
+                committed: 0,
+                has_new_entries: false,
+                slow_applies: 0,
+                search: None,
+            },
             coverage: Coverage {
                 due_at: now,
                 followers: ReplicaSet::new(),
@@ -259,6 +265,8 @@ struct Speed {
     /// When the entries up to `committed` should have been applied.
     due_at: Instant,
     committed: u64,
+    /// Whether any of those entries was committed since the check before.
+    has_new_entries: bool,
     slow_applies: u32,
     /// The search for a faster peer: when it began, and who has been offered the lead.
     search: Option<(Instant, ReplicaSet)>,
@@ -271,8 +279,10 @@ impl Speed {
             if cx.now < self.due_at {
                 return None;
             }
-            self.slow_applies =
-                self.slow_applies.saturating_add_signed(if is_slow { 1 } else { -1 });
+            // A leader with nothing to apply has shown no speed. Each stall is followed by a pause in
+            // its ticks, which would otherwise cancel the stall.
+            let change = if is_slow { 1 } else { -i32::from(self.has_new_entries) };
+            self.slow_applies = self.slow_applies.saturating_add_signed(change);
             if self.slow_applies >= MAX_SLOW_APPLIES {
                 self.slow_applies = 0;
                 self.search = Some((cx.now, ReplicaSet::new()));
@@ -296,7 +306,7 @@ impl Speed {
         }
         self.search = None;
         self.due_at = cx.now + SLOW_APPLY;
-        self.committed = cx.facts.committed;
+        self.has_new_entries = replace(&mut self.committed, cx.facts.committed) < self.committed;
         None
     }
 }
