@@ -92,6 +92,7 @@ and [rejoining](rejoining.md).
 | [standbys](standbys.md) | A second key that saves a lost server's answers, and need not be trusted |
 | [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [ending-early](ending-early.md) | Ending the bill at a stop string or a hang-up, with no new ids and no tokens for nothing |
+| [claiming-what-was-accepted](claiming-what-was-accepted.md) | Speed, stake and model changes under open sales, and settings that cannot work |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |

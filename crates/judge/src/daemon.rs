@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, TcpListener};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -40,11 +40,29 @@ pub struct Listeners {
     http: TcpListener,
 }
 
+/// Refuses an `interface` at which no call to `address` can arrive. `::` takes calls of both families. A name
+/// that does not resolve here may do so for others, and is let through.
+fn check_family(interface: IpAddr, address: &str) -> io::Result<()> {
+    let resolved = Vec::from_iter(address.to_socket_addrs().into_iter().flatten());
+    let is_ipv4 = interface.to_canonical().is_ipv4();
+    let is_same = |it: &SocketAddr| it.ip().to_canonical().is_ipv4() == is_ipv4;
+    if resolved.is_empty() || interface == Ipv6Addr::UNSPECIFIED || resolved.iter().any(is_same) {
+        return Ok(());
+    }
+    let (own, other) = if is_ipv4 { ("IPv4", "IPv6") } else { ("IPv6", "IPv4") };
+    let why = format!(
+        "--bind {interface} is an {own} address, but the cluster file has this replica at {address}, \
+         which is {other}; bind to an {other} address"
+    );
+    Err(io::Error::new(io::ErrorKind::InvalidInput, why))
+}
+
 impl Listeners {
     /// Listens at `addresses`, or at their ports on `interface` if one is given.
     pub fn bind(addresses: &Addresses, interface: Option<IpAddr>) -> io::Result<Self> {
         let bind = |address: &str| {
             let port = address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
+            interface.map_or(Ok(()), |interface| check_family(interface, address))?;
             let bound = match interface.zip(port) {
                 Some(elsewhere) => TcpListener::bind(elsewhere),
                 None => TcpListener::bind(address),
@@ -245,4 +263,17 @@ fn run(
     });
     replica.halt.stop(why.clone());
     Ok(why)
+}
+
+#[test]
+fn an_interface_of_the_wrong_address_family_is_refused_by_name() {
+    let bind = |interface: &str, address: &str| {
+        let [parties, peers, http] = [address; 3].map(str::to_owned);
+        Listeners::bind(&Addresses { parties, peers, http }, interface.parse().ok()).map(drop)
+    };
+    bind("127.0.0.1", "127.0.0.2:0").unwrap();
+    for (interface, address) in [("127.0.0.1", "[::1]:0"), ("::1", "127.0.0.1:0")] {
+        let why = bind(interface, address).unwrap_err().to_string();
+        assert!(why.starts_with(&format!("--bind {interface} is an IPv")), "{why}");
+    }
 }

@@ -4,11 +4,12 @@ use std::io;
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_vm::tokens_root;
 
 use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Signable, Signed, Tariff,
-    Task, WantedLogprobs, encode,
+    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Sampling, Signable, Signed,
+    Tariff, Task, Token, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -130,6 +131,30 @@ impl Identity {
 }
 
 impl PlacedOrder {
+    /// An order that has already expired, and its prompt. It goes the way of any other and meets the same
+    /// checks, but nobody can claim it.
+    pub fn probe(
+        cluster: ClusterId,
+        nonce: [u8; 16],
+        server: PartyKey,
+        model: Root,
+        tariff: Tariff,
+    ) -> (Self, Vec<Token>) {
+        let prompt = vec![0];
+        let task = Task {
+            prompt_len: 1,
+            steering_len: 0,
+            prompt_root: tokens_root(&prompt),
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens: 1,
+        };
+        let expires_at = LogTime(0);
+        let order =
+            Order { nonce, server, model, task, tariff, expires_at, audit: false, shortened_by: 0 };
+        (Identity::from_secret([0; 32]).place(cluster, order), prompt)
+    }
+
     /// Checks both signatures.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
         let Signed { body, signer, .. } = &self.order;
@@ -172,7 +197,6 @@ impl AnswerId {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Sampling;
 
     const CLUSTER: ClusterId = ClusterId([1; 32]);
 

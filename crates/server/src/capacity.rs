@@ -3,7 +3,11 @@
 //! The judge refuses a claim that would take its server's load past the declared speed times the
 //! horizon. By then the run has been made for nothing. So each order sets aside its load first, and
 //! the server raises its speed if that is needed and it has the speed to spare.
+//!
+//! The judge knows nothing of a run until its claim, and so would let the speed be lowered under it. The
+//! claim would then need more collateral than was set aside, or pass the cap. So the speed only rises while any sale is open.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,10 +56,10 @@ pub enum Full {
 pub(crate) struct Capacity {
     party: Party,
     player_runtime: PlayerRuntime<Defender>,
-    pub speeds: Mutex<Speeds>,
+    speeds: Mutex<Speeds>,
     state: Mutex<State>,
     /// Held while the account is read and the speed is changed.
-    turn: tokio::sync::Mutex<()>,
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Claims that land while the account is being read may be counted twice, but are never missed.
@@ -66,6 +70,8 @@ struct State {
     pending_us: u64,
     /// That of the sales under way.
     reserved_us: u64,
+    /// How many of those have been granted their load, and so count on `declared`.
+    open_sales: usize,
     /// That of all its claims.
     claimed_us: u64,
     full: Option<(Full, Instant)>,
@@ -75,6 +81,8 @@ struct State {
 pub(crate) struct Reservation<'a> {
     capacity: &'a Capacity,
     load: Work,
+    /// The declared speed when it was granted. The speed is no lower at its claim.
+    speed: Option<Speed>,
 }
 
 impl Capacity {
@@ -89,16 +97,20 @@ impl Capacity {
             player_runtime,
             speeds: speeds.into(),
             state: Mutex::default(),
-            turn: ().into(),
+            turn: Arc::default(),
         };
         // A server that is full opens all the same, and sells once there is room.
         let _ = capacity.adjust().await;
         capacity
     }
 
-    /// The speed that the judge has for it.
-    pub fn declared(&self) -> Speed {
-        self.state.lock().declared
+    /// Takes a new measurement. One that `was_beside_sales` shared the processors with them, so it can
+    /// show only that the machine is faster than was thought.
+    pub fn handle_measurement(&self, measured: Speeds, was_beside_sales: bool) {
+        let mut speeds = self.speeds.lock();
+        if !was_beside_sales || measured.most > speeds.most {
+            *speeds = measured;
+        }
     }
 
     /// Why it has just turned an order away, if it has.
@@ -118,42 +130,46 @@ impl Capacity {
     }
 
     /// Sets `load` aside. It waits for the judge only if the declared speed may be too low.
-    pub async fn reserve(&self, load: Work) -> Result<Reservation<'_>, Full> {
+    pub async fn reserve(self: &Arc<Self>, load: Work) -> Result<Reservation<'_>, Full> {
         self.state.lock().reserved_us += load.0;
-        let reservation = Reservation { capacity: self, load };
-        if self.check().is_err() {
-            let _turn = self.turn.lock().await;
-            if self.check().is_err() {
-                self.why_full().map_or(Ok(()), Err)?;
-                self.adjust().await?;
-            }
+        let mut reservation = Reservation { capacity: self, load, speed: None };
+        if reservation.grant(None).is_ok() {
+            return Ok(reservation);
         }
-        Ok(reservation)
+        let turn = self.turn.clone().lock_owned().await;
+        if reservation.grant(None).is_ok() {
+            return Ok(reservation);
+        }
+        self.why_full().map_or(Ok(()), Err)?;
+        // A declaration that its order gave up on could land later, under other sales. So it is seen through.
+        let capacity = self.clone();
+        let adjusted = tokio::spawn(async move { (capacity.adjust().await, turn) });
+        let (needed, _turn) = adjusted.await.map_err(|_| Full::Lagging)?;
+        reservation.grant(Some(needed?)).map(|()| reservation)
     }
 
-    /// Reads the account, and declares what the load calls for.
-    async fn adjust(&self) -> Result<(), Full> {
+    /// Reads the account, and declares what the load calls for. Gives the speed that the load needs.
+    async fn adjust(&self) -> Result<Speed, Full> {
         let claimed_us = self.state.lock().claimed_us;
-        let Some(account) = self.party.client().account(self.party.key()).await else {
-            return self.check();
-        };
-        let needed = {
+        let account = self.party.client().account(self.party.key()).await;
+        let Some(account) = account else { return Ok(self.state.lock().needed(self.settings())) };
+        let (needed, speed) = {
             let mut state = self.state.lock();
             state.pending_us = account.load.0.saturating_add(state.claimed_us - claimed_us);
-            state.declared = account.speed;
-            state.needed(self.settings())
+            let needed = state.needed(self.settings());
+            let chosen = self.speeds.lock().choose(&account, needed);
+            let speed = if state.open_sales > 0 { chosen.max(account.speed) } else { chosen };
+            // While a declaration is on its way, orders may count only on the lower of the two speeds.
+            state.declared = speed.min(account.speed);
+            (needed, speed)
         };
-        let speed = self.speeds.lock().choose(&account, needed);
-        if speed < account.speed {
-            // No order may count on the old speed while the new one is on its way.
-            self.state.lock().declared = speed;
-        }
         if speed != account.speed {
             let is_declared = self.player_runtime.declare(&self.party, speed).await.is_ok();
             self.state.lock().declared = if is_declared { speed } else { account.speed };
         }
         // Orders that have come meanwhile have their own turns.
-        let verdict = self.admit(self.declared(), needed);
+        let declared = self.state.lock().declared;
+        let verdict = self.admit(declared, needed);
         let was = std::mem::replace(
             &mut self.state.lock().full,
             verdict.err().map(|why| (why, Instant::now())),
@@ -161,12 +177,7 @@ impl Capacity {
         if let (None, Err(why)) = (was, verdict) {
             tracing::warn!(key = %self.party.key(), "not selling: {why}");
         }
-        verdict
-    }
-
-    fn check(&self) -> Result<(), Full> {
-        let state = self.state.lock();
-        self.admit(state.declared, state.needed(self.settings()))
+        verdict.map(|()| needed)
     }
 
     fn admit(&self, declared: Speed, needed: Speed) -> Result<(), Full> {
@@ -194,6 +205,21 @@ impl State {
 }
 
 impl Reservation<'_> {
+    /// Opens the sale if the declared speed is at least `needed`, which by default covers all that is set aside.
+    fn grant(&mut self, needed: Option<Speed>) -> Result<(), Full> {
+        let mut state = self.capacity.state.lock();
+        let needed = needed.unwrap_or_else(|| state.needed(self.capacity.settings()));
+        self.capacity.admit(state.declared, needed)?;
+        state.open_sales += 1;
+        self.speed = Some(state.declared);
+        Ok(())
+    }
+
+    /// The least speed that the judge can have for the server at this sale's claim.
+    pub fn speed(&self) -> Speed {
+        self.speed.expect("only a granted reservation is handed out")
+    }
+
     /// The sale has ended in a claim with this load.
     pub fn claim(self, load: Work) {
         let mut state = self.capacity.state.lock();
@@ -204,6 +230,8 @@ impl Reservation<'_> {
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        self.capacity.state.lock().reserved_us -= self.load.0;
+        let mut state = self.capacity.state.lock();
+        state.reserved_us -= self.load.0;
+        state.open_sales -= usize::from(self.speed.is_some());
     }
 }

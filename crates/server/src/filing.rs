@@ -1,31 +1,25 @@
 //! Getting a finished run's claim to the judge, across a restart if need be.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{AnswerId, Claim, Receipt, Refusal, Signed, Token, encode};
+use tollgate_client::Party;
+use tollgate_protocol::{
+    AnswerId, Claim, Order, PartyKey, Receipt, Refusal, Root, Signed, Token, encode,
+};
 
-use crate::server::Shared;
+use crate::config::{Config, Filing};
+use crate::outbox::Outbox;
+use crate::provider::OpenProvider;
 
 /// How long a claim may go unacknowledged before it is written down. Nearly all are acknowledged
 /// sooner, and never touch the disk.
 const WRITTEN_AFTER: Duration = Duration::from_millis(100);
 
-/// The end of one claim's way to the judge.
-#[derive(Clone, Copy, Debug)]
-pub struct Filing<'a> {
-    /// The answer.
-    pub id: AnswerId,
-    /// When its claim was ready to send.
-    pub ready_at: Instant,
-    /// What the judge said.
-    pub result: &'a Result<Signed<Receipt>, Refusal>,
-}
-
-/// A finished run that is still to be claimed. A variant is a version of the format.
+/// A finished run that is still to be claimed. Its first byte, which names the variant, is the version of the format.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 enum Record {
     First { claim: Claim, prompt: Vec<Token>, output: Vec<Token> },
@@ -33,15 +27,15 @@ enum Record {
 
 /// Gets a claim to the judge, keeping it on disk if that takes a while.
 pub async fn file(
-    shared: &Shared,
+    config: &Config,
+    provider: &OpenProvider,
     id: AnswerId,
     claim: Claim,
     prompt: &[Token],
     output: &[Token],
 ) -> Result<Signed<Receipt>, Refusal> {
-    let (ready_at, outbox) = (Instant::now(), &shared.config.outbox);
-    let provider = &shared.providers[&claim.order.body.server];
-    let mut filing = pin!(provider.party.claim(&claim, prompt, output));
+    let (ready_at, outbox) = (Instant::now(), &config.outbox);
+    let mut filing = pin!(provider.claim(&claim, prompt, output));
     let result = match timeout(WRITTEN_AFTER, &mut filing).await {
         Ok(result) => result,
         Err(_) => {
@@ -57,20 +51,53 @@ pub async fn file(
             result
         }
     };
-    (shared.config.on_filing)(Filing { id, ready_at, result: &result });
+    (config.on_filing)(Filing { id, ready_at, result: &result });
     result
 }
 
-/// Files a claim that was left in the outbox. Its buyer has gone, but can find it by its id.
-///
-/// A claim on another model is dropped. That loses its price, but this server could not defend it.
-pub async fn refile(shared: Arc<Shared>, id: AnswerId, record: Vec<u8>) {
-    if let Ok(Record::First { claim, prompt, output }) = borsh::from_slice(&record)
-        && claim.order.body.model == shared.config.manifest.root()
-        && let Some(provider) = shared.providers.get(&claim.order.body.server)
-    {
-        let result = provider.party.claim(&claim, &prompt, &output).await;
-        tracing::info!(%id, refusal = ?result.err(), "filed a claim from before the restart");
+/// The claims in `outbox`. A record that cannot be read is reported, and set aside.
+async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
+    let mut records = vec![];
+    for (id, bytes) in outbox.records().await {
+        match borsh::from_slice(&bytes) {
+            Ok(record) => records.push((id, record)),
+            Err(error) => {
+                let why = "it is damaged, or from a later release";
+                tracing::error!(%id, %error, "cannot read a claim in the outbox: {why}");
+                outbox.set_aside(id).await;
+            }
+        }
     }
-    shared.config.outbox.remove(id).await;
+    records
+}
+
+/// Files the claims that `parties` left in the outbox. Their buyers have gone, but can find them by their ids.
+///
+/// A claim on another `model`, or of another key, is set aside: this process could not defend it.
+pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], model: Root) {
+    let refile = async |(id, Record::First { claim, prompt, output })| {
+        let order = &claim.order.body;
+        let party = parties.iter().find(|it| it.key() == order.server && order.model == model);
+        let Some(party) = party else {
+            tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
+            return outbox.set_aside(id).await;
+        };
+        match party.claim(&claim, &prompt, &output).await {
+            Ok(_) => tracing::info!(%id, "filed a claim from before the restart"),
+            Err(refusal) => tracing::warn!(%id, %refusal, "a claim in the outbox was refused"),
+        }
+        outbox.remove(id).await;
+    };
+    join_all(left_over(outbox).await.into_iter().map(refile)).await;
+}
+
+/// The order that expires last, of those that `server` has finished on another model than `model` and not yet claimed.
+pub async fn last_on_another_model(
+    outbox: &dyn Outbox,
+    server: PartyKey,
+    model: Root,
+) -> Option<Order> {
+    let records = left_over(outbox).await.into_iter();
+    let orders = records.map(|(_, Record::First { claim, .. })| claim.order.body);
+    orders.filter(|it| it.server == server && it.model != model).max_by_key(|it| it.expires_at)
 }

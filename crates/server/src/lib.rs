@@ -9,6 +9,7 @@
 
 mod batcher;
 mod capacity;
+mod config;
 mod early_end;
 mod estimate;
 mod exposure;
@@ -20,14 +21,15 @@ pub mod role;
 mod runner;
 mod sale;
 mod server;
+mod shared;
 pub mod standby;
 
 pub use batcher::Batcher;
 pub use capacity::Full;
+pub use config::{Config, Filing, Limits, OpenError};
 pub use early_end::{EarlyEnd, Next};
-pub use filing::Filing;
 pub use listing::Confinement;
 pub use outbox::{FileOutbox, Outbox};
 pub use provider::Provider;
 pub use runner::{Finished, Job, Progress, Runner};
-pub use server::{Config, Limits, OpenError, Server};
+pub use server::Server;

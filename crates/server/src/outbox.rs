@@ -1,6 +1,6 @@
 //! All that a server keeps on disk: the claims that the judge has been slow to acknowledge.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use futures::FutureExt;
@@ -18,6 +18,11 @@ pub trait Outbox: Send + Sync {
 
     /// Drops the record under `id`.
     fn remove(&self, id: AnswerId) -> BoxFuture<'static, ()>;
+
+    /// Lists the record under `id` no more, since this process has no use for it. By default it is dropped.
+    fn set_aside(&self, id: AnswerId) -> BoxFuture<'static, ()> {
+        self.remove(id)
+    }
 }
 
 /// An outbox with a file for each record.
@@ -51,10 +56,19 @@ impl FileOutbox {
 
 impl Outbox for FileOutbox {
     fn records(&self) -> BoxFuture<'static, Vec<(AnswerId, Vec<u8>)>> {
-        let read = |entry: fs::DirEntry| {
-            Some((entry.file_name().to_str()?.parse().ok()?, fs::read(entry.path()).ok()?))
-        };
-        self.off_thread(move |path| Ok(fs::read_dir(path)?.flatten().filter_map(read).collect()))
+        self.off_thread(move |path| {
+            let mut records = vec![];
+            for entry in fs::read_dir(path)? {
+                let path = entry?.path();
+                match read_record(&path) {
+                    Ok(record) => records.push(record),
+                    Err(error) => {
+                        tracing::error!(path = %path.display(), %error, "cannot read a file in the outbox");
+                    }
+                }
+            }
+            Ok(records)
+        })
     }
 
     fn put(&self, id: AnswerId, record: Vec<u8>) -> BoxFuture<'static, ()> {
@@ -67,4 +81,21 @@ impl Outbox for FileOutbox {
             result => result,
         })
     }
+
+    /// Moves its file to a folder beside the outbox, whose name ends in `.unfiled`.
+    fn set_aside(&self, id: AnswerId) -> BoxFuture<'static, ()> {
+        self.off_thread(move |path| {
+            let (aside, name) = (path.with_extension("unfiled"), id.to_string());
+            fs::create_dir_all(&aside)?;
+            fs::rename(path.join(&name), aside.join(&name))?;
+            tracing::warn!(%id, "its file has been moved to {}", aside.display());
+            Ok(())
+        })
+    }
+}
+
+fn read_record(path: &Path) -> io::Result<(AnswerId, Vec<u8>)> {
+    let id = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+    let id = id.ok_or_else(|| io::Error::other("its name is not an answer's id"))?;
+    Ok((id, fs::read(path)?))
 }

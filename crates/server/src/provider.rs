@@ -6,12 +6,14 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tollgate_client::Party;
-use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
+use tollgate_protocol::{
+    Claim, Credits, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff, Token,
+};
 
 use crate::capacity::Capacity;
+use crate::config::{Config, OpenError};
 use crate::estimate::Estimate;
 use crate::listing::{Confinement, Listing};
-use crate::{Config, OpenError};
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -32,12 +34,58 @@ pub(crate) struct OpenProvider {
     pub tariff: Tariff,
     pub party: Party,
     pub stake: Mutex<Estimate>,
+    /// The most that it stakes by itself.
+    target_stake: Credits,
     pub capacity: Arc<Capacity>,
     pub is_withdrawn: Arc<AtomicBool>,
     renewals: JoinHandle<()>,
 }
 
 impl OpenProvider {
+    /// Files `claim`. Its collateral was set aside when its order was accepted, but the stake may have been
+    /// withdrawn since, or the operator's terms raised. What it then lacks is staked from the balance,
+    /// within the stake that it was started with.
+    pub async fn claim(
+        &self,
+        claim: &Claim,
+        prompt: &[Token],
+        output: &[Token],
+    ) -> Result<Signed<Receipt>, Refusal> {
+        loop {
+            let refusal = match self.party.claim(claim, prompt, output).await {
+                Ok(receipt) => return Ok(receipt),
+                Err(refusal) => refusal,
+            };
+            if !self.restake_for(&refusal).await {
+                return Err(refusal);
+            }
+        }
+    }
+
+    /// Says whether the stake is no longer as it was at `refusal`, so that the claim is worth sending again.
+    async fn restake_for(&self, refusal: &Refusal) -> bool {
+        let (least_free, least_in_all) = match *refusal {
+            Refusal::Unfunded { fund: Fund::Stake, needed, .. } => (needed, Credits::ZERO),
+            Refusal::NotBonded { min_stake } => (Credits::ZERO, min_stake),
+            _ => return false,
+        };
+        self.stake.lock().doubt();
+        let Some(account) = self.party.client().account(self.party.key()).await else {
+            return false;
+        };
+        let (funds, staked) = (account.funds, account.funds.stake + account.funds.locked);
+        let lack = |least: Credits, has: Credits| least - has.min(least);
+        let lacking = lack(least_free, funds.stake).max(lack(least_in_all, staked));
+        if lacking > funds.balance.min(lack(self.target_stake, staked)) {
+            return false;
+        }
+        if lacking == Credits::ZERO {
+            return account.is_bonded;
+        }
+        tracing::warn!(key = %self.party.key(), "staking {lacking} more, to claim a finished run");
+        self.party.stake(funds.total_staked + lacking).await.is_ok()
+    }
+
     pub fn stop_renewing(&self) {
         self.renewals.abort();
     }
@@ -50,14 +98,23 @@ impl Drop for OpenProvider {
 }
 
 impl Provider {
+    pub(crate) fn offer(&self, config: &Config) -> Offer {
+        Offer {
+            name: self.name.clone(),
+            endpoint: config.endpoint.clone(),
+            model: config.manifest.root(),
+            tariff: self.tariff,
+        }
+    }
+
     /// Stakes, declares and offers, unless an earlier start has done so, and keeps the offer from expiring.
     pub(crate) async fn open(
         self,
         config: &Config,
-        offer: Offer,
         confinement: Option<Confinement>,
     ) -> Result<OpenProvider, OpenError> {
         let client = &config.client;
+        let offer = self.offer(config);
         let key = self.identity.key();
         let view = client.account(key).await.ok_or(OpenError::NoAccount(key))?;
         let (funds, party) = (view.funds, client.party(self.identity.clone()));
@@ -94,6 +151,7 @@ impl Provider {
             tariff: self.tariff,
             party,
             stake: stake.into(),
+            target_stake: self.stake,
             capacity,
             is_withdrawn,
             renewals,

@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths, Order,
-    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
+    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Speed, Task, Token, Transcript,
     WantedLogprobs,
 };
 use tollgate_rules::{Quote, audit_price};
@@ -19,8 +19,8 @@ use crate::early_end::{EarlyEnd, ShorterOrder};
 use crate::exposure::Risk;
 use crate::filing::file;
 use crate::provider::OpenProvider;
-use crate::server::{Shared, steering_room};
-use crate::{Finished, Job, Progress};
+use crate::runner::{Finished, Job, Progress};
+use crate::shared::{Shared, steering_room};
 
 pub const BUSY: Decline = Decline::Busy { retry_after_ms: 250 };
 
@@ -116,9 +116,9 @@ impl Sale {
         let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
         let reservation = timeout(JUDGE_PATIENCE, self.provider().capacity.reserve(load(longest)));
         let reservation = reservation.await.map_err(|_| BUSY)?.map_err(|_| TOO_MUCH_PENDING)?;
-        let collateral = self.collateral(longest);
+        let collateral = self.collateral(longest, reservation.speed());
         self.reserve_collateral(collateral).await?;
-        let result = self.run_and_claim(cost).await;
+        let result = self.run_and_claim(reservation.speed(), cost).await;
         self.provider().stake.lock().release(collateral, cost.collateral);
         if let Ok(receipt) = &result {
             reservation.claim(load(Lengths { output: receipt.body.output_len, ..longest }));
@@ -185,7 +185,11 @@ impl Sale {
         Ok(())
     }
 
-    async fn run_and_claim(&self, cost: &mut Cost) -> Result<Signed<Receipt>, Decline> {
+    async fn run_and_claim(
+        &self,
+        speed: Speed,
+        cost: &mut Cost,
+    ) -> Result<Signed<Receipt>, Decline> {
         let config = &self.shared.config;
         let admitted_at = config.client.now();
         let task = &self.order.body.task;
@@ -200,11 +204,12 @@ impl Sale {
         let lengths = claim.lengths();
         let tokens = u64::from(lengths.prompt + lengths.steering_tokens() + lengths.output);
 
-        let result = file(&self.shared, self.id, claim, &self.prompt, &output).await;
+        let result = file(config, self.provider(), self.id, claim, &self.prompt, &output).await;
         match &result {
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
-                (cost.price, cost.collateral) = (self.charge(lengths), self.collateral(lengths));
+                (cost.price, cost.collateral) =
+                    (self.charge(lengths), self.collateral(lengths, speed));
                 config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
             }
             // Not the user's doing.
@@ -320,15 +325,10 @@ impl Sale {
         order.tariff.price(lengths) + audit.unwrap_or_default()
     }
 
-    fn collateral(&self, lengths: Lengths) -> Credits {
+    fn collateral(&self, lengths: Lengths, speed: Speed) -> Credits {
         let (config, terms) = (&self.shared.config, *self.shared.terms.lock());
-        let quote = Quote::new(
-            &config.client.genesis().settings,
-            terms,
-            &config.manifest,
-            lengths,
-            self.provider().capacity.declared(),
-        );
+        let quote =
+            Quote::new(&config.client.genesis().settings, terms, &config.manifest, lengths, speed);
         quote.collateral_for(self.order.body.tariff.price(lengths), self.order.body.audit)
     }
 

@@ -139,7 +139,7 @@ impl Buyer {
     async fn may_stand_at_a_twin(&self, id: AnswerId) -> bool {
         for file in self.unclaimed.beside(id).await {
             let order = file.read(self.client.cluster()).await;
-            if order.is_some_and(|(expiry, _)| self.client.now() <= expiry) {
+            if order.is_some_and(|order| self.client.now() <= order.expiry) {
                 return true;
             }
         }

@@ -12,9 +12,9 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 
 use super::early_end::Shortening;
-use super::evidence::{Evidence, Excerpts, Lookout};
+use super::evidence::{Evidence, Lookout};
 use super::received::Received;
-use super::unclaimed::{Hold, OrderFile};
+use super::unclaimed::{Excerpts, Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
 
 /// How long an order stays good, beyond the time that running it may take.

@@ -16,16 +16,13 @@ use tollgate_protocol::{
 };
 
 use super::Failure;
-use super::unclaimed::{Inherited, Unclaimed};
+use super::unclaimed::{Contents, Excerpts, Inherited, Unclaimed};
 
 /// The longest between two looks for a late claim.
 const BETWEEN_LOOKS_MS: u64 = 5000;
 const LOOKS_AT_ONCE: usize = 64;
 /// However short the window is, an honest server has this long to pass its receipt on.
 const LEAST_GRACE: Duration = Duration::from_secs(2);
-
-/// It only grows, and all its clones are the same list.
-pub type Excerpts = watch::Sender<Vec<Signed<SignedTokens>>>;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -238,10 +235,18 @@ pub(super) async fn await_inherited_claims(
     unclaimed: Weak<Unclaimed>,
 ) {
     let look = async |file: Inherited| {
-        let Some(user) = users.get(&file.user).cloned() else { return };
-        let Some((expiry, excerpts)) = file.read(client.cluster()).await else { return };
+        let Some(user) = users.get(&file.user).cloned() else {
+            return file.report("its user has no API key here");
+        };
+        let Some(Contents { expiry, excerpts, is_damaged }) = file.read(client.cluster()).await
+        else {
+            return;
+        };
         let excerpts = Excerpts::new(excerpts);
         if (Evidence { client: client.clone(), user, id: file.id, excerpts }).look(expiry).await {
+            if is_damaged {
+                file.report("some of them were damaged, or cut off by a crash");
+            }
             file.remove().await;
         }
     };

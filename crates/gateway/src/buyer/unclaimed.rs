@@ -4,25 +4,31 @@
 //! and then the excerpts that its servers signed. The process that wrote a file removes it once the claim
 //! has been examined, or none can come. Files that another process wrote are *inherited*. That process may
 //! still be finishing its purchases, so they are listed and read again for every look.
+//!
+//! The version of a file's format is the first byte of its name, so that no crash can leave a file without one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tollgate_protocol::{AnswerId, ClusterId, LogTime, PartyKey, Signed, SignedTokens, encode};
 
-use super::evidence::Excerpts;
 use crate::disk;
 
 const SUFFIX: &str = ".order";
+const VERSION: u8 = 1;
 /// A file that nobody could use, such as that of a user who has been dropped, goes after this long.
 const STALE_AFTER: Duration = Duration::from_secs(90 * 24 * 3600);
+
+/// The tokens that servers have signed for one answer. It only grows, and all its clones are the same list.
+pub type Excerpts = watch::Sender<Vec<Signed<SignedTokens>>>;
 
 #[derive(Default)]
 pub(super) struct Unclaimed {
@@ -31,11 +37,17 @@ pub(super) struct Unclaimed {
     holds: Mutex<BTreeMap<AnswerId, usize>>,
 }
 
+#[derive(Clone)]
 struct Folder {
     path: PathBuf,
     /// Tells this process's files from inherited ones.
     writer: [u8; 8],
+    problems: Arc<Problems>,
 }
+
+/// The files that the operator has been warned of. Each is met again at every look.
+#[derive(Default)]
+struct Problems(Mutex<BTreeSet<PathBuf>>);
 
 /// Says that this process may order an answer, or has an order for it that may be claimed.
 pub(super) struct Hold(Arc<Unclaimed>, AnswerId);
@@ -46,6 +58,14 @@ struct Name {
     id: AnswerId,
     writer: [u8; 8],
     attempt: [u8; 8],
+}
+
+/// What could be read of a file.
+pub(super) struct Contents {
+    pub expiry: LogTime,
+    pub excerpts: Vec<Signed<SignedTokens>>,
+    /// Whether it has other bytes too. It may also be that its writer is in the middle of them.
+    pub is_damaged: bool,
 }
 
 /// One try's file, which is not made until it is first saved.
@@ -63,13 +83,39 @@ pub(super) struct Inherited {
     pub user: PartyKey,
     pub id: AnswerId,
     path: PathBuf,
+    problems: Arc<Problems>,
+}
+
+impl Problems {
+    fn report(&self, path: &Path, why: impl fmt::Display) {
+        if self.0.lock().insert(path.to_owned()) {
+            tracing::warn!(path = %path.display(), "no server can be held to the tokens in this file: {why}");
+        }
+    }
+}
+
+impl Name {
+    fn to_file_name(&self) -> String {
+        hex::encode(encode(&(VERSION, self))) + SUFFIX
+    }
+
+    /// The first release's names have no version, and its files are otherwise those of version 1.
+    fn parse(stem: &str) -> Result<Self, &'static str> {
+        const FOREIGN: &str = "its name is not one that a gateway gives";
+        let bytes = hex::decode(stem).map_err(|_| FOREIGN)?;
+        borsh::from_slice(&bytes).or_else(|_| match &bytes[..] {
+            [VERSION, name @ ..] => borsh::from_slice(name).map_err(|_| FOREIGN),
+            _ => Err("it is from a later release; run that one"),
+        })
+    }
 }
 
 impl Unclaimed {
     /// Only the first call counts, which this says.
     pub fn keep_in(&self, path: PathBuf) -> io::Result<bool> {
         disk::make_folder(&path)?;
-        Ok(self.folder.set(Folder { path, writer: tollgate_wire::random() }).is_ok())
+        let folder = Folder { path, writer: tollgate_wire::random(), problems: Arc::default() };
+        Ok(self.folder.set(folder).is_ok())
     }
 
     pub fn hold(self: &Arc<Self>, id: AnswerId) -> Hold {
@@ -84,47 +130,51 @@ impl Unclaimed {
     }
 
     pub fn file(&self, user: PartyKey, id: AnswerId) -> Option<OrderFile> {
-        let &Folder { ref path, writer } = self.folder.get()?;
+        let &Folder { ref path, writer, .. } = self.folder.get()?;
         let name = Name { user, id, writer, attempt: tollgate_wire::random() };
-        let path = path.join(hex::encode(encode(&name)) + SUFFIX);
+        let path = path.join(name.to_file_name());
         Some(OrderFile { path, has_been_opened: false, expiry: LogTime(0), excerpts: 0, bytes: 0 })
     }
 
     /// The files for this answer in the folders of other gateways that share the cache.
     pub async fn beside(&self, id: AnswerId) -> Vec<Inherited> {
-        let Some(&Folder { ref path, writer }) = self.folder.get() else { return vec![] };
-        let own = path.clone();
+        let Some(own) = self.folder.get().cloned() else { return vec![] };
         let look = move || {
-            let entries = own.parent().and_then(|cache| cache.read_dir().ok());
+            let entries = own.path.parent().and_then(|cache| cache.read_dir().ok());
             let folders = entries.into_iter().flatten().flatten().map(|entry| entry.path());
-            let files = folders.filter(|it| *it != own).flat_map(|it| list(&it, writer));
+            let files = folders.filter(|it| *it != own.path).flat_map(|it| own.list(&it));
             files.filter(|file| file.id == id).collect()
         };
         spawn_blocking(look).await.unwrap_or_default()
     }
 
     pub async fn inherited(&self) -> Vec<Inherited> {
-        let Some(&Folder { ref path, writer }) = self.folder.get() else { return vec![] };
-        let path = path.clone();
-        spawn_blocking(move || list(&path, writer)).await.unwrap_or_default()
+        let Some(own) = self.folder.get().cloned() else { return vec![] };
+        spawn_blocking(move || own.list(&own.path)).await.unwrap_or_default()
     }
 }
 
-fn list(folder: &Path, own: [u8; 8]) -> Vec<Inherited> {
-    let inherited = |entry: fs::DirEntry| {
-        let name = hex::decode(entry.file_name().to_str()?.strip_suffix(SUFFIX)?).ok()?;
-        let Name { user, id, writer, .. } = borsh::from_slice(&name).ok()?;
-        if writer == own {
-            return None;
-        }
-        let written_at = entry.metadata().and_then(|it| it.modified()).ok()?;
-        if written_at.elapsed().is_ok_and(|age| age > STALE_AFTER) {
-            _ = fs::remove_file(entry.path());
-            return None;
-        }
-        Some(Inherited { user, id, path: entry.path() })
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(inherited).collect()
+impl Folder {
+    /// The files in `folder` that other processes wrote.
+    fn list(&self, folder: &Path) -> Vec<Inherited> {
+        let inherited = |entry: fs::DirEntry| {
+            let path = entry.path();
+            let name = Name::parse(entry.file_name().to_str()?.strip_suffix(SUFFIX)?);
+            let Name { user, id, writer, .. } =
+                name.inspect_err(|why| self.problems.report(&path, why)).ok()?;
+            if writer == self.writer {
+                return None;
+            }
+            let written_at = entry.metadata().and_then(|it| it.modified()).ok()?;
+            if written_at.elapsed().is_ok_and(|age| age > STALE_AFTER) {
+                self.problems.report(&path, "it was of no use for 90 days, and is removed");
+                _ = fs::remove_file(path);
+                return None;
+            }
+            Some(Inherited { user, id, path, problems: self.problems.clone() })
+        };
+        fs::read_dir(folder).into_iter().flatten().flatten().filter_map(inherited).collect()
+    }
 }
 
 impl Hold {
@@ -181,21 +231,102 @@ impl OrderFile {
 }
 
 impl Inherited {
-    /// The expiry, and the excerpts that are whole. There is none of a file that is still being made.
-    pub async fn read(&self, cluster: ClusterId) -> Option<(LogTime, Vec<Signed<SignedTokens>>)> {
+    /// None if the file is gone, is still being made, or cannot be read.
+    pub async fn read(&self, cluster: ClusterId) -> Option<Contents> {
         let path = self.path.clone();
-        let read = move || {
-            let bytes = fs::read(path).ok()?;
-            let mut rest = &bytes[..];
-            let expiry = LogTime::deserialize(&mut rest).ok()?;
-            let excerpts =
-                std::iter::from_fn(|| Signed::<SignedTokens>::deserialize(&mut rest).ok());
-            Some((expiry, excerpts.filter(|it| it.verify(cluster).is_ok()).collect()))
-        };
-        spawn_blocking(read).await.ok()?
+        let read = move || fs::read(path).map(|bytes| Contents::parse(&bytes, cluster));
+        spawn_blocking(read).await.ok()?.unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                self.report(error);
+            }
+            None
+        })
+    }
+
+    /// Warns the operator, once, that the file or a part of it is of no use.
+    pub fn report(&self, why: impl fmt::Display) {
+        self.problems.report(&self.path, why);
     }
 
     pub async fn remove(self) {
+        self.problems.0.lock().remove(&self.path);
         _ = spawn_blocking(|| fs::remove_file(self.path)).await;
+    }
+}
+
+impl Contents {
+    fn parse(mut bytes: &[u8], cluster: ClusterId) -> Option<Self> {
+        let expiry = LogTime::deserialize(&mut bytes).ok()?;
+        let mut contents = Self { expiry, excerpts: vec![], is_damaged: false };
+        while !bytes.is_empty() {
+            let Ok(excerpt) = Signed::<SignedTokens>::deserialize(&mut bytes) else {
+                return Some(Self { is_damaged: true, ..contents });
+            };
+            match excerpt.verify(cluster) {
+                Ok(()) => contents.excerpts.push(excerpt),
+                Err(_) => contents.is_damaged = true,
+            }
+        }
+        Some(contents)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Identity;
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId([1; 32]);
+    const ID: AnswerId = AnswerId([2; 32]);
+
+    fn excerpt() -> Signed<SignedTokens> {
+        Identity::from_secret([3; 32])
+            .sign(CLUSTER, SignedTokens { id: ID, start: 0, tokens: vec![7] })
+    }
+
+    fn opened(folder: &Path) -> Unclaimed {
+        let unclaimed = Unclaimed::default();
+        unclaimed.keep_in(folder.to_owned()).unwrap();
+        unclaimed
+    }
+
+    #[tokio::test]
+    async fn files_of_this_release_and_of_the_first_are_read_and_a_later_ones_is_kept_and_reported()
+    {
+        let folder = tempfile::tempdir().unwrap();
+        // A key that begins like a version must not be taken for one.
+        let user = PartyKey([VERSION; 32]);
+        let mut file = opened(folder.path()).file(user, ID).unwrap();
+        file.save(LogTime(9), &Excerpts::new(vec![excerpt()])).await;
+        assert!(file.path.file_name().unwrap().to_str().unwrap().starts_with("01"));
+        let name = hex::encode([&user.0[..], &ID.0, &[4; 16]].concat()) + SUFFIX;
+        let bytes = encode(&(9_u64, excerpt()));
+        let later = folder.path().join(format!("02{name}"));
+        fs::write(folder.path().join(name), &bytes).unwrap();
+        fs::write(&later, &bytes).unwrap();
+
+        let next = opened(folder.path());
+        let files = next.inherited().await;
+        assert_eq!(files.len(), 2);
+        for file in files {
+            let Contents { expiry, excerpts, is_damaged } = file.read(CLUSTER).await.unwrap();
+            assert_eq!((file.user, file.id, expiry), (user, ID, LogTime(9)));
+            assert_eq!((excerpts, is_damaged), (vec![excerpt()], false));
+        }
+        assert!(later.exists());
+        assert_eq!(*next.folder.get().unwrap().problems.0.lock(), [later].into());
+    }
+
+    #[test]
+    fn signed_tokens_that_are_cut_or_altered_are_noticed() {
+        let bytes = encode(&(9_u64, excerpt()));
+        for at in size_of::<LogTime>() + 1..bytes.len() {
+            let flipped = [&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat();
+            for damaged in [&bytes[..at], &flipped] {
+                let contents = Contents::parse(damaged, CLUSTER).unwrap();
+                assert!(contents.is_damaged && contents.excerpts.is_empty());
+            }
+        }
     }
 }

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::{Filing, Runner};
 use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_party::NoHooks;
 use tollgate_player_runtime::{Setup, Speeds};
+
+use crate::config::Filing;
+use crate::runner::Runner;
 
 /// How a server runs orders and plays its games.
 pub struct Conduct {

@@ -1,5 +1,6 @@
 //! `tollgate server`: sell answers, and defend them.
 
+mod endpoint;
 mod hooks;
 mod prices;
 mod sales;
@@ -9,29 +10,35 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use crate::{Batcher, Confinement, Provider};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::FutureExt;
 use futures::future::try_join;
 use tokio::sync::mpsc;
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_model_import::ModelName;
-use tollgate_player::GameTracker;
-use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
-use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Side, Status};
-use tollgate_service::Probes;
-use tollgate_wire::read_key;
-
-pub use self::hooks::{Conduct, Hooks};
-pub use self::prices::Prices;
-use self::sales::{Meters, Sales, withdraw_offer};
 use tollgate_party::account::{self, Account};
 use tollgate_party::device::Hardware;
 use tollgate_party::link;
 use tollgate_party::obligations::Obligations;
+use tollgate_party::rough_span;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, load};
+use tollgate_player::GameTracker;
+use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
+use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Root, Side, Status};
+use tollgate_service::Probes;
+use tollgate_wire::read_key;
+
+use self::endpoint::Endpoint;
+pub use self::hooks::{Conduct, Hooks};
+pub use self::prices::Prices;
+use self::sales::{Meters, Sales, withdraw_offer};
+use crate::batcher::Batcher;
+use crate::filing::{file_left_over, last_on_another_model};
+use crate::listing::Confinement;
+use crate::outbox::FileOutbox;
+use crate::provider::Provider;
 
 /// A server's settings.
 #[derive(clap::Args)]
@@ -57,7 +64,12 @@ pub struct Args {
     listen: SocketAddr,
     /// The URL at which buyers reach it [default: that of --listen]
     #[arg(long, value_name = "URL")]
-    endpoint: Option<String>,
+    endpoint: Option<Endpoint>,
+    // The check is on by default, since a server that nobody can reach would say that it is selling.
+    // Turn it off behind a router that does not loop back, or a balancer that waits for /readyz.
+    /// Start without checking that an order sent to --endpoint arrives at --listen
+    #[arg(long)]
+    skip_endpoint_check: bool,
     /// Where to serve /livez, /readyz and /metrics
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
@@ -100,6 +112,11 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let obligations =
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };
         obligations.check(&manifest, args.retire).await?;
+        // An outbox that cannot be opened is reported by the sales, since it must not stop the defence.
+        let outbox = FileOutbox::open(args.outbox()).ok();
+        if let Some(outbox) = &outbox {
+            check_outbox(outbox, &obligations, manifest.root()).await?;
+        }
 
         let has_pending_moves = async || obligations.open().await.is_some();
         let (engine, setup) =
@@ -114,6 +131,10 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         }
         let player_runtime = PlayerRuntime::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &player_runtime);
+        // Once the key has retired, the judge takes no claim from it.
+        if let Some(outbox) = outbox.filter(|_| args.retire) {
+            file_left_over(&outbox, std::slice::from_ref(&party), manifest.root()).await;
+        }
         // A claim of the key's last process may have been on its way at the first check.
         let sold = (!args.retire).then(|| manifest.root());
         let confined_at =
@@ -129,7 +150,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             meters: Meters::publish(probes, account.clone(), engine.clone()),
             player_runtime: player_runtime.clone(),
             listen: args.listen,
-            data: args.data.clone(),
+            outbox: args.outbox(),
+            checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,
             client,
             provider,
             engine,
@@ -162,6 +184,27 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     })
 }
 
+/// Refuses a change of model while the outbox has a finished run on the old one, which could then never be
+/// claimed. A key with answers to defend starts all the same.
+async fn check_outbox(
+    outbox: &FileOutbox,
+    obligations: &Obligations,
+    model: Root,
+) -> anyhow::Result<()> {
+    let Some(order) = last_on_another_model(outbox, obligations.key, model).await else {
+        return Ok(());
+    };
+    let left_ms = order.expires_at.since(obligations.client.overview().await.now);
+    ensure!(
+        left_ms == 0 || obligations.is_any_open().await,
+        "refusing to change --model: the outbox has a finished run on model {:.16} that is not yet \
+         claimed. Start with that model and --retire, or give the run up by waiting {}",
+        order.model,
+        rough_span(left_ms)
+    );
+    Ok(())
+}
+
 /// Withdraws the offer, and says when the server may be stopped for good. It never returns.
 async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
     withdraw_offer(party).await;
@@ -176,10 +219,15 @@ async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
 }
 
 impl Args {
+    fn outbox(&self) -> PathBuf {
+        self.data.join("outbox")
+    }
+
     fn endpoint(&self) -> anyhow::Result<String> {
         let is_reachable = !self.listen.ip().is_unspecified() && self.listen.port() != 0;
         let default = is_reachable.then(|| format!("http://{}", self.listen));
-        self.endpoint.clone().or(default).context("buyers cannot dial --listen; give --endpoint")
+        let given = self.endpoint.as_ref().map(Endpoint::to_string);
+        given.or(default).context("buyers cannot dial --listen; give --endpoint")
     }
 }
 

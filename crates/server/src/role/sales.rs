@@ -6,27 +6,36 @@
 use std::future::pending;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 
-use crate::{Config, Confinement, FileOutbox, Filing, Limits, Provider, Runner, Server};
-use anyhow::Context;
+use anyhow::{Context, bail};
+use futures::FutureExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tollgate_client::Client;
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
-use tollgate_protocol::{Manifest, Side};
-use tollgate_service::{Probes, Stop, in_bulkhead};
-
-use super::hooks::Hooks;
 use tollgate_party::account::Account;
 use tollgate_party::device;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::RETRY;
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
+use tollgate_protocol::{Manifest, Side};
+use tollgate_service::{Probes, Stop, in_bulkhead};
+use tollgate_wire::market;
+
+use super::endpoint::Reception;
+use super::hooks::Hooks;
+use crate::config::{Config, Filing, Limits};
+use crate::listing::Confinement;
+use crate::outbox::FileOutbox;
+use crate::provider::Provider;
+use crate::runner::Runner;
+use crate::server::Server;
 
 /// Taking orders may keep one core in so many busy, and no more.
 const CORES_A_THREAD: usize = 4;
@@ -43,7 +52,8 @@ pub struct Sales {
     pub listen: SocketAddr,
     pub endpoint: String,
     pub confinement: Confinement,
-    pub data: PathBuf,
+    pub checks_endpoint: bool,
+    pub outbox: PathBuf,
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
@@ -148,8 +158,37 @@ impl Sales {
 
     async fn sell(self: Arc<Self>, speeds: Speeds, stop: Stop) -> anyhow::Result<()> {
         let orders = tollgate_service::listen(self.listen)?;
-        let outbox = FileOutbox::open(self.data.join("outbox"))
-            .with_context(|| format!("cannot write in {}", self.data.display()))?;
+        let reception = Arc::new(Reception::new());
+        let (close, closed) = oneshot::channel::<()>();
+        let mut serving = pin!(market::serve(orders, reception.clone(), closed.map(drop)));
+        let server = tokio::select! {
+            server = self.open(&reception, speeds) => server?,
+            () = &mut serving => bail!("the port for orders has closed"),
+        };
+        reception.open(server.clone());
+        self.account.refresh();
+        self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
+        let key = self.provider.identity.key();
+        tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
+        let measurer = self.clone();
+        let closing = async {
+            tokio::select! {
+                () = stop => {}
+                () = self.soundness.condemned() => {}
+                () = server.clone().remeasure_when_full(move || measurer.measure()) => {}
+            }
+            server.stop_renewing();
+            drop(close);
+        };
+        tokio::join!(serving, closing);
+        server.drained().await;
+        Ok(())
+    }
+
+    /// Posts no offer until an order is known to get through.
+    async fn open(&self, reception: &Reception, speeds: Speeds) -> anyhow::Result<Server> {
+        let outbox = FileOutbox::open(self.outbox.clone())
+            .with_context(|| format!("cannot write in {}; check --data", self.outbox.display()))?;
         let config = Config {
             client: self.client.apart(),
             manifest: self.manifest.clone(),
@@ -160,25 +199,11 @@ impl Sales {
             limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };
-        let server = Server::open_confined(config, self.provider.clone(), self.confinement).await?;
-        self.account.refresh();
-        self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
-        let key = self.provider.identity.key();
-        tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
-        let (soundness, stopping) = (self.soundness.clone(), server.clone());
-        let stop = async move {
-            tokio::select! {
-                () = stop => {}
-                () = soundness.condemned() => {}
-            }
-            stopping.stop_renewing();
-        };
-        tokio::select! {
-            _ = tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop) => {}
-            () = server.clone().remeasure_when_full(move || self.measure()) => {}
+        if self.checks_endpoint {
+            let offer = self.provider.offer(&config);
+            reception.check(self.client.cluster(), self.provider.identity.key(), &offer).await?;
         }
-        server.drained().await;
-        Ok(())
+        Ok(Server::open_confined(config, self.provider.clone(), self.confinement).await?)
     }
 }
 

@@ -11,6 +11,12 @@ use anyhow::ensure;
 use tokio::task::block_in_place;
 use tollgate_model_import::ModelName;
 use tollgate_party::Hooks;
+use tollgate_party::account::Account;
+use tollgate_party::device::Hardware;
+use tollgate_party::link;
+use tollgate_party::obligations::Obligations;
+use tollgate_party::soundness::Soundness;
+use tollgate_party::startup::{fitness, load, stake};
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::{Notice, PlayerRuntime, Speeds};
 use tollgate_protocol::{Credits, PartyKey, Side, Status};
@@ -19,12 +25,6 @@ use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
 use crate::role::{log, publish_defence};
-use tollgate_party::account::Account;
-use tollgate_party::device::Hardware;
-use tollgate_party::link;
-use tollgate_party::obligations::Obligations;
-use tollgate_party::soundness::Soundness;
-use tollgate_party::startup::{fitness, load, stake};
 
 /// A standby's settings.
 #[derive(clap::Args)]
@@ -79,6 +79,10 @@ async fn start(
 ) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Error> + use<>)> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
+    ensure!(
+        identity.key() != args.server[0],
+        "--key is the key of --server; give the standby a key of its own"
+    );
     let client = hooks.connect(&directory.as_party(&identity));
     link::restart_at_a_restore(&client, stop);
     link::publish(probes, &client, &directory);

@@ -10,6 +10,7 @@ use serde_json::Value;
 use tollgate_devnet::Ports;
 
 use crate::local::{Local, eventually, get, signal};
+use crate::obligations::{buy, seller};
 
 fn tollgate(dir: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
@@ -228,4 +229,35 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     fs::set_permissions(dir.join("api-keys.json"), fs::Permissions::from_mode(0o644)).unwrap();
     let refusal = run(dir, "gateway --config gateway.toml --http 127.0.0.1:0").unwrap_err();
     assert!(refusal.contains("chmod 600"), "{refusal}");
+}
+
+#[test]
+fn a_server_that_no_gateway_could_reach_is_refused_by_name_and_lists_no_offer() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    join(dir, "me.key");
+    let [listen, nobody] = [(); 2].map(|()| ports.take().unwrap());
+    let argv = &local.node("server-0").argv;
+    let rival = argv.iter().skip_while(|it| *it != "--listen").nth(1).unwrap();
+    let settings = |endpoint: &str| format!("{}\nendpoint = '{endpoint}'", seller(listen));
+
+    let flags = format!(
+        "--cluster cluster.toml --key me.key --data me --model tiny --name me --stake 1 \
+        --listen {listen} --http 127.0.0.1:0 --endpoint https://{listen}"
+    );
+    let refusal = run(dir, &format!("server {flags}")).unwrap_err();
+    assert!(refusal.contains("--endpoint") && refusal.contains("not dial https"), "{refusal}");
+    for (address, cause) in [(&nobody.to_string(), "nothing answers"), (rival, "another server")] {
+        let settings = settings(&format!("http://{address}"));
+        let refusal = Service::start(dir, &mut ports, "server", &settings).refusal();
+        assert!(refusal.contains("--endpoint") && refusal.contains(cause), "{refusal}");
+    }
+    assert_eq!(run(dir, "balance --key me.key").unwrap()["stake"], 0);
+
+    let unchecked = settings(&format!("http://{nobody}")) + "\nskip-endpoint-check = true";
+    Service::start(dir, &mut ports, "server", &unchecked).wait_until("ready");
+    let mut server =
+        Service::start(dir, &mut ports, "server", &settings(&format!("http://{listen}")));
+    server.wait_until("ready");
+    buy(dir);
 }

@@ -7,8 +7,8 @@ use tokio::runtime::Runtime;
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Ports};
 use tollgate_protocol::{
-    AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff, Task,
-    Transaction,
+    AnswerId, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff,
+    Task, Transaction, encode,
 };
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
@@ -19,6 +19,7 @@ use crate::newcomers::{Service, join, run};
 use crate::resent::TransactOnce;
 
 const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
+const TOKENS: [u32; 2] = [1, 2];
 
 async fn register_another_model(client: &Client, dir: &Path) -> Image {
     let tiny = client.models().await.remove(0);
@@ -26,6 +27,30 @@ async fn register_another_model(client: &Client, dir: &Path) -> Image {
     let former = Manifest { name: "former".to_owned(), image, ..tiny };
     client.party(read_key(&Founding::operator_path(dir)).unwrap()).register(former).await.unwrap();
     image
+}
+
+/// A claim by `me.key` whose prompt and output are [`TOKENS`].
+fn claim_on(dir: &Path, client: &Client, image: &Image) -> Claim {
+    let (prompt_root, sampling) = (tokens_root(&TOKENS), Sampling::GREEDY);
+    let order = Order {
+        nonce: random(),
+        server: read_key(&dir.join("me.key")).unwrap().key(),
+        model: image.root,
+        task: Task {
+            prompt_len: 2,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens: 2,
+        },
+        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
+        expires_at: client.now().after(600_000),
+        audit: false,
+        shortened_by: 0,
+    };
+    let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
+    Claim::new(order, image, &TOKENS, prompt_root)
 }
 
 /// Registers a model called "former", on which `me.key` sells an answer and `rival.key` challenges it.
@@ -43,29 +68,9 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
         server.confine(Some(image.root)).await.unwrap();
     }
 
-    let tokens = [1, 2];
-    let (prompt_root, sampling) = (tokens_root(&tokens), Sampling::GREEDY);
-    let order = Order {
-        nonce: random(),
-        server: server.key(),
-        model: image.root,
-        task: Task {
-            prompt_len: 2,
-            steering_len: 0,
-            prompt_root,
-            sampling,
-            stop: vec![],
-            max_tokens: 2,
-        },
-        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
-        expires_at: client.now().after(600_000),
-        audit: false,
-        shortened_by: 0,
-    };
-    let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     watcher.stake(Credits(5_000_000)).await.unwrap();
-    let claim = Claim::new(order, &image, &tokens, prompt_root);
-    let answer = server.claim(&claim, &tokens, &tokens).await?.body.answer;
+    let claim = claim_on(dir, &client, &image);
+    let answer = server.claim(&claim, &TOKENS, &TOKENS).await?.body.answer;
     watcher.transact_once(Transaction::challenge(answer)).await.map(drop)
 }
 
@@ -247,4 +252,35 @@ fn a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_windo
         crate::games::verdict(&local.json(&format!("answer {id}")))[1..],
         ["server", "step"]
     );
+}
+
+/// Leaves a finished run on `image` in the outbox of `me.key`, as a process that was killed would.
+fn leave_in_outbox(dir: &Path, client: &Client, image: &Image) -> AnswerId {
+    let claim = claim_on(dir, client, image);
+    let id = claim.order.id(client.cluster());
+    let record = encode(&(0_u8, claim, &TOKENS[..], &TOKENS[..]));
+    std::fs::write(dir.join("me/outbox").join(id.to_string()), record).unwrap();
+    id
+}
+
+#[test]
+fn a_finished_run_is_claimed_before_a_server_retires_and_holds_up_a_change_of_model() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    let settings = seller(ports.take().unwrap());
+    Service::start(dir, &mut ports, "server", &settings).wait_until("ready");
+    let Hand { party, model, runtime } = Hand::join(&local);
+    let client = party.client();
+
+    let former = runtime.block_on(register_another_model(client, dir));
+    let other = leave_in_outbox(dir, client, &former);
+    let refusal = Service::start(dir, &mut ports, "server", &settings).refusal();
+    assert!(refusal.contains("refusing to change --model"), "{refusal}");
+    std::fs::remove_file(dir.join("me/outbox").join(other.to_string())).unwrap();
+
+    let id = leave_in_outbox(dir, client, model.image());
+    Service::start(dir, &mut ports, "server", &format!("{settings}\nretire = true"))
+        .wait_until("ready");
+    assert_eq!(local.json(&format!("answer {id}"))["status"], "pending");
 }

@@ -1,0 +1,75 @@
+//! What a server is made of, and why it may fail to open.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tollgate_client::Client;
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
+use tollgate_protocol::{AnswerId, Manifest, PartyKey, Receipt, Refusal, Signed, Speed};
+
+use crate::outbox::Outbox;
+use crate::runner::Runner;
+
+/// All that a server is made of.
+pub struct Config {
+    /// Reaches the judge.
+    pub client: Client,
+    /// The model on sale, as the judge has it.
+    pub manifest: Manifest,
+    /// The URL at which buyers reach this server.
+    pub endpoint: String,
+    /// Runs orders.
+    pub runner: Arc<dyn Runner>,
+    /// Must be defending every provider already: deadlines do not wait for a server to open.
+    pub player_runtime: PlayerRuntime<Defender>,
+    /// Keeps unacknowledged claims across a restart.
+    pub outbox: Arc<dyn Outbox>,
+    /// How much it takes on.
+    pub limits: Limits,
+    /// Hears how each claim fared. It must not block.
+    pub on_filing: Box<dyn Fn(Filing<'_>) + Send + Sync>,
+}
+
+/// How much a server takes on.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most orders between arrival and receipt. They pile up while the judge is away.
+    pub sales: usize,
+    /// The most tokens that one user gets on trust, counting each order at its length limit.
+    pub unclaimed_tokens: u64,
+    /// What each provider may declare, and so how much it may have pending.
+    pub speeds: Speeds,
+}
+
+/// Why a server cannot open.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The judge has never heard of one of its keys.
+    #[error("{0} has no account; ask the operator to issue credits to it")]
+    NoAccount(PartyKey),
+    /// The judge refused a stake or an offer.
+    #[error("{0} cannot stake and offer: {1}")]
+    Refused(PartyKey, Refusal),
+}
+
+impl Limits {
+    /// Limits under which one user can have dozens of the longest orders under way, at the floor speed.
+    pub fn for_model(manifest: &Manifest) -> Self {
+        Self {
+            sales: 32_768,
+            unclaimed_tokens: 64 * u64::from(manifest.context),
+            speeds: Speeds::exactly(Speed::FLOOR),
+        }
+    }
+}
+
+/// The end of one claim's way to the judge.
+#[derive(Clone, Copy, Debug)]
+pub struct Filing<'a> {
+    /// The answer.
+    pub id: AnswerId,
+    /// When its claim was ready to send.
+    pub ready_at: Instant,
+    /// What the judge said.
+    pub result: &'a Result<Signed<Receipt>, Refusal>,
+}

@@ -1,0 +1,104 @@
+//! What a server's sales have in common, and the table of those under way.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tollgate_protocol::{
+    AnswerId, Decline, Delivery, Economics, Order, PartyKey, PlacedOrder, Refusal, Signed, Token,
+};
+
+use crate::config::Config;
+use crate::early_end::ShorterOrder;
+use crate::exposure::Exposures;
+use crate::provider::OpenProvider;
+
+/// A sale's steering is in its order, its run, its claim's pieces, their batches and the outbox's record.
+const STEERING_COPIES: usize = 7;
+
+/// Everything sent so far for one order.
+pub type Sent = watch::Receiver<Vec<Delivery>>;
+
+/// What other calls need of a sale under way.
+pub struct OpenSale {
+    pub id: AnswerId,
+    pub order: Order,
+    pub deliveries: Sent,
+    pub shorter: ShorterOrder,
+}
+
+impl OpenSale {
+    /// Whether `order` is this sale's with a lower limit. It may expire later, since a user who has sent
+    /// the order again signs that copy anew. Any other change could leave the run unpaid.
+    pub fn is_shortened_by(&self, order: &Order) -> bool {
+        let expected = self.order.shortened_to(order.task.max_tokens);
+        let expires_at = order.expires_at.max(self.order.expires_at);
+        expected.is_some_and(|expected| *order == Order { expires_at, ..expected })
+    }
+}
+
+/// A purchase at one provider.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SaleKey {
+    user: PartyKey,
+    nonce: [u8; 16],
+    provider: PartyKey,
+}
+
+impl SaleKey {
+    pub fn of(order: &Signed<Order>) -> Self {
+        Self { user: order.signer, nonce: order.body.nonce, provider: order.body.server }
+    }
+}
+
+/// What a server's sales have in common.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub providers: BTreeMap<PartyKey, OpenProvider>,
+    pub terms: Mutex<Economics>,
+    pub exposures: Mutex<Exposures>,
+    /// Places for the orders that are waiting to hear from the judge what their user can pay.
+    pub stranger_queries: Semaphore,
+    /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.
+    pub customer_queries: Semaphore,
+    /// Memory for the runs on sale, in positions. It is as much again as the player runtime has for
+    /// its games, and never too little for one run alone.
+    pub room: Semaphore,
+    /// The part of that memory which only steering takes, so that the longest run fits beside its own.
+    pub spare_room: Semaphore,
+    /// The orders under way, so that a repeat can join in.
+    pub sales: watch::Sender<BTreeMap<SaleKey, OpenSale>>,
+}
+
+impl Shared {
+    /// The checks that need no state: those that the judge will make, and the price.
+    pub fn check(&self, placed: &PlacedOrder, prompt: &[Token]) -> Result<(), Decline> {
+        let (order, manifest) = (&placed.order.body, &self.config.manifest);
+        let provider = self.providers.get(&order.server).filter(|_| order.model == manifest.root());
+        // The judge would refuse the claim of a key that has retired or changed model.
+        let provider = provider.filter(|it| !it.is_withdrawn.load(Relaxed));
+        let tariff = provider.ok_or(Decline::NotOffered)?.tariff;
+        if order.tariff != tariff {
+            return Err(Decline::WrongTariff { tariff });
+        }
+        manifest.admits(&order.task)?;
+        if !order.task.has_input(prompt) {
+            return Err(Refusal::malformed("the prompt is not the one that the order names").into());
+        }
+        manifest.admits_tokens(order.task.prompt_in(prompt))?;
+        Ok(placed.verify(self.config.client.cluster())?)
+    }
+
+    pub(crate) fn forget(&self, order: &Signed<Order>) {
+        self.sales.send_if_modified(|sales| {
+            sales.remove(&SaleKey::of(order)).is_some() && sales.is_empty()
+        });
+    }
+}
+
+/// The room that so many words of steering take until the receipt, in positions of a trace.
+pub(crate) fn steering_room(config: &Config, words: u32) -> u32 {
+    let bytes = STEERING_COPIES * size_of::<Token>() * words as usize;
+    bytes.div_ceil(config.player_runtime.setup().position_bytes()) as u32
+}
