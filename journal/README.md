@@ -57,6 +57,7 @@ and [rejoining](rejoining.md).
 | [signed-log](signed-log.md) | A key for each replica, what a head must cover, and what a public log would let strangers replay |
 | [mirrors](mirrors.md) | Checking the judge, what evidence needs, and one hash that lets a watcher use a mirror that it does not trust |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
+| [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
@@ -154,7 +155,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L14](bug-L14-backup-of-another-release.md) | `restore` confirmed a backup that no replica could run | No |
 | [L15](bug-L15-two-restores.md) | A stalled restore erased a later one, and the judge served an empty ledger | No |
 | [L16](bug-L16-two-replacements.md) | Of two `replace` commands at once, one was confirmed and lost | No |
-| [L17](bug-L17-epoch-from-one-clock.md) | One host's clock could take the epoch back | [Yes](known-issues.md) |
+| [L17](bug-L17-epoch-from-one-clock.md) | One host's clock could take the epoch back | [In part](histories.md#which-history-came-last) |
 | [L18](bug-L18-older-snapshot-wins.md) | After a kill, an older snapshot could take a newer one's place | No |
 | [L19](bug-L19-outvoted-by-given-up-disks.md) | Three disks that a salvage gave up could condemn right replicas | No |
 | [L20](bug-L20-whole-before-installed.md) | An empty disk was marked whole before its snapshot was installed | No |
@@ -167,7 +168,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L27](bug-L27-backup-of-an-accident.md) | A judge that was founded by accident replaced the lost one's backup | No |
 | [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [L29](bug-L29-outdated-source.md) | The source of a restore was whole again after another disk had stood in for it | No |
-| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | [Yes](known-issues.md) |
+| [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | No: see [histories](histories.md) |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](known-issues.md) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |

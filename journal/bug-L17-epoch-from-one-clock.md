@@ -1,5 +1,7 @@
 # L17: one host's clock could take the epoch back
 
+[Histories](histories.md) has since replaced most of what follows.
+
 **How it showed.** A judge was restored twice, the second time on a host whose clock was an hour behind. Its epoch fell from 1799215068 to 1799211487. Then one replica was started on its disk from between the two restores.
 That disk should stop. Instead it shut out the other four, and after a restart all five asked for a salvage. A salvage takes the log with the highest term, so it would have undone all that was acknowledged since the second restore.
 

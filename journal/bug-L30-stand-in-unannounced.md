@@ -1,6 +1,6 @@
 # L30: a stand-in acknowledged entries before its peers knew that it stood in
 
-The first case is fixed, and [two more are open](#what-is-left).
+The first case was fixed here, and [the other two](#what-is-left) in [histories](histories.md#l30-why-disks-do-not-get-their-numbers-from-the-log).
 
 **Found by** a tester of [L29](bug-L29-outdated-source.md)'s fix, on real processes. It is older than that.
 

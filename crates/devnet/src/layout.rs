@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_protocol::{Economics, GameParams, Identity};
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, new_identity, read_key, write_key};
 
-use crate::{Node, Ports, Role};
+use crate::{Node, Ports, Role, Supervisor};
 
 /// A directory that holds a cluster's keys, its nodes' data and their logs. Only one process at a
 /// time can run the cluster in it.
@@ -111,6 +113,19 @@ impl Layout {
                 .flag("data", self.data(&name).display())
         };
         self.cluster.replicas.iter().enumerate().map(judge).collect()
+    }
+
+    /// Waits until the five replicas that `supervisor` has started serve. That is `tollgate operator wait`,
+    /// so it founds a new cluster's judge, and fails if an old one's data is gone.
+    pub fn wait_for_judge(
+        &self,
+        supervisor: &mut Supervisor,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let mut wait = Command::new(&self.program);
+        wait.arg("operator").arg("--dir").arg(&self.dir);
+        supervisor
+            .run("operator", wait.args(["wait", &format!("--timeout={}s", timeout.as_secs())]))
     }
 
     /// The mirror, which serves its health, metrics and status at `http`.

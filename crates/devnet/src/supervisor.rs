@@ -87,24 +87,39 @@ impl Supervisor {
     /// Runs a node's `argv` again, killing it first if it is alive.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         self.kill(name)?;
-        let log = File::options().create(true).append(true).open(self.log(name))?;
+        let log = self.log(name);
         let process = self.process(name)?;
         fs::create_dir_all(&process.node.data)?;
         let (program, arguments) = process.node.argv.split_first().context("argv is empty")?;
-        // In a group of its own, a node is spared the terminal's Ctrl-C and so can be stopped in
-        // order. And should it be paused when it is orphaned, the kernel hangs up on it.
-        let child = Command::new(program)
-            .args(arguments)
-            .env(TETHERED, std::thread::current().name().unwrap_or("unnamed"))
-            .process_group(0)
-            .stdin(Stdio::piped())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()
+        let child = spawn_tethered(Command::new(program).args(arguments), &log)
             .with_context(|| format!("cannot run {program} for {name}"))?;
         process.node.pid = child.id();
         process.child = Some(child);
         Ok(())
+    }
+
+    /// Runs `command` to its end, with its output in the log called `name`. Fails as soon as it fails
+    /// or a node ends, with the last words of that.
+    pub fn run(&mut self, name: &str, command: &mut Command) -> anyhow::Result<()> {
+        let log = self.log(name);
+        let mut child =
+            spawn_tethered(command, &log).with_context(|| format!("cannot run {name}"))?;
+        loop {
+            if let Err(ended) = self.check_none_has_ended() {
+                _ = child.kill();
+                _ = child.wait();
+                return Err(ended);
+            }
+            match child.try_wait()? {
+                Some(status) if status.success() => return Ok(()),
+                Some(_) => bail!(
+                    "{}; see {}",
+                    last_line(&log).trim_start_matches("error: "),
+                    log.display()
+                ),
+                None => std::thread::sleep(POLL),
+            }
+        }
     }
 
     /// Kills a node without warning, and waits until it is gone.
@@ -143,9 +158,7 @@ impl Supervisor {
         let is_ready = |node: &Node| is_ready(node) || will_do(node);
         let (started, mut reminders) = (Instant::now(), 1);
         loop {
-            if let Some((name, status)) = self.reap().pop() {
-                bail!("{name} ended ({status}): {}", last_line(&self.log(&name)));
-            }
+            self.check_none_has_ended()?;
             let mut living = self.processes.iter().filter(|process| process.child.is_some());
             let Some(Process { node, .. }) = living.find(|process| !is_ready(&process.node)) else {
                 return Ok(());
@@ -158,6 +171,15 @@ impl Supervisor {
                 reminders += 1;
             }
             std::thread::sleep(POLL);
+        }
+    }
+
+    fn check_none_has_ended(&mut self) -> anyhow::Result<()> {
+        match self.reap().pop() {
+            Some((name, status)) => {
+                bail!("{name} ended ({status}): {}", last_line(&self.log(&name)))
+            }
+            None => Ok(()),
         }
     }
 
@@ -175,6 +197,20 @@ impl Drop for Supervisor {
         stop(parties);
         stop(judges);
     }
+}
+
+/// Starts a child that [follows this process](follow_supervisor), and appends its output to `log`.
+fn spawn_tethered(command: &mut Command, log: &Path) -> std::io::Result<Child> {
+    let log = File::options().create(true).append(true).open(log)?;
+    // In a group of its own, a node is spared the terminal's Ctrl-C and so can be stopped in
+    // order. And should it be paused when it is orphaned, the kernel hangs up on it.
+    command
+        .env(TETHERED, std::thread::current().name().unwrap_or("unnamed"))
+        .process_group(0)
+        .stdin(Stdio::piped())
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .spawn()
 }
 
 fn stop(mut processes: Vec<Process>) {

@@ -70,7 +70,17 @@ impl Listeners {
             let listener =
                 bound.and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
             listener.map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot listen at {address}: {error}"))
+                let place = match interface.zip(port) {
+                    Some((ip, port)) => format!("port {port} of --bind {ip}"),
+                    None => format!("{address}, its address in the cluster file"),
+                };
+                let advice = match error.kind() {
+                    ErrorKind::AddrNotAvailable => {
+                        "; this host lacks that address, so try --bind 0.0.0.0"
+                    }
+                    _ => "",
+                };
+                io::Error::new(error.kind(), format!("cannot listen at {place}: {error}{advice}"))
             })
         };
         Ok(Self {
@@ -165,6 +175,9 @@ fn unusable(data: &Path, error: &io::Error) -> Stopped {
     match error.kind() {
         ErrorKind::ResourceBusy | ErrorKind::PermissionDenied | ErrorKind::Unsupported => {
             Stopped::Misconfigured(format!("cannot use {}: {error}", data.display()))
+        }
+        ErrorKind::NotADirectory | ErrorKind::AlreadyExists if !data.is_dir() => {
+            Stopped::Misconfigured(format!("--data {} is not a directory", data.display()))
         }
         _ => Stopped::disk(error),
     }

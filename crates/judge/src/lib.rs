@@ -37,18 +37,21 @@ pub use admission::connections::{Gate, HandshakePlace, MustWait, Slot};
 pub use clock::Pause;
 pub use clock_driver::{ConnectionMonitor, Padder, PortProbes, Reader, SlotQueue};
 pub use config::Config;
-pub use consensus::peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
+pub use consensus::peer::{Disk, HistoryId, HistoryStart, Peers, Report, Standing, Vouch};
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
 pub use host::Host;
 pub use host::os::OUR_FORMAT;
-pub use local::LocalJudge;
+pub use host::os::check_binding;
+pub use local::{LocalJudge, found_judge};
 pub use metrics::Reading;
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use recovery::backup::{begin_restore, keep_backup, restore, restore_onto};
+pub use recovery::operator::{
+    FoundingState, Operator, OperatorError, OperatorRecord, RecordStore, Salvaged,
+};
 pub use recovery::upgrade::install_upgrade;
-pub use recovery::{epoch_from, needs_salvage, refusal_to_salvage};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
 pub use state::TABLES;

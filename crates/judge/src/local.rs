@@ -4,19 +4,45 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::runtime::Builder;
 use tollgate_protocol::{Economics, GameParams, Identity, Query};
 use tollgate_wire::{Addresses, Cluster, Founding, Judge, REPLICAS, ReplicaSecrets};
 
-use crate::{Config, Daemon, Listeners, Replica, ReplicaId, Role, Setup, Stopped};
+use crate::{
+    Config, Daemon, HistoryId, Listeners, Operator, OperatorRecord, Peers, Replica, ReplicaId,
+    Role, Setup, Stopped,
+};
 
 const POLL: Duration = Duration::from_millis(10);
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Founds the judge of a new cluster whose five replicas are starting, as the first `operator wait` does.
+pub fn found_judge(Founding { cluster, operator, replicas }: &Founding) -> io::Result<()> {
+    let record = Mutex::new(OperatorRecord::NEW);
+    let found = async {
+        let operator = Operator {
+            peers: Peers::dial_as(cluster, &replicas[0], operator)?,
+            identity: operator.clone(),
+            cluster: cluster.genesis.cluster,
+            store: &record,
+        };
+        let id = HistoryId(u64::from_le_bytes(tollgate_wire::random()));
+        Ok(tokio::time::timeout(FOUNDING_TIMEOUT, operator.begin_when_ready(id)).await?)
+    };
+    // The caller may be inside a runtime, where no other can be run.
+    let run = || Builder::new_current_thread().enable_all().build()?.block_on(found);
+    let outcome: io::Result<_> =
+        std::thread::scope(|scope| scope.spawn(run).join().expect("founding does not panic"));
+    outcome?.map(drop).map_err(io::Error::other)
+}
 
 /// Five real replicas on loopback, with TLS and fsync.
 ///
 /// ```no_run
-/// # use tollgate_protocol::{Settings, Terms};
+/// # use tollgate_protocol::{Economics, GameParams};
 /// # async fn example(empty_directory: &std::path::Path) -> std::io::Result<()> {
-/// let judge = tollgate_judge::LocalJudge::start(empty_directory, Settings::default(), Terms::default())?;
+/// let judge = tollgate_judge::LocalJudge::start(empty_directory, GameParams::default(), Economics::default())?;
 /// judge.ready().await;
 /// let (cluster, operator) = (judge.cluster(), judge.operator());
 /// # Ok(()) }
@@ -63,6 +89,7 @@ impl LocalJudge {
         (0..REPLICAS as ReplicaId)
             .try_for_each(|id| judge.restart(id))
             .map_err(io::Error::other)?;
+        found_judge(&judge.founding)?;
         Ok(judge)
     }
 

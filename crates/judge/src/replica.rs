@@ -127,7 +127,7 @@ impl Replica {
     pub async fn start(config: Config, mut host: Host) -> Result<Self, Stopped> {
         let (id, halt) = (config.id, Halt::default());
         let (leading, leadership) = watch::channel(Leadership::default());
-        let roster = Roster::open(&config, &host, &halt, leadership.clone())?;
+        let roster = Roster::open(&config, &host, &halt)?;
         host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
         let term_limit = TermLimit::install(&mut host);
         let peers = Peers::new(host.network.clone());
@@ -374,7 +374,7 @@ impl Replica {
 fn refuse_empty_source(machine: &Machine, host: &Host, roster: &Roster) -> Result<(), Stopped> {
     let is_empty = machine.progress().borrow().applied == Position::default()
         && host.log.state().last == Position::default();
-    if is_empty && matches!(roster.disk(), (Disk::Source, 1..)) {
+    if is_empty && roster.disk().mark == Disk::Restored {
         let why = "a backup was restored into the data directory, and its state is gone; move the \
             directory aside, and run `tollgate operator restore` again";
         return Err(Stopped::Misconfigured(why.to_owned()));

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup};
+use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup, check_binding};
 use tollgate_wire::{Directory, ReplicaSecrets};
 
 #[derive(clap::Args)]
@@ -41,6 +41,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let cluster = directory.cluster();
     let addresses = cluster.replicas.get(secrets.replica as usize);
     let addresses = addresses.context("the key file names a replica that the cluster lacks")?;
+    check_binding(addresses, &cluster.replicas, args.bind).map_err(anyhow::Error::msg)?;
     let listeners = Listeners::bind(addresses, args.bind)?;
     tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
     let log_retention_bytes = u64::from(args.log_retention_mib) << 20;

@@ -1,7 +1,10 @@
 //! Making a new cluster's name, keys and certificates.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -31,6 +34,33 @@ impl file::Versioned for Draft {
 impl Draft {
     fn of(Cluster { genesis, .. }: &Cluster) -> Self {
         Self { keys: genesis.replicas.into_iter().chain([genesis.operator]).collect() }
+    }
+}
+
+/// The file that is in the operator's directory until the judge has been founded.
+const UNFOUNDED: &str = "unfounded";
+
+/// Its contents.
+#[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+struct Unfounded {
+    /// Tells the operator's key file from every copy of it.
+    key_file: String,
+}
+
+impl file::Versioned for Unfounded {
+    const VERSION: i64 = 1;
+}
+
+impl Unfounded {
+    /// No program can set the time at which a file was made, or that of its last change.
+    fn of(dir: &Path) -> io::Result<Self> {
+        let key = fs::metadata(Founding::operator_path(dir))?;
+        let made = key.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let time = match made.filter(|it| !it.is_zero()) {
+            Some(made) => made.as_nanos().to_string(),
+            None => format!("{}{:09}", key.ctime(), key.ctime_nsec()),
+        };
+        Ok(Self { key_file: format!("{}-{time}", key.ino()) })
     }
 }
 
@@ -134,9 +164,26 @@ impl Founding {
         for secrets in &self.replicas {
             secrets.write(&Self::replica_path(dir, secrets.replica))?;
         }
+        file::write(&dir.join(UNFOUNDED), &Unfounded::of(dir).map_err(failed)?)?;
         // One renaming ends the draft, so that none is left to list a real cluster's keys.
         self.cluster.write(&draft)?;
         fs::rename(draft, path).and_then(|()| directory.sync_all()).map_err(failed)
+    }
+
+    /// Whether [`write`](Self::write) wrote into this very directory, and no judge has been founded from it.
+    ///
+    /// A copy of the directory is never new. It may have been made before the founding, and kept for years.
+    pub fn is_new(dir: &Path) -> bool {
+        let marked = file::read::<Unfounded>(&dir.join(UNFOUNDED));
+        marked.is_ok_and(|marked| Unfounded::of(dir).is_ok_and(|it| it == marked))
+    }
+
+    /// Makes `dir` no longer [new](Self::is_new).
+    pub fn forget_new(dir: &Path) -> io::Result<()> {
+        match fs::remove_file(dir.join(UNFOUNDED)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removal => removal,
+        }
     }
 
     fn remove_keys(dir: &Path, Draft { keys }: &Draft) -> Result<(), FileError> {

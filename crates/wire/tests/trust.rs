@@ -172,7 +172,7 @@ fn a_founding_that_was_cut_short_stops_no_other_and_no_other_key_is_removed() {
     fs::remove_file(in_the_way).unwrap();
     let last = founding();
     last.write(dir).unwrap();
-    assert_eq!(fs::read_dir(dir).unwrap().count(), 7);
+    assert_eq!(fs::read_dir(dir).unwrap().count(), 8);
     assert!(founding().write(dir).is_err());
     assert_eq!(read_key(&Founding::operator_path(dir)).unwrap().key(), last.operator.key());
 }

@@ -18,7 +18,7 @@ use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{sleep, timeout};
-use tollgate_fuzz::memory::{Cable, Log, Processor, State, Switch};
+use tollgate_fuzz::memory::{Cable, Log, Processor, State, Switch, found};
 use tollgate_fuzz::{join, paused, split};
 use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::proto::request::Kind;
@@ -116,6 +116,7 @@ impl Cluster {
         for id in 0..REPLICAS {
             cluster.boot(id).await;
         }
+        found(&cluster.switch, &cluster.genesis, identity(REPLICAS)).await;
         let is_rejoining = |replica: &Replica| replica.status().role == Role::Rejoining;
         while cluster.leader().is_none() || cluster.switch.borrow().values().any(is_rejoining) {
             sleep(MOMENT).await;

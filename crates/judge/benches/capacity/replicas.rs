@@ -68,6 +68,7 @@ impl Replicas {
         let (founding, directory) = (found(), TempDir::new().unwrap());
         founding.write(directory.path()).unwrap();
         let children = (0..REPLICAS).map(|id| spawn(id, directory.path())).collect();
+        tollgate_judge::found_judge(&founding).unwrap();
         Self { founding, children, directory }
     }
 

@@ -54,6 +54,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         "format": crate::OUR_FORMAT,
         "replica": replica.id,
         "boot": format!("{:016x}", replica.host.boot.0),
+        "history": replica.roster.disk().history.map(|it| it.id.to_string()),
         "role": status.role,
         "waiting_because": status.waiting_because,
         "term": status.term,

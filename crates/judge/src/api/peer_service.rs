@@ -140,8 +140,8 @@ impl Replica {
                 let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
                 Answer::Report(encode(&report).into())
             }
-            Asked::Salvage(order) => {
-                let report = self.rejoin.salvage(&borsh::from_slice(&order)?).await?;
+            Asked::BeginHistory(order) => {
+                let report = self.rejoin.begin_history(&borsh::from_slice(&order)?).await?;
                 Answer::Report(encode(&report).into())
             }
             Asked::Contradicts(entry) => {
@@ -237,11 +237,12 @@ impl Replica {
         let term = request.vote.leader_id.term;
         let last = request.last_log_id.map(raft::position).unwrap_or_default();
         self.stall_guard.wait_until(true).await;
-        let gate = self.rejoin.gate();
+        if !self.rejoin.admits_campaign(campaign.binding, term, last) {
+            return Err(rejoining());
+        }
         let ballot = match campaign.binding {
-            true if gate.admits_vote(term, last) => self.raft.vote(request).await,
-            false if gate.admits_candidate(last) => self.raft.pre_vote(request).await,
-            _ => return Err(rejoining()),
+            true => self.raft.vote(request).await,
+            false => self.raft.pre_vote(request).await,
         };
         Ok(Answer::Ballot(ballot.map_err(io::Error::other)?.encode()))
     }
@@ -369,7 +370,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         Asked::RollCall(_)
         | Asked::Progress(_)
         | Asked::Vouch(_)
-        | Asked::Salvage(_)
+        | Asked::BeginHistory(_)
         | Asked::UnixTime(_)
         | Asked::HashState(_)
         | Asked::StateHash(_)

@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::Signed;
 
-use crate::consensus::peer::{Peers, Report, Salvage, others};
+use crate::consensus::peer::{HistoryStart, Peers, Report, others};
 use crate::host::{Link, Network};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
@@ -137,7 +137,9 @@ fn highest_asked(asked: &Asked) -> u64 {
             highest([end.vote], [it.position, end.position])
         }
         // The operator works this term out from the replicas' reports.
-        Asked::Salvage(it) => borsh::from_slice::<Signed<Salvage>>(it).map_or(0, |it| it.body.term),
+        Asked::BeginHistory(it) => {
+            borsh::from_slice::<Signed<HistoryStart>>(it).map_or(0, |it| it.body.term)
+        }
         _ => 0,
     }
 }
@@ -161,7 +163,7 @@ fn highest_answered(answer: &Answer) -> u64 {
 }
 
 fn highest_reported(report: &Report) -> u64 {
-    report.term.max(report.restored).max(report.last.term).max(report.last.index)
+    report.highest_term().max(report.last.term).max(report.last.index)
 }
 
 fn highest(

@@ -73,7 +73,8 @@ pub trait Network: Send + Sync + 'static {
     ///
     /// An error of the kind [`Unsupported`](io::ErrorKind::Unsupported) says that `peer` seems to run
     /// another release, and [`PermissionDenied`](io::ErrorKind::PermissionDenied) that it takes another
-    /// process for this replica.
+    /// process for this replica. [`AddrNotAvailable`](io::ErrorKind::AddrNotAvailable) says that it
+    /// cannot call this replica back.
     fn exchange(
         &self,
         peer: ReplicaId,

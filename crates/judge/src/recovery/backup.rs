@@ -22,8 +22,8 @@ use crate::host::os::{
 };
 use crate::host::{Link, LogDisk, StateDisk, Vote};
 use crate::proto::{Nothing, SnapshotPart, request, response};
-use crate::recovery::NOBODY;
 use crate::recovery::fencing::Record;
+use crate::recovery::rejoin::NOBODY;
 use crate::state::Milestones;
 use crate::{Position, ReplicaId};
 
@@ -217,11 +217,11 @@ fn read_start(file: &Path) -> io::Result<Start> {
 /// restore that failed.
 ///
 /// A failure leaves one empty file, on which no replica starts and over which any release restores.
-/// An empty directory would not do, since five empty disks found a new judge.
+/// An empty directory would hide the failure from whoever starts the replica.
 ///
 /// The restored judge's terms must exceed any that the lost one reached, or the same term and index
-/// could name two entries. The disk is only put past the backup's epoch here. Its replica takes
-/// [a later one](Peers::epoch_by_clocks) once all five have met.
+/// could name two entries. The disk is only put past the backup's epoch here. The operator
+/// [begins a later one](crate::Operator::begin_if_due) once all five replicas run.
 pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Position> {
     let unfinished = data.join(UNFINISHED);
     let directory = begin_restore(data)?;
@@ -333,7 +333,7 @@ pub async fn restore_onto(
     // The term comes first, so that no crash leaves a state from later than the disk's last vote.
     let term = (position.epoch() + 1) * TERMS_PER_EPOCH;
     log.save_vote(Vote { term, replica: NOBODY, elected: false })?;
-    log.save_record(encode(&Record::of_backup(term)).into())?;
+    log.save_record(encode(&Record::of_backup()).into())?;
     log.sync().await?;
     staged.install(position).map(|()| position)
 }
@@ -419,7 +419,7 @@ mod tests {
         refuse_unfinished_restore(&data).unwrap();
     }
 
-    /// L14. A replica takes it for an empty disk, so a refusal would let five found an empty judge.
+    /// The root of a new volume holds only `lost+found`.
     #[test]
     fn a_new_volume_takes_a_restore() {
         let (root, ours) = (tempfile::tempdir().unwrap(), genesis());

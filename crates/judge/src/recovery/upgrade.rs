@@ -8,8 +8,8 @@ use tollgate_protocol::encode;
 use crate::Position;
 use crate::host::os::{FileLog, FileState};
 use crate::host::{LogDisk, Rows, StateDisk, Vote};
-use crate::recovery::NOBODY;
 use crate::recovery::fencing::Record;
+use crate::recovery::rejoin::NOBODY;
 
 /// How many rows are handed to the store at once.
 const BATCH_ROWS: usize = 256;

@@ -18,7 +18,10 @@ use tollgate_judge::host::{
     Anchor, Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network,
     Pool, Row, Staged, StateDisk, TableNo, Vote,
 };
-use tollgate_judge::{Position, Replica, Request, Response};
+use tollgate_judge::{
+    HistoryId, Operator, OperatorRecord, Peers, Position, Replica, Request, Response,
+};
+use tollgate_protocol::{Genesis, Identity};
 use tollgate_wire::ReplicaId;
 
 #[derive(Clone, Default)]
@@ -369,5 +372,39 @@ impl Network for Cable {
             .exchange(Caller::Replica(self.id), delayed(requests, delay.clone()));
         let responses = delayed(responses, delay);
         responses.take_until(async move { drop(switch.wait_for(is_cut).await) }).boxed()
+    }
+}
+
+/// The operator of `genesis`, who reaches the replicas that are plugged into `switch`.
+pub fn operator<'a>(
+    switch: &Switch,
+    genesis: &Genesis,
+    identity: Identity,
+    record: &'a Mutex<OperatorRecord>,
+) -> Operator<&'a Mutex<OperatorRecord>> {
+    let peers = Peers::new(Arc::new(OperatorCable(switch.clone())));
+    Operator { peers, identity, cluster: genesis.cluster, store: record }
+}
+
+/// Founds a judge on the five empty replicas that are plugged into `switch`.
+pub async fn found(switch: &Switch, genesis: &Genesis, identity: Identity) {
+    let record = Mutex::new(OperatorRecord::NEW);
+    let operator = operator(switch, genesis, identity, &record);
+    operator.begin_when_ready(HistoryId(1)).await.unwrap().expect("the disks are empty");
+}
+
+struct OperatorCable(Switch);
+
+impl Network for OperatorCable {
+    fn exchange(
+        &self,
+        peer: ReplicaId,
+        _: Link,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<Response>> {
+        match self.0.borrow().get(&peer) {
+            Some(replica) => replica.exchange(Caller::Operator, requests),
+            None => stream::iter([Err(ErrorKind::HostUnreachable.into())]).boxed(),
+        }
     }
 }

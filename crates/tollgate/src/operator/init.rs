@@ -106,7 +106,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let cluster_file = self.cluster_file.display();
-        writeln!(f, "Founded cluster {:.16}.", self.cluster)?;
+        writeln!(f, "Made cluster {:.16}.", self.cluster)?;
         writeln!(f, "{cluster_file} is public: every replica and every party needs it.")?;
         writeln!(f, "{} issues credits: keep it to yourself.", self.operator_key.display())?;
         writeln!(f, "Only watchers that you name can audit: see `tollgate operator permit`.")?;
@@ -118,6 +118,6 @@ impl fmt::Display for Report {
                 "\n  {address}  tollgate judge --cluster {cluster_file} --secrets {key} --data DIR"
             )?;
         }
-        Ok(())
+        write!(f, "\nThen run `tollgate operator wait` here, which founds the judge.")
     }
 }

@@ -3,6 +3,7 @@
 
 mod audits;
 mod backup;
+mod found;
 mod hand_over;
 mod hashes;
 mod hosts;
@@ -10,6 +11,7 @@ mod init;
 mod issue;
 mod permit;
 mod prune;
+mod record;
 mod register;
 mod replace;
 mod restore;
@@ -23,11 +25,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use tollgate_client::{Client, Party};
-use tollgate_judge::Peers;
+use tollgate_judge::{HistoryId, Operator, Peers};
 use tollgate_protocol::Identity;
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaId, ReplicaSecrets, read_key};
 
 pub use self::audits::parse_share;
+use self::record::RecordFile;
 use crate::output::Output;
 
 /// The share of answers that a new cluster audits, unless it is told otherwise.
@@ -49,6 +52,11 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     Init(init::Args),
+    /// Found the judge on five empty replicas, from a copy of the directory that `init` made
+    ///
+    /// In the original directory, the first `wait` does this. Never use it on a cluster that has served:
+    /// the new judge would deny every claim that the old one acknowledged.
+    Found,
     /// Show what each replica is doing; fails unless the judge is serving
     Status,
     /// Have every replica hash its state at the same entry; fails unless all five agree
@@ -78,12 +86,15 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             | Command::Restore(_)
             | Command::Replace(_)
     );
+    let works_with_no_judge =
+        matches!(command, Command::Init(_) | Command::Restore(_) | Command::Replace(_));
     let outcome = runtime.block_on(async {
         match command {
             Command::Init(args) => init::execute(args, &dir, output),
+            Command::Found => found::execute(&open()?, output).await,
             Command::Status => status::execute(&open()?, output),
             Command::Hashes => hashes::execute(&open()?, output).await,
-            Command::Wait(args) => wait::execute(&args, &open()?, output),
+            Command::Wait(args) => wait::execute(&args, &open()?, output).await,
             Command::HandOver(args) => hand_over::execute(args, &open()?, output).await,
             Command::Backup(args) => backup::execute(args, &open()?, output).await,
             Command::Restore(args) => restore::execute(args, open, output),
@@ -97,6 +108,10 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Register(args) => register::execute(args, &open()?, output).await,
         }
     });
+    if outcome.is_ok() && !works_with_no_judge {
+        // Another copy of the directory may have founded the judge. This one may be read-only.
+        _ = RecordFile::note_founded(&dir);
+    }
     // Every release answers over HTTP, so that can tell why the other ports would not.
     outcome.map_err(|error| {
         let office = calls_the_judge.then(open).and_then(Result::ok);
@@ -134,6 +149,16 @@ impl Office {
         Ok(Client::connect_as(&self.cluster, &operator).party(operator))
     }
 
+    /// The operator's side of founding and recovery. It locks the directory while it lives.
+    fn recovery(&self) -> anyhow::Result<Operator<RecordFile>> {
+        Ok(Operator {
+            identity: self.operator()?,
+            peers: self.peers()?,
+            cluster: self.cluster.genesis.cluster,
+            store: RecordFile::lock(&self.dir)?,
+        })
+    }
+
     /// The replicas' own port, which lets in whoever holds any one of their certificates.
     fn peers(&self) -> anyhow::Result<Peers> {
         let mut paths = replicas().map(|replica| Founding::replica_path(&self.dir, replica));
@@ -149,6 +174,10 @@ impl Office {
 
 fn replicas() -> std::ops::Range<ReplicaId> {
     0..REPLICAS as ReplicaId
+}
+
+fn new_history_id() -> HistoryId {
+    HistoryId(u64::from_le_bytes(tollgate_wire::random()))
 }
 
 fn replica_parser() -> clap::builder::RangedU64ValueParser {

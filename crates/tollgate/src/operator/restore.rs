@@ -33,7 +33,7 @@ pub fn execute(
     open: impl FnOnce() -> anyhow::Result<Office>,
     output: Output,
 ) -> anyhow::Result<()> {
-    // Before anything can fail, since five empty disks would found an empty judge. The restore reports any error.
+    // Before anything can fail, so that no replica starts on the directory as if it were empty. The restore reports any error.
     _ = tollgate_judge::begin_restore(&data);
     let office = open()?;
     ensure!(
@@ -51,8 +51,8 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{} holds the state at entry {}. Start one replica on it and four on empty disks. \
-             Parties start again by themselves.",
+            "{} holds the state at entry {}. Start one replica on it and four on empty disks, and \
+             run `tollgate operator wait` with the operator's key. Parties start again by themselves.",
             self.data.display(),
             self.index
         )

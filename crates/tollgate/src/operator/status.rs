@@ -51,6 +51,8 @@ pub struct Status {
     cluster: Option<ClusterId>,
     /// Nor do they say this.
     format: Option<u64>,
+    /// Which founding, restore or salvage its disk goes on from. An empty disk has none.
+    history: Option<String>,
     role: String,
     term: u64,
     leader: Option<ReplicaId>,
@@ -177,6 +179,13 @@ impl fmt::Display for Report {
             }
             if let Some(Status { waiting_because: Some(why), .. }) = status {
                 write!(f, "\nReplica {replica} is rejoining: {why}.")?;
+            }
+        }
+        let history = |it: &Replica| Some((it.replica, it.status.as_ref()?.history.clone()?));
+        let histories = Vec::from_iter(self.replicas.iter().filter_map(history));
+        if histories.iter().any(|(_, history)| *history != histories[0].1) {
+            for (replica, history) in histories {
+                write!(f, "\nReplica {replica} is in history {history}.")?;
             }
         }
         self.other_releases().map_or(Ok(()), |note| write!(f, "\n{note}."))

@@ -2,8 +2,6 @@
 
 use std::fmt;
 
-use anyhow::{Context, ensure};
-use tollgate_judge::{Standing, Vouch};
 use tollgate_wire::ReplicaId;
 
 use super::{Office, replica_parser};
@@ -42,16 +40,7 @@ pub async fn execute(
     office: &Office,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (operator, peers) = (office.operator()?, office.peers()?);
-    let report = peers.report(replica).await;
-    let report =
-        report.with_context(|| format!("replica {replica} does not answer; start it first"))?;
-    ensure!(report.standing < Standing::Open, "replica {replica} needs no vouching");
-    let vouch = operator.sign(
-        office.cluster.genesis.cluster,
-        Vouch { boot: report.boot, accepts_loss: accept_loss },
-    );
-    let report = patiently_as_peer(peers.vouch(replica, &vouch)).await??;
+    let report = patiently_as_peer(office.recovery()?.vouch(replica, accept_loss)).await??;
     output.print(&Report { replica, last_index: report.last.index })
 }
 

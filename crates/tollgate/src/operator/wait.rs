@@ -2,15 +2,20 @@
 
 use std::time::{Duration, Instant};
 
+use crate::patience::patiently_as_peer;
 use anyhow::ensure;
-use tollgate_wire::REPLICAS;
+use tollgate_judge::OperatorError;
+use tollgate_wire::{Founding, REPLICAS};
 
-use super::{Office, status};
+use super::{Office, new_history_id, status};
 use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(100);
 
 /// Wait until all five replicas serve and have caught up, so that one can be stopped
+///
+/// With the operator's key it also finishes `init` and `restore`: it founds a new cluster's judge,
+/// once only, and has the judge go on from a backup that has been restored.
 #[derive(clap::Args)]
 pub struct Args {
     /// Fail after this long
@@ -18,7 +23,7 @@ pub struct Args {
     timeout: humantime::Duration,
 }
 
-pub fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Result<()> {
+pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let started = Instant::now();
     // Under load the five are never level, so each must pass where the foremost was a moment ago.
     let mut mark = None;
@@ -31,7 +36,24 @@ pub fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Result<(
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
             return Ok(());
         }
+        if survey.leader.is_none() && survey.running().count() == REPLICAS {
+            let left = args.timeout.saturating_sub(started.elapsed());
+            tokio::time::timeout(left, begin_history_if_due(office)).await.unwrap_or(Ok(()))?;
+        }
         mark = applied.into_iter().max();
-        std::thread::sleep(POLL);
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Fails only if waiting cannot help. A call that fails is made again in the next round.
+async fn begin_history_if_due(office: &Office) -> anyhow::Result<()> {
+    // Anyone may wait. The replicas' statuses say so if they need the operator.
+    if !Founding::operator_path(&office.dir).exists() {
+        return Ok(());
+    }
+    let Ok(operator) = office.recovery() else { return Ok(()) };
+    match patiently_as_peer(operator.begin_if_due(new_history_id())).await {
+        Ok(Err(refusal @ OperatorError::Refused(_))) => Err(refusal.into()),
+        _ => Ok(()),
     }
 }

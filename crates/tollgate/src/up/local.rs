@@ -43,6 +43,8 @@ impl Local {
         let (layout, manifest) = lay_out(dir, &mut ports, wishes, &plan)?;
 
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
+        layout.judges().into_iter().try_for_each(|node| supervisor.start(node))?;
+        layout.wait_for_judge(&mut supervisor, TIMEOUT)?;
         // A gateway is not ready until somebody sells, so then it need only listen.
         let has_sellers = plan.servers > 0 || plan.cheaters > 0;
         let will_do = |node: &Node| {
@@ -52,7 +54,6 @@ impl Local {
             nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
             supervisor.wait_ready_or(TIMEOUT, will_do)
         };
-        start(layout.judges())?;
         let client = Client::connect(layout.cluster());
         let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
         let parties = parties(&layout, &plan, &mut ports)?;

@@ -68,6 +68,7 @@ async fn no_replica_signs_two_heads_for_one_place_after_lost_disks_or_a_restore(
     for replica in ALL {
         judges.boot(replica, if replica == 3 { Disk::Intact } else { Disk::Empty });
     }
+    judges.operate(&["wait"]).unwrap();
     let restored = signed.gather(&judges, before.number).await;
     assert!(restored.epoch() > lost.epoch());
 }

@@ -73,6 +73,7 @@ impl Judges {
         for (replica, node) in layout.judges().into_iter().enumerate() {
             supervisor.start(adapt(replica, node)).unwrap();
         }
+        layout.wait_for_judge(&mut supervisor, crate::TIMEOUT).unwrap();
         let judges = Self { supervisor, layout, ports, _dir: dir };
         judges.serving(&ALL).await;
         judges

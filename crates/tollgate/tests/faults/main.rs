@@ -5,6 +5,7 @@
 
 mod ci;
 mod disks;
+mod founding;
 mod heads;
 mod history;
 mod input;

@@ -38,6 +38,7 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_transactions_only_with_the
         let node = node.flag("cluster", cluster_path.display()).flag("secrets", secrets.display());
         supervisor.start(node.flag("data", data.display())).unwrap();
     }
+    operate(dir, &["wait"]).unwrap();
     supervisor.wait_ready(TIMEOUT).unwrap();
     assert!(operate(dir, &["status"]).unwrap()["leader"].is_u64());
 

@@ -138,6 +138,7 @@ async fn no_replica_starts_on_a_failed_restore_or_goes_on_with_a_disk_from_befor
     for replica in ALL {
         judges.boot(replica, if replica == 0 { Disk::Intact } else { Disk::Empty });
     }
+    judges.operate(&["wait"]).unwrap();
     judges.serving(&ALL).await;
 
     judges.boot(4, Disk::Old);
@@ -181,7 +182,7 @@ fn a_restore_that_finds_no_cluster_file_leaves_its_mark() {
     assert!(root.path().join("data/restore-unfinished").exists());
 }
 
-/// Five replicas that took the advice to start without it would found an empty judge.
+/// An operator who was told to start all five without it would have nothing left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_that_cannot_run_its_state_says_to_keep_it() {
     let mut judges = Judges::start().await;

@@ -29,6 +29,7 @@ pub fn restore(local: &mut Local, backup: &Path) {
     for judge in &judges {
         local.restarted.start(local.node(judge).clone()).unwrap();
     }
+    local.json("operator wait");
 }
 
 pub fn wait_for_bookmark(local: &Local, frontier: &str) -> String {

@@ -101,6 +101,7 @@ impl Site {
         }
         let mirror = site.layout.mirror(site.mirror);
         cores::lend_slice(Some(Place::NARROWEST), || site.supervisor.start(mirror))?;
+        site.layout.wait_for_judge(&mut site.supervisor, STARTUP_PATIENCE)?;
         site.supervisor.wait_ready(STARTUP_PATIENCE)?;
         Ok(site)
     }

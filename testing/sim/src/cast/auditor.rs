@@ -18,6 +18,7 @@ const POLL_MS: u64 = 500;
 
 impl Actor {
     pub(super) async fn audit(self) {
+        tokio::spawn(self.clone().operate());
         let (client, parties) = self.connect();
         self.open_market(&parties[0]).await;
         tokio::spawn(self.clone().probe());

@@ -7,6 +7,7 @@ mod flooders;
 mod freeloader;
 mod gateway;
 mod mirror;
+mod operator;
 mod paced;
 mod schemer;
 mod seats;

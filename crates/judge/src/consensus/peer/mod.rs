@@ -1,6 +1,7 @@
 //! What replicas ask of one another, over any [`Network`].
 
 mod hashes;
+mod history;
 mod report;
 pub(crate) mod snapshot;
 
@@ -16,7 +17,9 @@ use tollgate_protocol::{LogTime, Root, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 pub(crate) use self::hashes::{Footing, Made, Testimony, Wanted};
-pub use self::report::{Disk, Report, Salvage, Standing, Vouch};
+pub(crate) use self::history::are_different;
+pub use self::history::{HistoryId, HistoryStart};
+pub use self::report::{Disk, Report, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
 use crate::state::Milestones;
@@ -48,14 +51,17 @@ impl Peers {
         report(self.wait(replica, request::Kind::Vouch(encode(vouch).into())).await?)
     }
 
-    /// Has the judge go on from the disk of `replica`, in a new epoch. What only the lost disks held
-    /// is undone.
-    pub async fn salvage(&self, replica: ReplicaId, order: &Signed<Salvage>) -> io::Result<Report> {
-        report(self.wait(replica, request::Kind::Salvage(encode(order).into())).await?)
+    /// Moves the disk of `replica` into the history that `order` begins. Its peers learn of that from it.
+    pub async fn begin_history(
+        &self,
+        replica: ReplicaId,
+        order: &Signed<HistoryStart>,
+    ) -> io::Result<Report> {
+        report(self.wait(replica, request::Kind::BeginHistory(encode(order).into())).await?)
     }
 
-    /// The epoch for a judge that may have been in any earlier second's: the Unix time by the middle
-    /// one of the five hosts' clocks. Two that are wrong cannot move it past a right one.
+    /// The Unix time by the middle one of the five hosts' clocks. Two that are wrong cannot move it past
+    /// a right one.
     pub async fn epoch_by_clocks(&self) -> io::Result<u64> {
         self.middle_clock_s(0..REPLICAS as ReplicaId, None).await
     }

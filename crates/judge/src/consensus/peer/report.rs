@@ -1,8 +1,9 @@
 //! What a rejoining replica is told: its peers' reports, and the operator's word for a disk.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{REPLICAS, Signable};
+use tollgate_protocol::Signable;
 
+use super::history::HistoryStart;
 use crate::position::{Boot, Position};
 
 /// How far a replica has come since it booted.
@@ -20,36 +21,24 @@ pub enum Standing {
     Leading,
 }
 
-/// What a disk is worth as a witness to what was committed. The disk itself keeps this mark.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+/// Whether a disk can bear witness to what was committed. The disk itself keeps this mark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Disk {
-    /// It began empty or as a copy, or another disk has stood in for it, and it has yet to catch up.
+    /// It may lack entries that its replica has acknowledged. It began empty or as a copy, or another
+    /// disk has been used in its place, and it has yet to catch up.
     #[default]
     Blank,
-    /// It has found that the judge has yet to be founded.
-    Founding,
-    /// It has held all that its replica had acknowledged, and still does unless it is an old image.
+    /// It holds a backup, and waits for the operator to begin a history from that.
+    Restored,
+    /// It holds all that its replica has acknowledged in its history, unless it is an old image of a
+    /// whole file system.
     Whole,
-    /// The operator has said that the judge is to go on from it, and too few others are whole yet.
-    Source,
 }
 
 /// A replica's answer to a roll call.
 ///
-/// It tells only what the replica holds, never its floor. A floor may be an uncommitted entry that
-/// has since been lost; passed on, it would outlive its entry and bar every candidate for good.
+/// It tells only what the replica holds, never its recovery bound. A bound may be an uncommitted entry
+/// that has since been lost. If it were passed on, it would bar every candidate for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The run that answered.
@@ -60,15 +49,24 @@ pub struct Report {
     pub last: Position,
     /// How far it has rejoined.
     pub standing: Standing,
-    /// What its disk is worth.
+    /// The mark on its disk.
     pub disk: Disk,
-    /// The first term after the last restore that its disk has been through, or 0.
-    pub restored: u64,
-    /// The run that first used its disk, which tells that disk from any later one.
+    /// Names its disk: the run that first used that disk.
     pub born: Boot,
-    /// For a [source](Disk::Source), the five disks that there were when the operator gave the rest
-    /// up. A restored one has yet to meet them.
-    pub excused: Option<[Boot; REPLICAS]>,
+    /// The history that its disk is in. An empty or restored disk is in none.
+    pub history: Option<HistoryStart>,
+}
+
+impl Report {
+    /// Its term, or its history's first if Raft has yet to reach that.
+    pub fn highest_term(&self) -> u64 {
+        self.history.map_or(self.term, |it| it.term.max(self.term))
+    }
+
+    /// Whether its disk has never been part of a judge, and holds no backup.
+    pub fn is_empty(&self) -> bool {
+        self.history.is_none() && self.last == Position::default()
+    }
 }
 
 /// Says that the replicas which are silent hold nothing that the rest lack.
@@ -82,17 +80,4 @@ pub struct Vouch {
 
 impl Signable for Vouch {
     const PURPOSE: &'static str = "tollgate 1 vouch";
-}
-
-/// Gives up whatever was only on disks that are lost.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Salvage {
-    /// The one run that it is for, whose disk the judge is to go on from.
-    pub boot: Boot,
-    /// The first term of a new epoch.
-    pub term: u64,
-}
-
-impl Signable for Salvage {
-    const PURPOSE: &'static str = "tollgate 1 salvage";
 }

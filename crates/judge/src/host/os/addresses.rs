@@ -136,9 +136,8 @@ impl AddressBook {
             refusal = match is_its {
                 Some(true) => return Ok(Caller::Replica(id)),
                 Some(false) => Some(taken_over(id)),
-                None => refusal.or_else(|| {
-                    Some(Status::unavailable(format!("I cannot call replica {id} back")))
-                }),
+                None => refusal
+                    .or_else(|| Some(Status::unavailable(format!("{NO_CALL_BACK} {id} back")))),
             };
         }
         Err(refusal.unwrap_or_else(|| {
@@ -232,6 +231,9 @@ impl AddressBook {
         }
     }
 }
+
+/// How a refusal begins if the caller is not to be found at its listed address.
+pub const NO_CALL_BACK: &str = "I cannot call replica";
 
 fn taken_over(id: ReplicaId) -> Status {
     Status::permission_denied(format!(

@@ -1,6 +1,7 @@
 //! The [`host`](crate::host) of a real replica: files, sockets and threads.
 
 mod addresses;
+mod binding;
 mod copies;
 mod gossip;
 mod members;
@@ -17,6 +18,7 @@ pub(crate) use tollgate_judge_state::store::{
 pub(crate) use tollgate_judge_state::{Threads, cores, touch_program};
 
 pub(crate) use self::addresses::AddressBook;
+pub use self::binding::check_binding;
 pub(crate) use self::copies::{has_been_run, notice_copy};
 pub use self::network::OUR_FORMAT;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};

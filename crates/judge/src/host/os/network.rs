@@ -21,7 +21,7 @@ use tonic::server::NamedService;
 use tonic::transport::{Channel, Server};
 use tonic::{Code, Status, Streaming};
 
-use super::addresses::{AddressBook, CALLER};
+use super::addresses::{AddressBook, CALLER, NO_CALL_BACK};
 use super::gossip;
 use super::members::{Allowance, Call};
 use super::peer_port;
@@ -114,6 +114,7 @@ impl Network for GrpcNetwork {
                 status.message() == OTHER_FORMAT || status.message().contains(OTHER_RELEASE);
             let kind = match status.code() {
                 _ if is_other_release => ErrorKind::Unsupported,
+                _ if status.message().starts_with(NO_CALL_BACK) => ErrorKind::AddrNotAvailable,
                 Code::PermissionDenied => ErrorKind::PermissionDenied,
                 _ => ErrorKind::Other,
             };

@@ -28,9 +28,9 @@ pub struct Incarnation {
 pub struct Rank {
     /// That of the replica's relocation when the process started.
     pub serial: u64,
-    /// False on a disk that last had a floor under an earlier serial. The disk may have been carried
+    /// False on a disk that last had a recovery bound under an earlier serial. The disk may have been carried
     /// to the new host, or the old host may have been given the new file. So such a process may
-    /// take an empty place, and never a successor's. A disk that has had no floor ranks as an empty one.
+    /// take an empty place, and never a successor's. A disk that has had no bound ranks as an empty one.
     pub is_on_own_disk: bool,
 }
 

@@ -2,7 +2,8 @@
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
-use super::{Budget, NO_LOSS, ONE_LEADER, PROGRESS, Rule, Scope};
+use super::rule::Rule;
+use super::{Budget, NO_LOSS, ONE_LEADER, PROGRESS, Scope};
 
 const ONE_BOOT: Budget = Budget {
     proposals: 1,
@@ -16,6 +17,9 @@ const ONE_BOOT: Budget = Budget {
     vouches: 0,
     replacements: 0,
     moves_back: 0,
+    waits: 0,
+    salvages: 0,
+    returns: 0,
 };
 const REPLACEMENT: Budget = Budget { boots: 0, replacements: 1, ..ONE_BOOT };
 
@@ -85,7 +89,7 @@ fn a_power_cut_with_a_lost_disk_is_safe_and_recovers() {
 
 #[test]
 fn a_fresh_cluster_comes_up_even_if_a_disk_is_lost_meanwhile() {
-    holds(Scope { fresh: true, ..three(Budget { campaigns: 1, ..ONE_BOOT }) });
+    holds(Scope { fresh: true, ..three(Budget { campaigns: 1, waits: 2, ..ONE_BOOT }) });
 }
 
 #[test]
@@ -163,8 +167,8 @@ fn a_replica_that_keeps_its_old_term_helps_a_deposed_leader_commit() {
 }
 
 #[test]
-fn a_floor_that_is_never_lowered_can_bar_every_candidate() {
-    breaks(Rule::KeepFloor, PROGRESS, three(Budget { power_cuts: 1, ..ONE_BOOT }));
+fn a_bound_that_is_never_lowered_can_bar_every_candidate() {
+    breaks(Rule::KeepBound, PROGRESS, three(Budget { power_cuts: 1, ..ONE_BOOT }));
 }
 
 #[test]
@@ -231,11 +235,11 @@ fn vouching_for_an_empty_disk_loses_an_entry() {
 }
 
 #[test]
-fn a_salvage_excuses_only_the_disks_that_there_were() {
+fn a_salvage_takes_over_only_the_disks_that_there_were() {
     let budget = Budget { proposals: 0, boots: 0, campaigns: 2, wipes: 2, ..ONE_BOOT };
     let scope = Scope { salvaged: true, progress: false, ..three(budget) };
     holds(scope);
-    breaks(Rule::ExcuseAnyDisk, NO_LOSS, scope);
+    breaks(Rule::NameAnyDisk, NO_LOSS, scope);
 }
 
 #[test]
@@ -249,12 +253,48 @@ fn copies_that_are_known_for_such_lose_nothing_however_many_they_are() {
 #[test]
 fn a_restored_disk_that_joins_a_living_judge_excuses_no_later_loss() {
     let budget = Budget { boots: 0, barriers: 1, restores: 1, wipes: 2, ..ONE_BOOT };
-    let scope = Scope { progress: false, ..three(Budget { campaigns: 1, ..budget }) };
+    holds(Scope { progress: false, ..three(Budget { campaigns: 1, ..budget }) });
+    let scope = Scope { progress: false, ..three(Budget { waits: 1, ..budget }) };
     holds(scope);
-    breaks(Rule::KeepSource, NO_LOSS, scope);
+    breaks(Rule::StayRestored, NO_LOSS, scope);
 }
 
 #[test]
 fn a_living_judge_recovers_beside_a_restored_disk() {
     holds(three(Budget { boots: 0, barriers: 1, restores: 1, power_cuts: 1, ..ONE_BOOT }));
+}
+
+#[test]
+fn no_judge_is_founded_a_second_time_when_every_disk_is_emptied() {
+    let budget = Budget { boots: 0, campaigns: 1, wipes: 3, waits: 2, ..ONE_BOOT };
+    let scope = Scope { progress: false, ..three(budget) };
+    holds(scope);
+    breaks(Rule::FoundAgain, NO_LOSS, scope);
+}
+
+#[test]
+fn a_salvaged_judge_waits_again_if_the_log_that_it_goes_on_from_is_lost() {
+    let budget = Budget { boots: 0, campaigns: 1, wipes: 1, vouches: 1, ..ONE_BOOT };
+    let scope = Scope { salvaged: true, progress: false, ..three(budget) };
+    holds(scope);
+    breaks(Rule::IgnoreStart, NO_LOSS, scope);
+}
+
+#[test]
+fn a_disk_that_a_salvage_gave_up_is_no_witness_when_it_comes_back() {
+    let budget = Budget { proposals: 0, boots: 0, campaigns: 1, wipes: 1, returns: 1, ..ONE_BOOT };
+    let scope = Scope { salvaged: true, progress: false, ..three(budget) };
+    holds(scope);
+    breaks(Rule::MixHistories, NO_LOSS, scope);
+}
+
+#[test]
+fn a_salvage_or_a_restore_at_any_moment_keeps_the_longest_log_and_all_that_follows() {
+    let safety = |budget| Scope { progress: false, ..three(budget) };
+    let budget = Budget { boots: 0, campaigns: 1, barriers: 1, ..ONE_BOOT };
+    let salvage = safety(Budget { wipes: 2, salvages: 1, ..budget });
+    holds(salvage);
+    breaks(Rule::VoteByOldBound, NO_LOSS, salvage);
+    holds(safety(Budget { wipes: 1, restores: 1, waits: 1, ..budget }));
+    holds(safety(Budget { proposals: 0, barriers: 0, wipes: 3, salvages: 2, ..budget }));
 }

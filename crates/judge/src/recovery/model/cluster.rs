@@ -3,10 +3,13 @@
 //! A call and its reply are one step. What a late reply would bring lingers all the same: a
 //! candidate keeps its votes and a leader its acknowledgements, whatever befalls those who gave them.
 
-use super::Rule;
 use super::log::Log;
-use crate::recovery::gate::{Gate, mark_with_floor, next_mark};
-use crate::{Boot, Disk, Report, Standing};
+use super::rule::Rule;
+use crate::consensus::peer::are_different;
+use crate::recovery::gate::Gate;
+use crate::recovery::roll_call::RollCall;
+use crate::recovery::witnesses::{mark_after_roll_call, mark_with_bound, reaches_start};
+use crate::{Boot, Disk, HistoryStart, Position, Report, Standing};
 
 pub type Id = usize;
 
@@ -25,8 +28,8 @@ pub struct Cluster {
     won: u16,
     pub term_won_twice: bool,
     pub commits_diverged: bool,
-    /// Whether a restored disk has taken its epoch.
-    pub is_restored: bool,
+    /// The operator's founding order, once it is signed.
+    pub founding: Option<HistoryStart>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,17 +43,18 @@ pub struct Replica {
     boot: u8,
     /// The answers so far to the roll call under way.
     pub call: Vec<Option<Report>>,
-    /// The log through the barrier that this replica waits for.
-    pub barrier: Option<Log>,
+    /// The log through the barrier that this replica waits for, and its leader's history.
+    pub barrier: Option<(Log, Option<HistoryStart>)>,
     /// Its disk was emptied or rolled back, and its gate has not opened since.
     pub lost: bool,
     pub disk: Disk,
     /// Whether its roster has the successor.
     pub knows: bool,
-    /// Whether it has the disk that it had at the salvage.
-    pub is_excused: bool,
-    /// Whether it is a source that has yet to meet all its peers.
-    pub is_newly_restored: bool,
+    /// The run that first used its disk.
+    pub born: u8,
+    pub history: Option<HistoryStart>,
+    /// The term, log, birth and history of the disk that it had before the first salvage.
+    pub given_up: Option<(u8, Log, u8, Option<HistoryStart>)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -77,7 +81,7 @@ impl Cluster {
             won: 0,
             term_won_twice: false,
             commits_diverged: false,
-            is_restored: false,
+            founding: None,
         }
     }
 
@@ -93,6 +97,11 @@ impl Cluster {
         self.ids().len() / 2 + 1
     }
 
+    /// The highest term that has had a leader. The operator's record and the clocks keep a new epoch above it.
+    pub fn highest_won(&self) -> u64 {
+        self.won.checked_ilog2().unwrap_or(0).into()
+    }
+
     pub fn leads(&self, id: Id) -> bool {
         matches!(self.replicas[id].role, Role::Leader { .. })
     }
@@ -105,9 +114,11 @@ impl Cluster {
             last: replica.log.last(),
             standing: replica.gate.standing(self.leads(id)),
             disk: if self.rule == Rule::CountEmptyDisks { Disk::Whole } else { replica.disk },
-            restored: 0,
-            born: Boot((replica.is_excused || self.rule == Rule::ExcuseAnyDisk).into()),
-            excused: (!replica.is_newly_restored).then_some([Boot(1); _]),
+            born: Boot(replica.born.into()),
+            history: replica.history.map(|history| match self.rule {
+                Rule::IgnoreStart => HistoryStart { from: Position::default(), ..history },
+                _ => history,
+            }),
         }
     }
 
@@ -120,8 +131,14 @@ impl Cluster {
 
     /// Whether `voter` would vote for `candidate` in `term`.
     pub fn grants(&self, voter: Id, candidate: Id, term: u8) -> bool {
-        let (voter, last) = (&self.replicas[voter], self.replicas[candidate].log.last());
-        voter.gate.admits_vote(term.into(), last) && term > voter.term && last >= voter.log.last()
+        let (voter, candidate) = (&self.replicas[voter], &self.replicas[candidate]);
+        let last = candidate.log.last();
+        // The request brings the candidate's history, which the voter moves into before it answers.
+        let is_long_enough = [voter, candidate].iter().all(|it| reaches_start(it.history, last));
+        (is_long_enough || matches!(self.rule, Rule::VoteByOldBound | Rule::IgnoreStart))
+            && voter.gate.admits_vote(term.into(), last)
+            && term > voter.term
+            && last >= voter.log.last()
     }
 
     pub fn ask_vote(&mut self, candidate: Id, voter: Id) {
@@ -198,30 +215,38 @@ impl Cluster {
         let lost = old.lost || !is_intact;
         let remembers = old.knows && is_intact && self.rule != Rule::ForgetRoster;
         let knows = remembers || self.replaced == Some(id);
-        let (boot, overwritten) = (old.boot + 1, old.overwritten);
-        let (is_excused, new) = (old.is_excused && is_intact, Replica::default());
-        let is_newly_restored = old.is_newly_restored && disk == Disk::Source;
-        self.replicas[id] =
-            Replica { term, log, overwritten, boot, lost, disk, knows, is_excused, ..new };
-        self.replicas[id].is_newly_restored = is_newly_restored;
+        let Replica { overwritten, born, history, given_up, .. } = *old;
+        self.replicas[id] = Replica {
+            term,
+            log,
+            overwritten,
+            boot: old.boot + 1,
+            lost,
+            disk,
+            knows,
+            born,
+            history,
+            given_up,
+            ..Replica::default()
+        };
     }
 
-    /// Starts a new run of `id` on a backup that holds `log`.
-    pub fn restore(&mut self, id: Id, log: Log) {
-        self.boot(id, log.last_term(), log, Disk::Source);
-        self.replicas[id].is_newly_restored = true;
+    /// The same on a disk that no run has used, and that is in no history.
+    pub fn boot_on_new_disk(&mut self, id: Id, term: u8, log: Log, disk: Disk) {
+        self.boot(id, term, log, disk);
+        let replica = &mut self.replicas[id];
+        replica.born = replica.boot;
+        replica.history = None;
+        replica.lost = true;
     }
 
-    /// Empties a majority of the disks, and has the operator go on from `source`, which is not one.
-    pub fn salvaged(mut self, source: Id) -> Self {
-        for id in self.peers(source).take(self.quorum()) {
-            self.boot(id, 0, Log::default(), Disk::Blank);
+    /// Gives `id` the `barrier` that a leader in `history` has committed.
+    pub fn pass_barrier(&mut self, id: Id, barrier: Log, history: Option<HistoryStart>) {
+        let replica = &mut self.replicas[id];
+        if !are_different(replica.history, history) {
+            replica.history = history;
+            self.drive(id, |gate, _| gate.handle_barrier(barrier.last()));
         }
-        self.replicas.iter_mut().for_each(|replica| replica.is_excused = true);
-        let source = &mut self.replicas[source];
-        source.follow(source.term + 1);
-        source.disk = Disk::Source;
-        self
     }
 
     /// Gives `id`'s gate an input, and then does what the driver does.
@@ -229,21 +254,21 @@ impl Cluster {
         let (own, rule) = (self.report(id), self.rule);
         let replica = &mut self.replicas[id];
         input(&mut replica.gate, &own);
-        if let Some(floor) = replica.gate.floor().filter(|_| rule != Rule::KeepTerm) {
-            replica.term = replica.term.max(floor.term as u8);
+        if let Some(bound) = replica.gate.bound().filter(|_| rule != Rule::KeepTerm) {
+            replica.term = replica.term.max(bound.term as u8);
         }
         self.settle(id);
     }
 
-    /// Shows `id`'s gate its log, and gives the disk the mark that a floor earns it.
+    /// Shows `id`'s gate its log, and gives the disk the mark that a bound earns it.
     fn settle(&mut self, id: Id) {
         let own = self.report(id);
         let replica = &mut self.replicas[id];
         replica.gate.handle_log(own.last);
         let is_open = replica.gate.is_open();
-        let is_kept = self.rule == Rule::KeepSource && replica.is_newly_restored;
-        if replica.gate.floor().is_some() && !is_kept {
-            replica.mark(mark_with_floor(&Report { disk: replica.disk, ..own }, is_open));
+        let is_kept = self.rule == Rule::StayRestored && replica.disk == Disk::Restored;
+        if replica.gate.bound().is_some() && !is_kept {
+            replica.disk = mark_with_bound(replica.disk, is_open);
         }
         if is_open {
             replica.lost = false;
@@ -253,15 +278,15 @@ impl Cluster {
 
     /// Gives `id` the answers to a roll call, as the driver does.
     pub fn end_roll_call(&mut self, id: Id, answers: &[Option<Report>]) {
-        let is_settled = self.replicas[id].gate.is_settled(answers);
-        let mark = next_mark(&self.report(id), answers, is_settled);
-        self.drive(id, |gate, own| gate.handle_roll_call(own, answers));
+        let mut call = RollCall { own: self.report(id), peers: answers.to_vec(), refusals: vec![] };
+        call.keep_one_history(id as u64);
+        if self.replicas[id].disk == Disk::Restored {
+            self.replicas[id].disk = mark_after_roll_call(&call.own, &call.peers);
+        }
+        self.drive(id, |gate, _| gate.handle_roll_call(&call.own, &call.peers));
         let replica = &mut self.replicas[id];
-        replica.mark(if replica.disk == Disk::Source { mark } else { mark.max(replica.disk) });
-        if replica.is_newly_restored && answers.iter().all(Option::is_some) {
-            replica.is_newly_restored = false;
-            self.is_restored = replica.gate.floor().is_none();
-            self.replicas.iter_mut().for_each(|replica| replica.is_excused = true);
+        if replica.gate.bound().is_some() {
+            replica.history = replica.history.or(call.history());
         }
     }
 
@@ -310,13 +335,8 @@ impl Cluster {
 }
 
 impl Replica {
-    fn follow(&mut self, term: u8) {
+    pub fn follow(&mut self, term: u8) {
         self.term = term;
         self.role = Role::Follower;
-    }
-
-    fn mark(&mut self, disk: Disk) {
-        self.disk = disk;
-        self.is_newly_restored &= disk == Disk::Source;
     }
 }

@@ -6,14 +6,18 @@
 
 mod checks;
 mod cluster;
+mod histories;
 mod log;
 mod progress;
 mod replacement;
+mod rule;
+mod stand_ins;
 
 use stateright::{Model, Property};
 
 use self::cluster::{Cluster, Id, Replica, Role};
 use self::log::Log;
+use self::rule::Rule;
 use super::advice::refusal_to_vouch;
 use super::gate::barrier_leader;
 use crate::{Disk, Report, Standing};
@@ -21,44 +25,6 @@ use crate::{Disk, Report, Standing};
 const NO_LOSS: &str = "no committed entry can be lost";
 const ONE_LEADER: &str = "a term has one leader";
 const PROGRESS: &str = "the cluster can recover";
-
-/// How the model drives the gate. All but the first are mistakes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Rule {
-    Shipped,
-    /// Trust the disk.
-    Ungated,
-    /// Take the floor from any quorum of open peers.
-    AskQuorum,
-    /// The same, but their leader must be one of them: Viewstamped Replication's recovery.
-    AskQuorumAndLeader,
-    /// Take the floor from one full roll call.
-    OneCall,
-    /// Take it from two, even if a peer restarted between them.
-    IgnoreBoots,
-    /// Do not raise Raft's term to the floor's.
-    KeepTerm,
-    /// Stop calling the roll once a floor is known.
-    KeepFloor,
-    /// Know a peer by its address, which a successor under the same host name shares.
-    SameName,
-    /// Know a peer by its address, which changes with a move and again when that is taken back.
-    ByAddress,
-    /// Keep the roster in memory alone.
-    ForgetRoster,
-    /// Learn of a successor only from that process itself.
-    NoHearsay,
-    /// Count an empty disk in a roll call like any other.
-    CountEmptyDisks,
-    /// Let the operator vouch for an empty disk.
-    VouchForEmptyDisks,
-    /// Let a salvage excuse disks that were emptied after it.
-    ExcuseAnyDisk,
-    /// Take a copy of a directory for the original.
-    TrustCopies,
-    /// Leave a restored disk a source when it joins by a barrier.
-    KeepSource,
-}
 
 /// What may still happen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,11 +36,11 @@ struct Budget {
     boots: u8,
     /// Boots of every replica at once, on intact disks.
     power_cuts: u8,
-    /// Boots on an empty disk, however many are lost already, so long as one is not.
+    /// Boots on an empty disk, however many are lost already.
     wipes: u8,
-    /// The same, on a copy of any age that is known for one.
+    /// Boots on a copy of any age that is known for one, so long as one disk is not lost.
     copies: u8,
-    /// Boots on a restored backup, beside a judge that needs none.
+    /// Boots on a restored backup.
     restores: u8,
     /// The operator's word for a disk, which is true unless that is an old copy.
     vouches: u8,
@@ -82,6 +48,12 @@ struct Budget {
     replacements: u8,
     /// The operator stops the successor, and lists its predecessor's address again.
     moves_back: u8,
+    /// Runs of `operator wait` that found the judge or go on from a backup.
+    waits: u8,
+    /// Runs of `operator salvage --accept-loss`.
+    salvages: u8,
+    /// Boots on a disk that the first salvage gave up. One at most, since two would be a judge of their own.
+    returns: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,6 +102,11 @@ enum Step {
     PowerCut,
     Replace(Id),
     MoveBack,
+    Wait {
+        receiver: Id,
+    },
+    Salvage,
+    BringBack(Id),
     Hear {
         id: Id,
         peer: Id,
@@ -180,6 +157,12 @@ impl Model for Scope {
         if budget.power_cuts > 0 {
             steps.push(Step::PowerCut);
         }
+        if budget.waits > 0 {
+            steps.extend(cluster.ids().map(|receiver| Step::Wait { receiver }));
+        }
+        if budget.salvages > 0 {
+            steps.push(Step::Salvage);
+        }
     }
 
     fn next_state(&self, state: &Self::State, step: Step) -> Option<Self::State> {
@@ -191,13 +174,20 @@ impl Model for Scope {
             Step::Campaign(id) => cluster.campaign(id),
             Step::AskVote { candidate, voter } => cluster.ask_vote(candidate, voter),
             Step::Boot { id, term, log, disk } => self.boot(&mut cluster, id, term, log, disk),
-            Step::Wipe(id) => self.boot(&mut cluster, id, 0, Log::default(), Disk::Blank),
+            Step::Wipe(id) => cluster.boot_on_new_disk(id, 0, Log::default(), Disk::Blank),
             Step::Copy { id, term, log } => {
                 let is_trusted = self.rule == Rule::TrustCopies;
                 let disk = if is_trusted { cluster.replicas[id].disk } else { Disk::Blank };
-                self.boot(&mut cluster, id, term, log, disk);
+                let history = cluster.replicas[id].history;
+                cluster.boot_on_new_disk(id, term, log, disk);
+                cluster.replicas[id].history = history;
             }
-            Step::Restore { id, log } => cluster.restore(id, log),
+            Step::Restore { id, log } => {
+                cluster.boot_on_new_disk(id, log.last_term(), log, Disk::Restored)
+            }
+            Step::Wait { receiver } => cluster.operator_wait(receiver),
+            Step::Salvage => cluster.salvage(),
+            Step::BringBack(id) => cluster.bring_back(id),
             Step::PowerCut => cluster.ids().for_each(|id| {
                 let Replica { term, log, disk, .. } = cluster.replicas[id];
                 self.boot(&mut cluster, id, term, log, disk);
@@ -215,19 +205,19 @@ impl Model for Scope {
             }
             Step::AskBarrier { id, leader } => {
                 cluster.exchange_rosters(id, leader);
-                cluster.replicas[id].barrier = Some(cluster.propose(leader));
+                cluster.replicas[id].barrier =
+                    Some((cluster.propose(leader), cluster.replicas[leader].history));
             }
             Step::PassBarrier(id) => {
-                let barrier = cluster.replicas[id].barrier.take()?.last();
-                cluster.drive(id, |gate, _| gate.handle_barrier(barrier));
+                let (barrier, history) = cluster.replicas[id].barrier.take()?;
+                cluster.pass_barrier(id, barrier, history);
             }
             Step::AskAllBut { id, silent } => {
                 let answers = self.quorum_answers(&cluster, id, silent)?;
                 cluster.drive(id, |gate, own| gate.handle_vouch(own, &answers));
             }
         }
-        // A restore that takes its epoch announces a loss, so the search ends there.
-        (cluster != state.0 && !cluster.is_restored).then_some((cluster, budget))
+        (cluster != state.0).then_some((cluster, budget))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -243,7 +233,12 @@ impl Model for Scope {
 
 impl Scope {
     fn boot(&self, cluster: &mut Cluster, id: Id, term: u8, log: Log, disk: Disk) {
-        cluster.boot(id, term, log, disk);
+        match (term, log.len(), disk) {
+            (0, 0, Disk::Blank) if cluster.replicas[id].history.is_some() => {
+                cluster.boot_on_new_disk(id, term, log, disk)
+            }
+            _ => cluster.boot(id, term, log, disk),
+        }
         if self.rule == Rule::Ungated {
             cluster.drive(id, |gate, own| gate.handle_vouch(own, &[]));
         }
@@ -264,15 +259,18 @@ impl Scope {
                 disk,
             }));
         }
-        if budget.wipes > 0 && lost + 1 < self.replicas {
+        if budget.wipes > 0 {
             steps.push(Step::Wipe(id));
         }
         if budget.copies > 0 && lost + 1 < self.replicas {
             steps.extend(disks(cluster, id, true).map(|(term, log)| Step::Copy { id, term, log }));
         }
-        if budget.restores > 0 && may_lose {
+        if budget.restores > 0 {
             let backups = (1..=cluster.committed.len()).map(|len| cluster.committed.prefix(len));
             steps.extend(backups.map(|log| Step::Restore { id, log }));
+        }
+        if budget.returns > 0 && cluster.replicas[id].given_up.is_some() {
+            steps.push(Step::BringBack(id));
         }
         if budget.replacements > 0 && may_lose {
             steps.push(Step::Replace(id));
@@ -280,17 +278,17 @@ impl Scope {
     }
 
     fn rejoin_steps(&self, cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) {
-        let Replica { gate, call, barrier, is_newly_restored, .. } = &cluster.replicas[id];
-        if let Some(barrier) = barrier {
+        let Replica { gate, call, barrier, .. } = &cluster.replicas[id];
+        if let Some((barrier, _)) = barrier {
             steps.extend(cluster.committed.holds(*barrier).then_some(Step::PassBarrier(id)));
             return;
         }
-        if self.roll_calls && (!gate.is_open() || *is_newly_restored) {
+        if self.roll_calls && !gate.is_open() {
             let next = cluster.peers(id).nth(call.len());
             let peers = cluster.callees(id).filter(|&peer| Some(cluster.place(peer)) == next);
             steps.extend(peers.map(|peer| Step::Hear { id, peer }));
         }
-        if gate.floor().is_some() || !call.is_empty() {
+        if gate.bound().is_some() || !call.is_empty() {
             return;
         }
         for peer in cluster.callees(id) {
@@ -317,7 +315,8 @@ impl Scope {
 }
 
 fn answers_of_all_but(cluster: &Cluster, id: Id, silent: Id) -> Vec<Option<Report>> {
-    cluster.peers(id).map(|peer| (peer != silent).then(|| cluster.report(peer))).collect()
+    let answers = |peer| peer != silent && !cluster.are_in_different_histories(id, peer);
+    cluster.peers(id).map(|peer| answers(peer).then(|| cluster.report(peer))).collect()
 }
 
 fn raft_steps(cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) {
@@ -360,6 +359,9 @@ impl Budget {
             Step::Vouch { .. } => self.vouches -= 1,
             Step::Replace(_) => self.replacements -= 1,
             Step::MoveBack => self.moves_back -= 1,
+            Step::Wait { .. } => self.waits -= 1,
+            Step::Salvage => self.salvages -= 1,
+            Step::BringBack(_) => self.returns -= 1,
             _ => {}
         }
     }

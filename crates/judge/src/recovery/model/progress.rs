@@ -1,7 +1,7 @@
 //! Progress: from any state, once faults stop, the replicas that are left can finish rejoining.
 
-use super::Rule;
-use super::cluster::{Cluster, Id, Replica};
+use super::cluster::{Cluster, Id};
+use super::rule::Rule;
 use crate::recovery::advice::refusal_to_vouch;
 use crate::recovery::gate::barrier_leader;
 use crate::{Disk, Report};
@@ -18,7 +18,7 @@ impl Cluster {
             let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open()).count();
             let are_all_alive = alive.len() == self.ids().len();
             let unaided = are_all_alive || open >= self.quorum();
-            let counts = |id: Id| are_all_alive || self.replicas[id].disk >= Disk::Whole;
+            let counts = |id: Id| are_all_alive || self.replicas[id].disk == Disk::Whole;
             let whole = alive.iter().filter(|&&id| !self.replicas[id].lost && counts(id)).count();
             whole < self.quorum() || self.clone().recover(&alive, !unaided)
         })
@@ -36,13 +36,18 @@ impl Cluster {
 
     /// Runs `alive` without faults. Tells whether all then are open and hold a new committed entry.
     fn recover(&mut self, alive: &[Id], vouch: bool) -> bool {
-        let term = self.replicas.iter().map(|replica| replica.term).max().unwrap_or(0) + 1;
-        // Founding takes two rounds of calls before the one that gives a floor, and a restored disk one.
-        let is_beginning = |it: &Replica| it.disk < Disk::Whole || it.is_newly_restored;
-        let is_beginning = alive.iter().any(|&id| is_beginning(&self.replicas[id]));
-        for _ in 0..if is_beginning { 3 } else { 1 } {
+        if alive.len() == self.ids().len() {
+            alive.iter().for_each(|&receiver| self.operator_wait(receiver));
+        }
+        for &id in alive {
+            alive.iter().for_each(|&peer| self.exchange_histories(id, peer));
+        }
+        // A restored disk keeps the others from a bound until it has called the roll itself.
+        let has_restored = alive.iter().any(|&id| self.replicas[id].disk == Disk::Restored);
+        for _ in 0..=usize::from(has_restored) {
             alive.iter().for_each(|&id| self.call_roll(id, alive, vouch));
         }
+        let term = self.replicas.iter().map(|replica| replica.term).max().unwrap_or(0) + 1;
         let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open());
         let Some(&leader) = open.max_by_key(|&&id| self.replicas[id].log.last()) else {
             return false;
@@ -58,7 +63,7 @@ impl Cluster {
         }
         self.replicate(leader, alive);
         for &id in alive {
-            self.pass_barrier(id, alive);
+            self.ask_barrier(id, alive);
         }
         let log = self.replicas[leader].log;
         alive.iter().all(|&id| self.replicas[id].gate.is_open() && self.replicas[id].log == log)
@@ -71,7 +76,7 @@ impl Cluster {
 
     fn call_roll(&mut self, id: Id, alive: &[Id], vouch: bool) {
         let gate = &self.replicas[id].gate;
-        if gate.is_open() || self.rule == Rule::KeepFloor && gate.floor().is_some() && !vouch {
+        if gate.is_open() || self.rule == Rule::KeepBound && gate.bound().is_some() && !vouch {
             return;
         }
         let answers = self.answers(id, alive);
@@ -82,15 +87,15 @@ impl Cluster {
         }
     }
 
-    fn pass_barrier(&mut self, id: Id, alive: &[Id]) {
-        if self.replicas[id].gate.floor().is_none()
+    fn ask_barrier(&mut self, id: Id, alive: &[Id]) {
+        if self.replicas[id].gate.bound().is_none()
             && let Some(slot) = barrier_leader(&self.answers(id, alive))
         {
             let leader = self.peers(id).nth(slot).expect("a peer's slot");
             let barrier = self.propose(leader);
             self.replicate(leader, alive);
             if self.committed.holds(barrier) {
-                self.drive(id, |gate, _| gate.handle_barrier(barrier.last()));
+                self.pass_barrier(id, barrier, self.replicas[leader].history);
                 self.replicate(leader, alive);
             }
         }

@@ -4,9 +4,9 @@
 //! It travels here only with calls that achieve something, and the predecessor never learns of its
 //! successor. To spread it further would only rule schedules out.
 
-use super::Rule;
 use super::cluster::{Cluster, Id};
 use super::log::Log;
+use super::rule::Rule;
 use crate::{Disk, Report};
 
 impl Cluster {
@@ -14,7 +14,7 @@ impl Cluster {
     pub fn replace(&mut self, id: Id) {
         self.replicas.push(self.replicas[id].clone());
         self.replaced = Some(id);
-        self.boot(id, 0, Log::default(), Disk::Blank);
+        self.boot_on_new_disk(id, 0, Log::default(), Disk::Blank);
     }
 
     pub fn move_back(&mut self) {
@@ -45,6 +45,7 @@ impl Cluster {
             self.place(peer) != self.place(id)
                 && !self.shuts_out(id, peer)
                 && !self.shuts_out(peer, id)
+                && !self.are_in_different_histories(id, peer)
         })
     }
 
@@ -53,6 +54,7 @@ impl Cluster {
     }
 
     pub fn exchange_rosters(&mut self, a: Id, b: Id) {
+        self.exchange_histories(a, b);
         let tells = |id: Id| match self.rule {
             Rule::SameName => false,
             Rule::NoHearsay => self.replaced == Some(id),

@@ -219,7 +219,7 @@ async fn no_answer_takes_a_term_or_an_index_to_its_end() {
         ("a conflict at the first index", conflict(0, 0)),
         ("a ballot", in_ballots),
         ("a report's term", in_reports(|it| it.term = u64::MAX)),
-        ("a report's restore", in_reports(|it| it.restored = u64::MAX)),
+        ("a report's history", in_reports(|it| it.history.as_mut().unwrap().term = u64::MAX)),
         ("a report's log", in_reports(|it| it.last = Position { term: 1, index: u64::MAX })),
     ] {
         let mut robbed = Robbed::new().await;

@@ -1,10 +1,9 @@
 //! An epoch that the operator begins differs from all before it, and those have no say in it.
 
 use tollgate_judge::host::LogDisk;
-use tollgate_judge::{Report, Salvage, Standing, Stopped, restore_onto};
-use tollgate_protocol::TERMS_PER_EPOCH;
+use tollgate_judge::{OperatorRecord, Standing, Stopped};
 
-use super::hosts::{A_WHILE, Hosts, Start};
+use super::hosts::{A_WHILE, Hosts, Start, random_history_id};
 use super::*;
 
 const HOUR_S: u64 = 3600;
@@ -16,26 +15,27 @@ impl Hosts {
         all.iter().for_each(|&process| drop(self.kill(process)));
         let mut all = [0; 5];
         for (id, clock_s) in clocks_s.into_iter().enumerate() {
-            let start = Start { started_us: clock_s * 1_000_000, ..Start::default() };
-            if id == 0 {
-                restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
-            }
+            let disk = if id == 0 { Start::restored(backup).await } else { Start::default() };
+            let start = Start { started_us: clock_s * 1_000_000, ..disk };
             all[id] = self.start(id, start).await;
         }
         self.connect(&all);
         self.assert_balance(&all, 100).await;
         all
     }
+}
 
-    async fn salvage_in(&self, process: usize, epoch: u64) -> std::io::Result<Report> {
-        let (peers, id) = (self.peers(process), self[process].id);
-        let order = Salvage { boot: peers.report(id).await?.boot, term: epoch * TERMS_PER_EPOCH };
-        peers.salvage(id, &identity(0).sign(genesis().cluster, order)).await
-    }
+/// What the operator's directory holds at the second of two restores.
+#[derive(Clone, Copy)]
+enum Record {
+    Kept,
+    /// It is a copy from before the first.
+    Lost,
 }
 
 /// Restores one backup twice. Gives the first restore's epoch and disks too.
 async fn restored_twice(
+    record: Record,
     first_clocks_s: [u64; 5],
     second_clocks_s: [u64; 5],
 ) -> (Hosts, [usize; 5], u64, [Start; 5]) {
@@ -47,14 +47,18 @@ async fn restored_twice(
     sleep(A_WHILE).await;
     let (first, old_disks) = (hosts.epoch(all[0]), all.map(|it| hosts.kill(it)));
 
+    if let Record::Lost = record {
+        *hosts.record.lock() = OperatorRecord::default();
+    }
     let all = hosts.restore(all, &backup, second_clocks_s).await;
     assert!(hosts.issue(&all, 7000).await);
     (hosts, all, first, old_disks)
 }
 
 /// Then starts a replica on its disk from between the two.
-async fn restore_twice(first_clocks_s: [u64; 5], second_clocks_s: [u64; 5]) {
-    let (hosts, all, first, [.., old_disk]) = restored_twice(first_clocks_s, second_clocks_s).await;
+async fn restore_twice(record: Record, first_clocks_s: [u64; 5], second_clocks_s: [u64; 5]) {
+    let (hosts, all, first, [.., old_disk]) =
+        restored_twice(record, first_clocks_s, second_clocks_s).await;
     assert!(hosts.epoch(all[0]) > first, "the epoch has not risen");
     assert_stops(hosts, all, old_disk).await;
 }
@@ -77,28 +81,38 @@ async fn a_second_restore_begins_a_later_epoch_though_two_clocks_are_wrong() {
     let two_at = |wrong_s, right_s| [wrong_s, wrong_s, right_s, right_s, right_s];
     let later_s = NOON_S + HOUR_S;
     for behind_s in [NOON_S - HOUR_S, NOON_S, 0] {
-        restore_twice([NOON_S; 5], two_at(behind_s, later_s)).await;
+        restore_twice(Record::Lost, [NOON_S; 5], two_at(behind_s, later_s)).await;
     }
-    restore_twice(two_at(later_s + HOUR_S, NOON_S), [later_s; 5]).await;
+    restore_twice(Record::Lost, two_at(later_s + HOUR_S, NOON_S), [later_s; 5]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the epoch has not risen")]
 async fn a_second_restore_begins_a_later_epoch_though_every_clock_is_behind() {
-    restore_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    restore_twice(Record::Kept, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_from_before_a_restore_stops_though_its_epoch_is_higher() {
-    let (hosts, all, _, [.., old_disk]) = restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
-    assert_stops(hosts, all, old_disk).await;
+async fn an_old_disk_with_a_higher_epoch_waits_and_stops_no_other_replica() {
+    let (mut hosts, mut all, first, [.., old_disk]) =
+        restored_twice(Record::Lost, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+    assert!(hosts.epoch(all[0]) < first);
+    hosts.kill(all[4]);
+    all[4] = hosts.start(4, old_disk).await;
+    hosts.connect(&all);
+    hosts.assert_silent(&all[4..]).await;
+    assert!(hosts.obstacle(all[4]).contains("another history"), "{}", hosts.obstacle(all[4]));
+    all[0] = hosts.restart(all[0]).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all[..4], 7000).await;
+    all[4] = hosts.wipe(all[4]).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 7000).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old disks have shut the judge out")]
 async fn two_such_disks_shut_nobody_out() {
     let (mut hosts, mut all, _, [_, _, _, old_disks @ ..]) =
-        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+        restored_twice(Record::Kept, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
     all[3..].iter().for_each(|&it| drop(hosts.kill(it)));
     for (id, disk) in (3..).zip(old_disks) {
         all[id] = hosts.start(id, disk).await;
@@ -126,7 +140,7 @@ async fn restart_beside(
 async fn empty_those_that_stop(hosts: &mut Hosts, all: &mut [usize; 5]) {
     sleep(A_WHILE).await;
     for process in &mut *all {
-        if let Some(Stopped::Undone(_)) = hosts[*process].replica.stopped().now_or_never() {
+        if hosts.is_undone(*process) {
             *process = hosts.wipe(*process).await;
         }
     }
@@ -134,10 +148,9 @@ async fn empty_those_that_stop(hosts: &mut Hosts, all: &mut [usize; 5]) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old disk has shut the judge out")]
 async fn nor_does_one_that_starts_while_there_is_no_leader() {
     let (mut hosts, mut all, _, old_disks) =
-        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+        restored_twice(Record::Kept, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
     restart_beside(&mut hosts, &mut all, old_disks, 4).await;
     empty_those_that_stop(&mut hosts, &mut all).await;
     assert_eq!(hosts.balance(all[0]).await, Some(7000), "the old disk has shut the judge out");
@@ -147,7 +160,7 @@ async fn nor_does_one_that_starts_while_there_is_no_leader() {
 #[tokio::test(start_paused = true)]
 async fn four_disks_from_before_a_restore_do_not_go_on_beside_one_from_after_it() {
     let (mut hosts, mut all, _, old_disks) =
-        restored_twice([NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
+        restored_twice(Record::Lost, [NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
     restart_beside(&mut hosts, &mut all, old_disks, 1).await;
     empty_those_that_stop(&mut hosts, &mut all).await;
     for process in all {
@@ -159,7 +172,7 @@ async fn four_disks_from_before_a_restore_do_not_go_on_beside_one_from_after_it(
 #[tokio::test(start_paused = true)]
 async fn two_disks_from_after_a_restore_stop_three_from_before_it_that_have_a_leader() {
     let (mut hosts, mut all, _, old_disks) =
-        restored_twice([NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
+        restored_twice(Record::Lost, [NOON_S - HOUR_S; 5], [NOON_S; 5]).await;
     let [_, _, _, disks @ ..] = all.map(|it| hosts.kill(it));
     restart_beside(&mut hosts, &mut all, old_disks, 0).await;
     hosts.assert_balance(&all, 5000).await;
@@ -179,7 +192,8 @@ async fn two_disks_from_after_a_restore_stop_three_from_before_it_that_have_a_le
 #[tokio::test(start_paused = true)]
 async fn disks_of_two_restores_that_got_one_epoch_do_not_go_on_together() {
     for first_old in 1..5 {
-        let (mut hosts, mut all, first, old_disks) = restored_twice([NOON_S; 5], [NOON_S; 5]).await;
+        let (mut hosts, mut all, first, old_disks) =
+            restored_twice(Record::Lost, [NOON_S; 5], [NOON_S; 5]).await;
         assert_eq!(hosts.epoch(all[0]), first);
         sleep(SECOND).await;
         restart_beside(&mut hosts, &mut all, old_disks, first_old).await;
@@ -187,9 +201,9 @@ async fn disks_of_two_restores_that_got_one_epoch_do_not_go_on_together() {
         for process in all {
             assert_ne!(hosts.balance(process).await, Some(5000), "a write is lost");
         }
-        assert!(hosts.obstacle(all[0]).contains("another restore"), "{}", hosts.obstacle(all[0]));
+        assert!(hosts.obstacle(all[0]).contains("another history"), "{}", hosts.obstacle(all[0]));
         let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
-        assert!(hosts.salvage_in(*source, NOON_S + 1).await.is_err());
+        assert!(hosts.salvage_as(&identity(0), *source, NOON_S + 1).await.is_err());
 
         for process in &mut all[first_old..] {
             *process = hosts.wipe(*process).await;
@@ -198,7 +212,7 @@ async fn disks_of_two_restores_that_got_one_epoch_do_not_go_on_together() {
         if first_old < 3 {
             sleep(SECOND).await;
             let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
-            hosts.salvage_in(*source, NOON_S + 1).await.unwrap();
+            hosts.salvage_as(&identity(0), *source, NOON_S + 1).await.unwrap();
         }
         hosts.assert_balance(&all, 7000).await;
         all.into_iter().for_each(|it| drop(hosts.kill(it)));
@@ -216,8 +230,7 @@ async fn a_restore_that_meets_a_disk_of_its_own_epoch_takes_the_next() {
     let (first, [.., old_disk]) = (hosts.epoch(all[0]), all.map(|it| hosts.kill(it)));
 
     let at_noon = |disk| Start { started_us: NOON_S * 1_000_000, ..disk };
-    let restored = Start::default();
-    restore_onto(&genesis(), &backup[..], &*restored.state, &restored.log).await.unwrap();
+    let restored = Start::restored(&backup).await;
     let disks = [restored, Start::default(), Start::default(), Start::default(), old_disk];
     for (id, disk) in disks.into_iter().enumerate() {
         all[id] = hosts.start(id, at_noon(disk)).await;
@@ -243,6 +256,7 @@ async fn a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_j
             let brief = hosts.start(4, old_disk).await;
             old_disk = hosts.kill(brief);
         }
+        *hosts.record.lock() = OperatorRecord::default();
         all = hosts.restore(all, &backup, [NOON_S; 5]).await;
         assert!(hosts.issue(&all, 7000).await);
 
@@ -251,7 +265,7 @@ async fn a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_j
         all[3] = hosts.wipe(all[3]).await;
         hosts.connect(&all);
         hosts.assert_silent(&all[4..]).await;
-        assert!(hosts.obstacle(all[4]).contains("another restore"), "{}", hosts.obstacle(all[4]));
+        assert!(hosts.obstacle(all[4]).contains("another history"), "{}", hosts.obstacle(all[4]));
         all[3] = hosts.restart(all[3]).await;
         hosts.connect(&all);
         hosts.assert_balance(&all[..4], 7000).await;
@@ -261,7 +275,6 @@ async fn a_disk_of_another_restore_with_the_same_epoch_does_not_join_a_working_j
 
 /// L17. The second salvage is from disks that the first gave up, and the clocks read the same second.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has joined the judge")]
 async fn nor_does_a_disk_of_another_salvage_with_the_same_epoch() {
     let (mut hosts, mut all) = Hosts::founded().await;
     let mut disks = all.map(|it| Some(hosts.kill(it)));
@@ -274,7 +287,7 @@ async fn nor_does_a_disk_of_another_salvage_with_the_same_epoch() {
         }
         hosts.connect(&all);
         sleep(SECOND).await;
-        hosts.salvage_in(all[survivor], NOON_S).await.unwrap();
+        hosts.salvage_as(&identity(0), all[survivor], NOON_S).await.unwrap();
         assert!(hosts.issue(&all, balance).await);
         sleep(if survivor == 0 { A_WHILE } else { SECOND }).await;
     }
@@ -288,9 +301,9 @@ async fn nor_does_a_disk_of_another_salvage_with_the_same_epoch() {
 
 /// The other four start with it, so they have no leader yet and heed it.
 #[tokio::test(start_paused = true)]
-async fn a_salvage_does_not_choose_among_disks_of_different_epochs() {
+async fn a_salvage_does_not_choose_among_disks_of_different_histories() {
     let (mut hosts, mut all, _, [.., old_disk]) =
-        restored_twice([NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+        restored_twice(Record::Lost, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
     hosts.kill(all[4]);
     for process in &mut all[..4] {
         *process = hosts.restart(*process).await;
@@ -298,15 +311,16 @@ async fn a_salvage_does_not_choose_among_disks_of_different_epochs() {
     all[4] = hosts.start(4, old_disk).await;
     hosts.connect(&all);
     sleep(A_WHILE).await;
-    let salvage = async |hosts: &Hosts, process| hosts.salvage_in(process, NOON_S + 1).await;
-    let refusal = salvage(&hosts, all[4]).await.expect_err("it has chosen").to_string();
-    assert!(refusal.contains("different epochs"), "{refusal}");
+    let by_replica =
+        hosts.salvage_as(&identity(0), all[4], NOON_S + 1).await.unwrap_err().to_string();
+    let by_operator =
+        hosts.operator().salvage(random_history_id(), true).await.unwrap_err().to_string();
+    for refusal in [by_replica, by_operator] {
+        assert!(refusal.contains("another history"), "{refusal}");
+    }
 
     all[4] = hosts.wipe(all[4]).await;
     hosts.connect(&all);
-    sleep(A_WHILE).await;
-    let source = all.iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
-    salvage(&hosts, *source).await.unwrap();
     hosts.assert_balance(&all, 7000).await;
 }
 
@@ -346,10 +360,8 @@ async fn a_backup_that_is_restored_on_three_hosts_takes_the_clocks_epoch() {
     hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
     all.iter().for_each(|&process| drop(hosts.kill(process)));
     for id in 0..all.len() {
-        let start = Start { started_us: NOON_S * 1_000_000, ..Start::default() };
-        if id < 3 {
-            restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
-        }
+        let disk = if id < 3 { Start::restored(&backup).await } else { Start::default() };
+        let start = Start { started_us: NOON_S * 1_000_000, ..disk };
         all[id] = hosts.start(id, start).await;
         hosts.connect(&all[..=id]);
         sleep(SECOND).await;
@@ -366,10 +378,8 @@ async fn nobody_can_vouch_for_restored_disks_that_have_yet_to_take_their_epoch()
     hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
     all.iter().for_each(|&process| drop(hosts.kill(process)));
     for (id, process) in all.iter_mut().enumerate() {
-        let start = Start { started_us: NOON_S * 1_000_000, ..Start::default() };
-        if id < 3 {
-            restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
-        }
+        let disk = if id < 3 { Start::restored(&backup).await } else { Start::default() };
+        let start = Start { started_us: NOON_S * 1_000_000, ..disk };
         *process = hosts.start(id, start).await;
     }
     hosts.connect(&all[..3]);
@@ -499,7 +509,7 @@ async fn three_disks_that_a_salvage_gave_up_do_not_outvote_the_replicas_that_wen
     hosts.connect(&all);
     sleep(SECOND).await;
     let source = all[..2].iter().max_by_key(|&&it| hosts[it].log.state().last).unwrap();
-    hosts.salvage(*source, &identity(0)).await.unwrap();
+    hosts.salvage(*source).await.unwrap();
     assert!(hosts.issue(&all, 7000).await);
     sleep(3 * SECOND).await;
 

@@ -1,19 +1,36 @@
 //! Processes that each have their own idea of where the replicas are. Two may run as one replica.
 
+use std::io;
 use std::ops::Index;
 
-use tollgate_judge::Peers;
-use tollgate_protocol::{Credits, Query, Reply};
+use parking_lot::Mutex;
+use tollgate_judge::{
+    Disk, HistoryId, HistoryStart, Operator, OperatorRecord, Peers, Report, Stopped, Vouch,
+    restore_onto,
+};
+use tollgate_protocol::{Credits, Query, Reply, TERMS_PER_EPOCH};
 use tollgate_wire::{Addresses, Relocation};
 
 use super::*;
+use crate::memory::operator;
 
 /// Time for many elections and roll calls.
 pub const A_WHILE: Duration = Duration::from_secs(10);
 
 /// Every process that has been started, in order. The first five are the first of each replica.
-#[derive(Default)]
-pub(super) struct Hosts(Vec<(Node, Switch)>);
+pub(super) struct Hosts {
+    processes: Vec<(Node, Switch)>,
+    /// Leads the operator to each replica's latest process.
+    latest: Switch,
+    pub record: Arc<Mutex<OperatorRecord>>,
+}
+
+impl Default for Hosts {
+    fn default() -> Self {
+        let record = Arc::new(OperatorRecord::NEW.into());
+        Self { processes: vec![], latest: Switch::default(), record }
+    }
+}
 
 /// What a process is started with. The default is an empty disk, the first cluster file and a
 /// clock that is far behind.
@@ -25,13 +42,27 @@ pub struct Start {
     pub started_us: u64,
     pub wall_clock_s: Option<fn() -> u64>,
     pub keeps_short_log: bool,
+    /// Whether the operator has restored a backup on it, and so runs `operator wait` once it has started.
+    pub is_restored: bool,
+}
+
+impl Start {
+    pub async fn restored(backup: &[u8]) -> Self {
+        let start = Self { is_restored: true, ..Self::default() };
+        restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
+        start
+    }
+}
+
+pub fn random_history_id() -> HistoryId {
+    HistoryId(STARTS.fetch_add(1, Ordering::Relaxed))
 }
 
 impl Index<usize> for Hosts {
     type Output = Node;
 
     fn index(&self, process: usize) -> &Node {
-        &self.0[process].0
+        &self.processes[process].0
     }
 }
 
@@ -43,6 +74,7 @@ impl Hosts {
             hosts.start(id, Start { started_us: 1000, ..Start::default() }).await;
         }
         hosts.connect(&all);
+        hosts.operator().begin_when_ready(random_history_id()).await.unwrap();
         assert!(hosts.issue(&all, 100).await);
         hosts.assert_balance(&all, 100).await;
         all.sort_by_key(|&it| hosts[it].replica.status().role != Role::Leader);
@@ -64,7 +96,7 @@ impl Hosts {
             network: Arc::new(cable),
             cpu: cpu.clone(),
             consensus: tokio::runtime::Handle::current(),
-            boot: Boot(self.0.len() as u64),
+            boot: Boot(self.processes.len() as u64),
             started_us: start.started_us,
             wall_clock_s: start.wall_clock_s,
             relocation: (start.serial > 0).then_some(relocation),
@@ -73,18 +105,87 @@ impl Hosts {
         let log_retention_bytes = if start.keeps_short_log { RETENTION_BYTES } else { 64 << 20 };
         let config = Config { id, genesis: genesis(), identity, log_retention_bytes };
         let replica = Replica::start(config, host).await.unwrap();
-        self.0.push((
+        self.latest.send_modify(|names| _ = names.insert(id, replica.clone()));
+        if start.is_restored {
+            self.run_operator_wait(id);
+        }
+        self.processes.push((
             Node { id, replica, log, state: start.state, cpu, is_mute, loss: <_>::default() },
             names,
         ));
-        self.0.len() - 1
+        self.processes.len() - 1
+    }
+
+    pub fn operator(&self) -> Operator<&Mutex<OperatorRecord>> {
+        operator(&self.latest, &genesis(), identity(0), &self.record)
+    }
+
+    /// Does what `operator wait` does, for as long as the disk of replica `id` is marked as restored.
+    fn run_operator_wait(&self, id: ReplicaId) {
+        let latest = self.latest.clone();
+        let record = self.record.clone();
+        tokio::spawn(async move {
+            let operator = operator(&latest, &genesis(), identity(0), &record);
+            sleep(MOMENT).await;
+            while operator.peers.report(id).await.is_ok_and(|it| it.disk == Disk::Restored) {
+                _ = operator.begin_if_due(random_history_id()).await;
+                sleep(MOMENT).await;
+            }
+        });
+    }
+
+    pub async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
+        let id = self[process].id;
+        let peers = self.peers(process);
+        let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss };
+        peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
+    }
+
+    /// Has `signer` order `process` to salvage the judge from its own log, into `epoch`. The operator's own
+    /// checks are left out, so only the replica's can refuse.
+    pub async fn salvage_as(
+        &self,
+        signer: &Identity,
+        process: usize,
+        epoch: u64,
+    ) -> io::Result<Report> {
+        let mut reports = vec![];
+        for id in 0..5 {
+            reports.push(self.operator().peers.report(id).await?);
+        }
+        let id = self[process].id;
+        let start = HistoryStart::after(&reports, random_history_id(), epoch * TERMS_PER_EPOCH);
+        let start = HistoryStart { from: reports[id as usize].last, ..start };
+        self.peers(process).begin_history(id, &signer.sign(genesis().cluster, start)).await
+    }
+
+    /// Salvages the judge from the log of `process`, into epoch 7.
+    pub async fn salvage(&self, process: usize) -> io::Result<Report> {
+        self.salvage_as(&identity(0), process, 7).await
+    }
+
+    pub async fn backup(&self, process: usize) -> Vec<u8> {
+        let mut backup = vec![];
+        let peers = self.peers(process);
+        peers.back_up(self[process].id, genesis().cluster, &mut backup).await.unwrap();
+        backup
+    }
+
+    /// Kills `process`, and starts another on `backup`.
+    pub async fn restore_one(&mut self, process: usize, backup: &[u8]) -> usize {
+        self.kill(process);
+        self.start(self[process].id as usize, Start::restored(backup).await).await
+    }
+
+    pub fn epoch(&self, process: usize) -> u64 {
+        self[process].replica.status().term / TERMS_PER_EPOCH
     }
 
     /// Cuts the power of `process`, and returns its disk.
     pub fn kill(&self, process: usize) -> Start {
         let node = &self[process];
         node.replica.stop();
-        self.0[process].1.send_replace(<_>::default());
+        self.processes[process].1.send_replace(<_>::default());
         Start { log: node.log.after_power_cut(), state: node.state.clone(), ..Start::default() }
     }
 
@@ -103,13 +204,13 @@ impl Hosts {
     /// its replica's name now leads to another process.
     pub fn connect(&self, group: &[usize]) {
         for &process in group {
-            self.name(&self.0[process].1, group);
+            self.name(&self.processes[process].1, group);
         }
     }
 
     /// Has `process` no longer find the replica of `other`.
     pub fn hide(&self, process: usize, other: usize) {
-        self.0[process].1.send_modify(|names| _ = names.remove(&self[other].id));
+        self.processes[process].1.send_modify(|names| _ = names.remove(&self[other].id));
     }
 
     /// A client that reaches whichever processes `names` leads to.
@@ -126,7 +227,7 @@ impl Hosts {
 
     /// The operator's way to `process`.
     pub fn peers(&self, process: usize) -> Peers {
-        let (switch, id) = (self.0[process].1.clone(), self[process].id);
+        let (switch, id) = (self.processes[process].1.clone(), self[process].id);
         Peers::new(Arc::new(Cable { switch, id, is_mute: Arc::default(), delays: Arc::default() }))
     }
 
@@ -176,6 +277,11 @@ impl Hosts {
 
     pub fn leads(&self, process: usize) -> bool {
         self[process].replica.status().role == Role::Leader
+    }
+
+    /// Whether `process` has stopped because the judge has gone on without its entries.
+    pub fn is_undone(&self, process: usize) -> bool {
+        matches!(self[process].replica.stopped().now_or_never(), Some(Stopped::Undone(_)))
     }
 
     pub fn obstacle(&self, process: usize) -> String {

@@ -1,13 +1,11 @@
 //! More is lost than the judge can survive. Only the operator gives anything up, in a new epoch.
 
-use std::io;
-
 use tollgate_client::News;
 use tollgate_judge::host::{LogDisk, StateDisk};
-use tollgate_judge::{Disk, Report, Salvage, Stopped, Vouch, restore_onto};
-use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
+use tollgate_judge::{Disk, OperatorRecord, Stopped};
+use tollgate_protocol::{Credits, Query, Topics};
 
-use super::hosts::{A_WHILE, Hosts, Start};
+use super::hosts::{A_WHILE, Hosts, Start, random_history_id};
 use super::*;
 
 fn issue(to: u32, total: u64) -> Transaction {
@@ -23,22 +21,6 @@ impl Hosts {
         assert!(hosts.issue(&all[..3], 5000).await);
         hosts.assert_balance(&all[..3], 5000).await;
         (hosts, all)
-    }
-
-    pub(super) async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
-        let (peers, id) = (self.peers(process), self[process].id);
-        let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss };
-        peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
-    }
-
-    pub(super) async fn salvage(&self, process: usize, signer: &Identity) -> io::Result<Report> {
-        let (peers, id) = (self.peers(process), self[process].id);
-        let order = Salvage { boot: peers.report(id).await?.boot, term: 7 * TERMS_PER_EPOCH };
-        peers.salvage(id, &signer.sign(genesis().cluster, order)).await
-    }
-
-    pub(super) fn epoch(&self, process: usize) -> u64 {
-        self[process].replica.status().term / TERMS_PER_EPOCH
     }
 }
 
@@ -65,14 +47,14 @@ async fn three_empty_disks_wait_for_the_operator_or_for_a_lost_one_to_come_back(
 async fn a_salvage_begins_a_new_epoch_survives_a_power_cut_and_excuses_no_later_loss() {
     for (source, cuts_power) in [(0, false), (1, false), (1, true)] {
         let (mut hosts, mut all) = Hosts::founded().await;
-        assert!(hosts.salvage(all[source], &identity(0)).await.is_err(), "nothing is lost");
+        assert!(hosts.salvage(all[source]).await.is_err(), "nothing is lost");
         for process in &mut all[2..] {
             *process = hosts.wipe(*process).await;
         }
         hosts.connect(&all);
         sleep(SECOND).await;
-        assert!(hosts.salvage(all[source], &identity(1)).await.is_err());
-        hosts.salvage(all[source], &identity(0)).await.unwrap();
+        assert!(hosts.salvage_as(&identity(1), all[source], 7).await.is_err());
+        hosts.salvage(all[source]).await.unwrap();
         for process in all.iter_mut().filter(|_| cuts_power) {
             *process = hosts.restart(*process).await;
         }
@@ -106,7 +88,7 @@ async fn after_a_salvage_the_empty_disks_get_a_snapshot_from_two_holders_or_from
         }
         hosts.connect(&all);
         sleep(SECOND).await;
-        hosts.salvage(all[0], &identity(0)).await.unwrap();
+        hosts.salvage(all[0]).await.unwrap();
         hosts.assert_balance(&all, 5000).await;
         assert_eq!(all.map(|it| hosts.epoch(it)), [7; 5]);
         assert!(all[holders..].iter().all(|&it| hosts[it].reading("snapshots_installed") > 0));
@@ -444,7 +426,7 @@ async fn a_place_in_another_log_is_known_for_that_though_the_replicas_have_forgo
 
 /// Each disk takes its own time to flush, so the five are at different steps.
 #[tokio::test(start_paused = true)]
-async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_are_lost() {
+async fn a_founding_can_be_run_again_whenever_the_power_is_cut_even_if_two_disks_are_lost() {
     for (cut_ms, lost) in (0..600).step_by(20).flat_map(|ms| [(ms, 0), (ms, 2)]) {
         let (mut hosts, mut all) = (Hosts::default(), [0, 1, 2, 3, 4]);
         for id in all {
@@ -453,7 +435,10 @@ async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_
             hosts.start(id, Start { log, ..Start::default() }).await;
         }
         hosts.connect(&all);
-        sleep(Duration::from_millis(cut_ms)).await;
+        let cut_at = tokio::time::Instant::now() + Duration::from_millis(cut_ms);
+        let operator = hosts.operator();
+        _ = tokio::time::timeout_at(cut_at, operator.begin_when_ready(random_history_id())).await;
+        tokio::time::sleep_until(cut_at).await;
         for process in &mut all {
             *process = match *process < lost {
                 true => hosts.wipe(*process).await,
@@ -461,6 +446,7 @@ async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_
             };
         }
         hosts.connect(&all);
+        hosts.operator().begin_when_ready(random_history_id()).await.unwrap();
         assert!(hosts.issue(&all, 100).await, "cut after {cut_ms} ms, with {lost} lost");
         all.into_iter().for_each(|process| drop(hosts.kill(process)));
     }
@@ -528,7 +514,7 @@ async fn a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss() {
     let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
     hosts.connect(&[a, source, c, d, e]);
     sleep(SECOND).await;
-    hosts.salvage(source, &identity(0)).await.unwrap();
+    hosts.salvage(source).await.unwrap();
     [c, d, e].into_iter().for_each(|process| hosts.hide(source, process));
     hosts.assert_balance(&[c, d, e], 100).await;
     let disk = hosts.kill(source);
@@ -542,10 +528,7 @@ async fn a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss() {
     assert_ne!(hosts.balance(a).await, Some(100), "undone in the same epoch");
 
     assert!(hosts.obstacle(source).contains("operator salvage"));
-    let longest = hosts.peers(a).report(hosts[a].id).await.unwrap();
-    let order = Salvage { boot: longest.boot, term: 8 * TERMS_PER_EPOCH };
-    let order = identity(0).sign(genesis().cluster, order);
-    hosts.peers(a).salvage(hosts[a].id, &order).await.unwrap();
+    hosts.salvage_as(&identity(0), a, 8).await.unwrap();
     hosts.assert_balance(&all, 100).await;
     assert_eq!(all.map(|it| hosts.epoch(it)), [8; 5]);
 }
@@ -560,7 +543,7 @@ async fn a_salvage_goes_on_if_two_disks_are_lost_again_and_waits_if_three_are() 
         }
         hosts.connect(&all);
         sleep(SECOND).await;
-        hosts.salvage(all[0], &identity(0)).await.unwrap();
+        hosts.salvage(all[0]).await.unwrap();
         for (rank, process) in all.iter_mut().enumerate() {
             *process = match rank >= 5 - lost {
                 true => hosts.wipe(*process).await,
@@ -590,7 +573,7 @@ async fn a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in
     hosts.connect(&all);
     assert_eq!(hosts.balance(d).await, None, "undone in the same epoch");
     assert!(hosts.obstacle(all[2]).contains("operator salvage"));
-    hosts.salvage(all[2], &identity(0)).await.unwrap();
+    hosts.salvage(all[2]).await.unwrap();
     hosts.assert_balance(&[all[0], all[1], all[2]], 100).await;
 }
 
@@ -625,7 +608,6 @@ async fn nor_is_it_if_a_peer_died_just_as_the_other_came_to_stand_in() {
 
 /// Known issue L30. The third peer that hears of the stand-in is itself on an empty disk, and has no floor.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "undone in the same epoch")]
 async fn nor_is_it_if_a_second_stand_in_took_that_peers_part() {
     for tenths in 6..16 {
         let (mut hosts, [b, a, c, d, e]) = Hosts::founded().await;
@@ -656,7 +638,7 @@ async fn nor_is_it_if_a_second_stand_in_took_that_peers_part() {
     }
 }
 
-/// L29. It has taken its epoch, and dies while the other restored disk keeps everyone from a floor.
+/// L29. It has moved into the new history, and dies before it has a bound.
 /// With a `serial`, its successor comes by a `replace`, and it comes back with that file.
 #[tokio::test(start_paused = true)]
 async fn nor_is_the_source_of_a_restore() {
@@ -666,7 +648,8 @@ async fn nor_is_the_source_of_a_restore() {
         let (a, b) = (hosts.restore_one(a, &backup).await, hosts.restore_one(b, &backup).await);
         let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
         hosts.connect(&[a, b, c, d, e]);
-        hosts.hide(b, e);
+        hosts.operator().begin_when_ready(random_history_id()).await.unwrap();
+        hosts.connect(&[a]);
         sleep(5 * SECOND).await;
         let aside = Start { serial, ..hosts.kill(a) };
         let interim = hosts.start(id, Start { serial, ..Start::default() }).await;
@@ -699,7 +682,7 @@ async fn nor_does_a_source_excuse_a_disk_that_another_has_stood_in_for() {
     let (a, b) = (hosts.restart(a).await, hosts.restart(b).await);
     hosts.connect(&[a, b, c, d, e]);
     sleep(A_WHILE).await;
-    hosts.salvage(a, &identity(0)).await.unwrap();
+    hosts.salvage(a).await.unwrap();
     hosts.connect(&[a]);
     hosts.assert_balance(&[b, c, d, e], 100).await;
     let (source, aside) = (hosts.kill(a), hosts.kill(c));
@@ -767,7 +750,7 @@ async fn a_disk_that_a_salvage_gave_up_shuts_nobody_out_when_it_comes_back() {
     let mut all = [four[0], four[1], four[2], four[3], left];
     hosts.connect(&all);
     sleep(SECOND).await;
-    hosts.salvage(left, &identity(0)).await.unwrap();
+    hosts.salvage(left).await.unwrap();
     hosts.assert_balance(&all, 100).await;
 
     hosts.kill(all[3]);
@@ -835,16 +818,19 @@ async fn a_judge_that_five_empty_disks_have_founded_does_not_replace_the_lost_on
     for (is_lost, is_restored) in [(false, false), (false, false), (true, true), (true, false)] {
         for (rank, process) in all.iter_mut().enumerate().filter(|_| is_lost) {
             hosts.kill(*process);
-            let start = Start::default();
-            if is_restored && rank == 0 {
-                let backup = &std::fs::read(&file).unwrap()[..];
-                restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
-            }
+            let start = match is_restored && rank == 0 {
+                true => Start::restored(&std::fs::read(&file).unwrap()).await,
+                false => Start::default(),
+            };
             *process = hosts.start(hosts[*process].id as usize, start).await;
         }
         hosts.connect(&all);
-        sleep(A_WHILE).await;
         let is_new = is_lost && !is_restored;
+        if is_new {
+            *hosts.record.lock() = OperatorRecord::default();
+            hosts.operator().found(random_history_id()).await.unwrap();
+        }
+        sleep(A_WHILE).await;
         // Only in a later epoch is it past the restored one.
         if is_new {
             for process in &mut all[2..] {
@@ -852,7 +838,7 @@ async fn a_judge_that_five_empty_disks_have_founded_does_not_replace_the_lost_on
             }
             hosts.connect(&all);
             sleep(SECOND).await;
-            hosts.salvage(all[0], &identity(0)).await.unwrap();
+            hosts.salvage_as(&identity(0), all[0], last.epoch() + 1).await.unwrap();
             sleep(4 * A_WHILE).await;
         }
         let (position, is_kept) = back_up(&hosts, all[0]).await;
@@ -872,9 +858,7 @@ async fn a_restored_disk_that_joins_a_living_judge_is_not_whole_before_it_has_ca
     hosts.connect(&[d, e]);
     assert!(hosts.issue(&[a], 5000).await);
     hosts.kill(c);
-    let start = Start::default();
-    restore_onto(&genesis(), &backup[..], &*start.state, &start.log).await.unwrap();
-    let c = hosts.start(c, start).await;
+    let c = hosts.start(c, Start::restored(&backup).await).await;
     // It hears all four, and none of those can call it or each other.
     hosts.connect(&[a, b, c, d, e]);
     [a, b, d, e].into_iter().for_each(|it| hosts.connect(&[it]));
@@ -887,20 +871,6 @@ async fn a_restored_disk_that_joins_a_living_judge_is_not_whole_before_it_has_ca
 }
 
 impl Hosts {
-    async fn backup(&self, process: usize) -> Vec<u8> {
-        let (peers, mut backup) = (self.peers(process), vec![]);
-        peers.back_up(self[process].id, genesis().cluster, &mut backup).await.unwrap();
-        backup
-    }
-
-    /// Kills `process`, and starts another on `backup`.
-    async fn restore_one(&mut self, process: usize, backup: &[u8]) -> usize {
-        self.kill(process);
-        let start = Start::default();
-        restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
-        self.start(self[process].id as usize, start).await
-    }
-
     /// The last is restored, and catches up while it reaches only the leader and the fourth.
     async fn joined_by_a_barrier() -> (Self, [usize; 5]) {
         let (mut hosts, [a, b, c, d, e]) = Self::founded().await;
@@ -1208,8 +1178,7 @@ async fn a_replica_that_missed_an_epoch_and_has_nothing_undone_takes_a_snapshot(
     assert_eq!(hosts[a].reading("snapshots_installed"), 1);
 }
 
-/// The first three are restored. The third meets its last peer late, and the others then go on without
-/// the first, which has taken an earlier epoch.
+/// The first three are restored. The first can call nobody, so the others go on without it.
 async fn restored_on_three_hosts(hosts: &mut Hosts, all: &mut [usize; 5], backup: &[u8]) {
     for process in &mut all[..3] {
         *process = hosts.restore_one(*process, backup).await;
@@ -1217,12 +1186,9 @@ async fn restored_on_three_hosts(hosts: &mut Hosts, all: &mut [usize; 5], backup
     for process in &mut all[3..] {
         *process = hosts.wipe(*process).await;
     }
-    let [a, _, c, _, e] = *all;
     hosts.connect(all);
-    hosts.hide(c, e);
-    sleep(5 * SECOND).await;
-    hosts.connect(all);
-    hosts.connect(&[a]);
+    hosts.operator().begin_when_ready(random_history_id()).await.unwrap();
+    hosts.connect(&all[..1]);
 }
 
 /// X33.
@@ -1241,13 +1207,21 @@ async fn one_backup_that_is_restored_on_three_hosts_stops_no_replica() {
     assert_eq!(report.disk, Disk::Whole);
 }
 
-/// X33. For all that it knows, the restore is a later one, and another disk has stood in for it since.
+/// X33. Another disk has stood in for it since.
 #[tokio::test(start_paused = true)]
 async fn a_restored_disk_that_the_others_went_on_without_is_not_whole_before_it_has_caught_up() {
     let (mut hosts, mut all) = Hosts::founded().await;
     let backup = hosts.backup(all[0]).await;
     restored_on_three_hosts(&mut hosts, &mut all, &backup).await;
     hosts.assert_balance(&all[1..], 100).await;
+    let id = hosts[all[0]].id as usize;
+    let aside = hosts.kill(all[0]);
+    all[0] = hosts.start(id, Start::default()).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert!(hosts.issue(&all, 5000).await);
+    hosts.kill(all[0]);
+    all[0] = hosts.start(id, aside).await;
     let [a, rest @ ..] = all;
     // It hears all four, and none of those can call it or each other.
     hosts.connect(&all);

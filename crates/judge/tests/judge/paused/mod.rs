@@ -30,6 +30,7 @@ mod disks;
 mod distance;
 mod epochs;
 mod failover;
+mod founding;
 mod handover;
 mod hosts;
 mod links;
@@ -174,6 +175,7 @@ impl Bench {
                 .await,
             );
         }
+        crate::memory::found(&switch, &genesis, identity(0)).await;
         let client = Client::new(genesis, Dialer(switch.clone()), 0);
         let test_market = TestMarket::open(&client, &identity(0)).await;
         let server = test_market.party(&client, 1).await;

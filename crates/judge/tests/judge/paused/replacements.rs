@@ -259,7 +259,7 @@ async fn three_wake_after_a_salvage(apart: Duration) -> bool {
     }
     hosts.connect(&all);
     sleep(SECOND).await;
-    hosts.salvage(d, &identity(0)).await.unwrap();
+    hosts.salvage(d).await.unwrap();
     assert!(hosts.issue(&all, 200).await);
 
     // To each process, this is a stall.
@@ -268,10 +268,11 @@ async fn three_wake_after_a_salvage(apart: Duration) -> bool {
     let serving = async { hosts.issue(&old, 5000).await || hosts.balance(a).await.is_some() };
     let has_served = timeout(apart, serving).await == Ok(true);
 
-    hosts.connect(&[a, b, c, d, e]);
+    // One peer in the new history is enough to stop them.
+    hosts.connect(&[a, b, c, d]);
     hosts.connect(&all);
     sleep(SECOND).await;
-    assert!(old.iter().all(|&it| hosts.obstacle(it).contains(SHUT_OUT)));
+    assert!(old.iter().all(|&it| hosts.is_undone(it)));
     hosts.assert_balance(&all, 200).await;
     has_served
 }

@@ -1,0 +1,90 @@
+//! What a replica keeps on its disk beside Raft's vote.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_protocol::{Genesis, Signed, encode};
+use tollgate_wire::REPLICAS;
+
+use super::incarnation::Credential;
+use crate::consensus::peer::{Disk, HistoryStart};
+use crate::{Boot, ReplicaId};
+
+/// One incarnation of each replica.
+pub type Credentials = [Option<Credential>; REPLICAS];
+
+/// The start of a history with the operator's signature, so that any replica may pass it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHistory {
+    pub start: HistoryStart,
+    signature: [u8; 64],
+}
+
+impl SignedHistory {
+    const INHERITED: Self = Self { start: HistoryStart::INHERITED, signature: [0; 64] };
+
+    pub fn new(order: &Signed<HistoryStart>) -> Self {
+        Self { start: order.body, signature: order.signature }
+    }
+
+    pub fn is_valid(&self, genesis: &Genesis) -> bool {
+        let order =
+            Signed { body: self.start, signer: genesis.operator, signature: self.signature };
+        *self == Self::INHERITED || order.verify(genesis.cluster).is_ok()
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    /// The latest incarnations that this replica has heard of.
+    pub(super) latest: Credentials,
+    /// The latest that have had a recovery bound in this history.
+    pub(super) joined: Credentials,
+    /// The relocation's serial under which this disk last had a bound, if it has had one.
+    pub(super) serial: Option<u64>,
+    pub(super) disk: Disk,
+    /// See [`Report::born`](crate::Report::born).
+    pub(super) born: Option<Boot>,
+    pub(super) history: Option<SignedHistory>,
+}
+
+impl Record {
+    /// The record of a disk that holds a backup.
+    pub fn of_backup() -> Self {
+        Self { disk: Disk::Restored, ..Self::default() }
+    }
+
+    /// The record of a disk that an upgrade has written. It holds all that the judge has committed.
+    pub fn of_upgrade() -> Self {
+        Self { disk: Disk::Whole, history: Some(SignedHistory::INHERITED), ..Self::default() }
+    }
+
+    /// What the record `saved` is worth on a copy of its disk, which may lack anything since.
+    pub fn of_copy(saved: &[u8]) -> io::Result<Bytes> {
+        let copy = Self { disk: Disk::Blank, born: None, ..borsh::from_slice(saved)? };
+        Ok(encode(&copy).into())
+    }
+
+    pub(super) fn history(&self) -> Option<HistoryStart> {
+        self.history.map(|it| it.start)
+    }
+
+    /// The only disk of `replica` that can be whole, if this record knows which that is.
+    pub(super) fn disk_in_use(&self, replica: ReplicaId) -> Option<Boot> {
+        let joined = self.joined[replica as usize].as_ref().map(|it| it.incarnation().born);
+        joined.or_else(|| self.history()?.first_disk(replica))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `operator wait` would begin a history from it, though the operator restored no backup there.
+    #[test]
+    fn a_copy_of_a_restored_disk_is_not_marked_restored() {
+        let copy = Record::of_copy(&encode(&Record::of_backup())).unwrap();
+        assert_eq!(borsh::from_slice::<Record>(&copy).unwrap().disk, Disk::Blank);
+    }
+}
