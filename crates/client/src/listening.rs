@@ -16,7 +16,7 @@ use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{GameParams, LogTime};
-use tollgate_wire::{Heartbeat, Judge, Pace, ReplicaId, Response};
+use tollgate_wire::{Backoff, Heartbeat, Judge, Pace, ReplicaId, Response};
 
 use crate::connection::{Connection, Distance};
 use crate::rollback_check::Landmark;
@@ -238,6 +238,7 @@ struct Timekeeping {
     told: (Instant, LogTime),
     /// For how long that must stand still for the next glance at another replica.
     glance_after: Duration,
+    between_glances: Backoff,
     era: u64,
 }
 
@@ -246,7 +247,17 @@ impl Timekeeping {
         let window = Duration::from_millis(settings.response_window_ms).min(SLOWEST_GLANCE);
         let (rest, start) = (Pace::Resting.period(settings), (Instant::now(), LogTime(0)));
         let known = LogTime(0);
-        Self { rest, window, known, sample: start, told: start, glance_after: window, era: 0 }
+        let between_glances = Backoff::new(window, SLOWEST_GLANCE);
+        Self {
+            rest,
+            window,
+            known,
+            sample: start,
+            told: start,
+            glance_after: window,
+            between_glances,
+            era: 0,
+        }
     }
 
     /// How far the replica is behind, at least.
@@ -262,8 +273,9 @@ impl Timekeeping {
         if heartbeat.now != self.told.1 {
             self.told = (now, heartbeat.now);
             self.glance_after = self.window;
+            self.between_glances.reset();
         } else if now - self.told.0 >= self.glance_after {
-            self.glance_after += self.glance_after.min(SLOWEST_GLANCE);
+            self.glance_after += self.between_glances.next_wait();
             router.want_glance();
         }
         self.known.since(heartbeat.now)

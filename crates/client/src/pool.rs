@@ -17,11 +17,9 @@
 
 use std::time::Duration;
 
-use rand::rngs::ChaCha8Rng;
-use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use tollgate_protocol::GameParams;
-use tollgate_wire::{Pace, ReplicaId};
+use tollgate_wire::{Backoff, Jitter, Pace, ReplicaId};
 
 use crate::listening::beat;
 
@@ -73,7 +71,7 @@ pub(crate) struct Pool {
     order: Vec<ReplicaId>,
     rest: Duration,
     beat: Duration,
-    jitter: ChaCha8Rng,
+    jitter: Jitter,
     slots: Vec<Slot>,
     search: Option<Search>,
     leader_until: Instant,
@@ -92,7 +90,7 @@ struct Slot {
     /// When its line was dialled, if it is open or on its way.
     dialled_at: Option<Instant>,
     redial_at: Instant,
-    pause: Duration,
+    backoff: Backoff,
     /// Whether there is a reason for a line to it, even between two tries.
     is_wanted: bool,
 }
@@ -103,23 +101,30 @@ struct Search {
     /// How much of the grace it takes. Others take more or less, so they do not all move at once.
     patience: f64,
     step_at: Instant,
-    pause: Duration,
+    backoff: Backoff,
     /// The place in the order of the next replica to try.
     place: usize,
 }
 
 impl Pool {
     pub fn new(order: Vec<ReplicaId>, settings: &GameParams, seed: u64, now: Instant) -> Self {
-        let slot =
-            |_| Slot { dialled_at: None, redial_at: now, pause: FIRST_PAUSE, is_wanted: false };
+        let mut jitter = Jitter::new(seed);
+        let rest = Pace::Resting.period(settings);
+        let mut backoff = |longest| Backoff::new(FIRST_PAUSE, longest).with_jitter(jitter.seed());
         let search =
-            Search { began: now, patience: 0.0, step_at: now, pause: FIRST_PAUSE, place: 0 };
+            Search { began: now, patience: 0.0, step_at: now, backoff: backoff(rest), place: 0 };
+        let slot = |_| Slot {
+            dialled_at: None,
+            redial_at: now,
+            backoff: backoff(SLOWEST_REDIAL),
+            is_wanted: false,
+        };
         Self {
             slots: order.iter().map(slot).collect(),
             order,
-            rest: Pace::Resting.period(settings),
+            rest,
             beat: beat(settings),
-            jitter: ChaCha8Rng::seed_from_u64(seed),
+            jitter,
             search: Some(search),
             leader_until: now,
             witness_until: now,
@@ -156,12 +161,11 @@ impl Pool {
         if self.is_open(replica) {
             self.witness_until = now;
         }
-        let pause = self.around(self.slots[replica as usize].pause);
         let slot = &mut self.slots[replica as usize];
-        (slot.dialled_at, slot.redial_at) = (None, now + pause);
-        slot.pause = SLOWEST_REDIAL.min(2 * slot.pause);
+        slot.dialled_at = None;
+        slot.redial_at = now + slot.backoff.next_wait();
         if let Some(search) = &mut self.search {
-            search.pause = self.rest.min(2 * search.pause);
+            search.backoff.lengthen();
         }
     }
 
@@ -183,7 +187,7 @@ impl Pool {
         let witness = followers().find(|&it| Some(it) != home).filter(|_| wants_witness);
         let is_homing = home.is_some() && home != favourite && self.is_due(self.homing_at, now);
         if is_homing || home == favourite {
-            self.homing_at = now + self.around(HOMING);
+            self.homing_at = now + self.jitter.around(HOMING);
         }
         match home {
             Some(_) => self.search = None,
@@ -199,13 +203,17 @@ impl Pool {
                 || Some(replica) == home
                 || Some(replica) == witness;
             let is_kept = is_wanted || home.is_none() || look.is_some_and(|it| it.is_awaited);
-            let Slot { dialled_at, redial_at, pause, .. } = self.slots[replica as usize];
+            let Slot { dialled_at, redial_at, .. } = self.slots[replica as usize];
             let dialled_at = match dialled_at {
                 None => (is_wanted && self.is_due(redial_at, now)).then_some(now),
                 Some(at) => (is_kept || !self.is_due(at + TRIAL, now)).then_some(at),
             };
-            let pause = if is_sound(replica) { FIRST_PAUSE } else { pause };
-            self.slots[replica as usize] = Slot { dialled_at, redial_at, pause, is_wanted };
+            let slot = &mut self.slots[replica as usize];
+            slot.dialled_at = dialled_at;
+            slot.is_wanted = is_wanted;
+            if is_sound(replica) {
+                slot.backoff.reset();
+            }
         }
         self.again_at
     }
@@ -221,7 +229,7 @@ impl Pool {
             self.missed_until = now + LINGER;
         }
         if needs.wants_glance {
-            self.glance_at = Some(now + self.around(2 * self.rest));
+            self.glance_at = Some(now + self.jitter.around(2 * self.rest));
         }
         if self.glance_at.is_some_and(|at| self.is_due(at, now)) {
             self.glance_at = None;
@@ -239,9 +247,9 @@ impl Pool {
     /// Dials one more replica, if it is time to.
     fn search(&mut self, looks: &[Option<Look>], leader: Option<ReplicaId>, now: Instant) {
         let mut search = self.search.take().unwrap_or_else(|| {
-            let patience = self.jitter.random_range(0.5..1.5);
-            let step_at = now + self.around(FIRST_PAUSE);
-            Search { began: now, patience, step_at, pause: FIRST_PAUSE, place: 0 }
+            let mut backoff = Backoff::new(FIRST_PAUSE, self.rest).with_jitter(self.jitter.seed());
+            let step_at = now + backoff.wait();
+            Search { began: now, patience: self.jitter.factor(), step_at, backoff, place: 0 }
         });
         let mut due = search.step_at;
         // A line that is prompt and names no leader, or itself, is most likely seeing an election.
@@ -272,8 +280,8 @@ impl Pool {
             self.slots[self.order[place] as usize].dialled_at = Some(now);
             search.place = place + 1;
             // A judge that has kept it out for long may be facing thousands like it.
-            search.pause = search.pause.max(self.rest.min((now - search.began) / 2));
-            search.step_at = now + self.around(search.pause);
+            search.backoff.lengthen_to((now - search.began) / 2);
+            search.step_at = now + search.backoff.wait();
             self.is_due(search.step_at, now);
         }
         self.search = Some(search);
@@ -284,10 +292,5 @@ impl Pool {
             self.again_at = Some(self.again_at.map_or(at, |other| other.min(at)));
         }
         at <= now
-    }
-
-    /// Or all who lost a replica together would come back together, again and again.
-    fn around(&mut self, pause: Duration) -> Duration {
-        self.jitter.random_range(pause / 2..pause * 3 / 2)
     }
 }

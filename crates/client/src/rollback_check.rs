@@ -20,7 +20,7 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Effect, Event, LogTime, Query, Receipt, Reply, Root, Topics,
     Transcript,
 };
-use tollgate_wire::{Cursor, ReplicaId, Response};
+use tollgate_wire::{Backoff, Cursor, ReplicaId, Response};
 
 use crate::connection::Connection;
 use crate::{Client, RETRY_PAUSE};
@@ -126,15 +126,15 @@ impl Client {
     /// Whether the judge's log is still the one that had that place, as far as a replica can tell.
     pub async fn still_has_place(&self, place: Cursor) -> bool {
         let window = Duration::from_millis(self.genesis().settings.response_window_ms);
-        let mut patience = window;
+        let mut timeouts = Backoff::new(window, window.max(LONGEST_PATIENCE));
         loop {
             // The replica has then applied all that is committed.
             let (line, _) = self.overview_with_line().await;
-            match has_place(&line, place, patience).await {
+            match has_place(&line, place, timeouts.wait()).await {
                 Ok(Some(has_place)) => return has_place,
                 Ok(None) => sleep(RETRY_PAUSE).await,
                 // The link may be slow, and then every replica is.
-                Err(_) => patience = (2 * patience).min(window.max(LONGEST_PATIENCE)),
+                Err(_) => timeouts.lengthen(),
             }
             self.0.router.shun([line.replica], None);
         }

@@ -13,7 +13,9 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
-use tollgate_wire::{Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId};
+use tollgate_wire::{
+    Backoff, Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId,
+};
 
 use crate::QUORUM;
 use crate::parts::Parts;
@@ -252,7 +254,7 @@ impl Source {
     }
 
     async fn listen(&self, parts: &Parts, sources: &Sources) {
-        let mut pause = FIRST_REDIAL;
+        let mut backoff = Backoff::new(FIRST_REDIAL, SLOWEST_REDIAL);
         let mut undone = None;
         loop {
             let began = Instant::now();
@@ -275,8 +277,11 @@ impl Source {
                 self.heartbeat.send_replace(None);
                 self.line.send_replace(None);
             }
-            let has_lasted = began.elapsed() >= SILENCE;
-            pause = if has_lasted { FIRST_REDIAL } else { SLOWEST_REDIAL.min(2 * pause) };
+            match began.elapsed() >= SILENCE {
+                true => backoff.reset(),
+                false => backoff.lengthen(),
+            }
+            let pause = backoff.wait();
             // The heads may have ended before the first heartbeat came.
             let _ = tokio::join!(sleep(pause), timeout(pause, heartbeats.count()));
         }

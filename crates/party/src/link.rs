@@ -16,8 +16,8 @@ use tollgate_model_import::Catalog;
 use tollgate_protocol::{GameParams, Query, Reply};
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{
-    Dial, Directory, FileError, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS, ReplicaId,
-    mistakes_tickets,
+    Backoff, Dial, Directory, FileError, Jitter, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS,
+    ReplicaId, mistakes_tickets,
 };
 
 /// A client stays connected to one replica. To know that it could turn to the others, a party
@@ -121,14 +121,13 @@ async fn majority(mut answers: impl Stream<Item = GameParams> + Unpin) -> Option
 
 /// Asks until `replica` answers.
 async fn settings_of(directory: &Directory, replica: ReplicaId) -> GameParams {
-    let mut pause = FIRST_REVISIT;
+    let mut backoff = revisits();
     loop {
         let ask = async { directory.dial(replica).await?.query(Query::Overview).await };
         if let Ok(Ok(Reply::Overview(overview))) = timeout(SETTINGS_TIMEOUT, ask).await {
             return overview.settings;
         }
-        sleep(around(pause)).await;
-        pause = SLOWEST_REVISIT.min(2 * pause);
+        sleep(backoff.next_wait()).await;
     }
 }
 
@@ -172,13 +171,15 @@ type Reached = [Option<bool>; REPLICAS];
 /// Starts again whenever a replica moves.
 async fn visit_all(client: Client, directory: Directory, reached: watch::Sender<Reached>) {
     let keep_visiting = async |replica: usize| {
-        let mut revisit = FIRST_REVISIT;
-        sleep(around(revisit)).await;
+        let mut backoff = revisits();
+        sleep(backoff.wait()).await;
         loop {
             let is_reached = visit(&client, &directory, replica).await;
             reached.send_modify(|all| all[replica] = Some(is_reached));
-            sleep(around(if is_reached { VISIT_PAUSE } else { revisit })).await;
-            revisit = if is_reached { FIRST_REVISIT } else { SLOWEST_REVISIT.min(2 * revisit) };
+            if is_reached {
+                backoff.reset();
+            }
+            sleep(if is_reached { around(VISIT_PAUSE) } else { backoff.next_wait() }).await;
         }
     };
     loop {
@@ -206,8 +207,12 @@ async fn visit(client: &Client, network: &impl Dial, replica: usize) -> bool {
 
 /// Parties that started together must not go on visiting together.
 fn around(pause: Duration) -> Duration {
-    let [lot] = tollgate_wire::random();
-    pause * (128 + u32::from(lot)) / 256
+    Jitter::new(u64::from_le_bytes(tollgate_wire::random())).around(pause)
+}
+
+fn revisits() -> Backoff {
+    let seed = u64::from_le_bytes(tollgate_wire::random());
+    Backoff::new(FIRST_REVISIT, SLOWEST_REVISIT).with_jitter(seed)
 }
 
 /// Says so, once for each outage, if `client` hears no replica because they cannot read its tickets.

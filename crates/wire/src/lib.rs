@@ -5,6 +5,7 @@
 //! so no other crate sees a protobuf, and a simulator can join the two sides with no socket between.
 //! A [`Directory`] dials it too, and follows the replicas when the operator moves them.
 
+mod backoff;
 mod cluster;
 mod convert;
 mod directory;
@@ -30,6 +31,7 @@ mod tls;
 mod unread;
 mod version;
 
+pub use backoff::{Backoff, Jitter};
 pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;
 pub use encoded::Encodings;

@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 use std::mem::replace;
 use std::time::{Duration, Instant};
 
-use tollgate_wire::REPLICAS;
+use tollgate_wire::{Backoff, REPLICAS};
 
 use super::links::{Answer, LinkTable, Probe, Question, ReplicaSet};
 use crate::ReplicaId;
@@ -138,7 +138,7 @@ impl Fitness {
                 followers: ReplicaSet::new(),
                 asked_at: None,
                 transfers: 0,
-                backoff: COUNT_PERIOD,
+                backoff: Backoff::new(COUNT_PERIOD, MAX_TRANSFER_BACKOFF),
             },
             failover: Failover::default(),
             election_delay: ElectionDelay::default(),
@@ -321,7 +321,7 @@ struct Coverage {
     asked_at: Option<Instant>,
     transfers: usize,
     /// A slow successor gives the lead back, so each transfer waits twice as long as the last.
-    backoff: Duration,
+    backoff: Backoff,
 }
 
 impl Coverage {
@@ -339,8 +339,7 @@ impl Coverage {
             return None;
         }
         self.followers.clear();
-        self.due_at = cx.now + self.backoff;
-        self.backoff = MAX_TRANSFER_BACKOFF.min(2 * self.backoff);
+        self.due_at = cx.now + self.backoff.next_wait();
         let successor = followers.into_iter().nth(self.transfers % QUORUM_PEERS);
         self.transfers += 1;
         successor.map(Action::TransferToBetterConnected)

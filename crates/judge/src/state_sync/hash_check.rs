@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 use tollgate_protocol::Head;
+use tollgate_wire::Backoff;
 
 use crate::ReplicaId;
 use crate::consensus::peer::{Made, Peers, QUORUM, Wanted, others};
@@ -98,11 +99,10 @@ impl HashCheck {
     /// The same for digests. Meanwhile it moves the anchor to each checkpoint that a quorum has.
     async fn compare_checkpoints(&self) -> Option<String> {
         let mut anchoring = self.machine.anchoring();
-        let mut pause = FIRST_PAUSE;
+        let mut backoff = Backoff::new(FIRST_PAUSE, PERIOD);
         loop {
             anchoring.wait_for(|it| it.open().next().is_some()).await.ok()?;
-            sleep(pause).await;
-            pause = PERIOD.min(2 * pause);
+            sleep(backoff.next_wait()).await;
             let open = Vec::from_iter(anchoring.borrow().open());
             let checkpoint = open.first().map(|it| it.position.index);
             let theirs = self.ask_peers(Wanted { head: 0, rows: None, checkpoint }).await;
@@ -118,7 +118,7 @@ impl HashCheck {
                 }
                 if 1 + digests.filter(|&it| it == Some(own.digest)).count() >= QUORUM {
                     self.machine.move_anchor(own).await.ok()?;
-                    pause = FIRST_PAUSE;
+                    backoff.reset();
                     break;
                 }
             }

@@ -5,7 +5,6 @@
 //! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must be given
 //! up on, or its leader's disk would fill, and then the next leader's.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::encode;
-use tollgate_wire::REPLICAS;
+use tollgate_wire::{Backoff, REPLICAS};
 
 use super::convert::log_id;
 use super::handle::Raft;
@@ -35,7 +34,8 @@ const COSTLY_STALL: Duration = Duration::from_secs(1);
 /// The most that a follower gains by having been slow to install its last snapshot.
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
 /// The range of the pause after a failed snapshot, which doubles with each failure.
-const BACKOFFS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 /// All replicas make a checkpoint together after this much log, which is eight of their own.
 const ANCHOR_BYTES: u64 = 64 << 20;
 /// However short the log is kept, they do so no more often than this.
@@ -56,7 +56,7 @@ pub struct Transfers {
     /// A slow disk is as slow at the next try, and looks like a hung one until it has finished.
     stalls: Arc<Mutex<[u32; REPLICAS]>>,
     /// The pause after each follower's last snapshot.
-    backoffs: Arc<Mutex<[Duration; REPLICAS]>>,
+    backoffs: Arc<Mutex<[Option<Backoff>; REPLICAS]>>,
     /// A follower needs rows that its peers have hashed.
     pub hash_wanted: Arc<Notify>,
 }
@@ -107,15 +107,17 @@ impl Transfers {
 
     /// How long to wait before another snapshot. Each has every replica read its whole state.
     pub fn backoff_after(&self, follower: ReplicaId, is_installed: bool) -> Duration {
-        let rest = &mut self.backoffs.lock()[follower as usize];
-        let longer = (2 * *rest).clamp(*BACKOFFS.start(), *BACKOFFS.end());
-        *rest = if is_installed { Duration::ZERO } else { longer };
-        *rest
+        let backoff = &mut self.backoffs.lock()[follower as usize];
+        if is_installed {
+            *backoff = None;
+            return Duration::ZERO;
+        }
+        backoff.get_or_insert(Backoff::new(FIRST_BACKOFF, LONGEST_BACKOFF)).next_wait()
     }
 
     /// Whether the last snapshot for `follower` failed.
     pub fn has_failed(&self, follower: ReplicaId) -> bool {
-        !self.backoffs.lock()[follower as usize].is_zero()
+        self.backoffs.lock()[follower as usize].is_some()
     }
 
     pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
