@@ -15,7 +15,7 @@ use tollgate_wire::{Ack, Judge, ReplicaId, Response, Submission};
 use crate::credit::{Credit, Slot, Spent};
 use crate::lock;
 
-/// A line is flowing while this much arrives in each [`FLOW_SPAN`]. Heartbeats alone come to far
+/// A connection is flowing while this much arrives in each [`FLOW_SPAN`]. Heartbeats alone come to far
 /// less.
 const FLOW_BYTES: u64 = 2 << 10;
 const FLOW_SPAN: Duration = Duration::from_millis(600);
@@ -39,11 +39,11 @@ pub(crate) struct Connection {
     distance: Mutex<Distance>,
     /// The bytes that had arrived when it was last seen to flow, and when that was.
     flow: Mutex<(u64, Option<Instant>)>,
-    /// Tells the line's task that it has come to be waited for, or to keep time.
+    /// Tells the connection's task that it has come to be waited for, or to keep time.
     pub(crate) needed: Notify,
 }
 
-/// What a slow link adds to the waits on a line. On any other link it is nothing.
+/// What a slow link adds to the waits on a connection. On any other link it is nothing.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Distance {
     /// How long any call takes to begin.
@@ -52,15 +52,15 @@ pub(crate) struct Distance {
     pub(crate) grace: Duration,
 }
 
-/// A line that is waited for, until this is dropped.
+/// A connection that is waited for, until this is dropped.
 pub(crate) struct Awaited(Arc<Connection>, Instant);
 
 impl Awaited {
-    pub(crate) fn new(line: &Arc<Connection>) -> Self {
-        if line.waiting.fetch_add(1, Relaxed) == 0 {
-            line.needed.notify_one();
+    pub(crate) fn new(connection: &Arc<Connection>) -> Self {
+        if connection.waiting.fetch_add(1, Relaxed) == 0 {
+            connection.needed.notify_one();
         }
-        Self(line.clone(), Instant::now())
+        Self(connection.clone(), Instant::now())
     }
 }
 
@@ -77,7 +77,7 @@ struct Unanswered {
     by_id: BTreeMap<u64, Sent>,
     /// When the last response came.
     heard_at: LogTime,
-    /// When the newest batch that has been answered in each lane was sent.
+    /// When the newest batch that has been answered in each traffic class was sent.
     reached: [LogTime; TrafficClass::ALL.len()],
     /// When the newest batch that has been given up on was sent.
     forgotten: LogTime,
@@ -91,7 +91,7 @@ struct Sent {
     response: oneshot::Sender<Response>,
 }
 
-/// A new connection to the same replica is another line.
+/// A new connection to the same replica is another connection.
 impl PartialEq for Connection {
     fn eq(&self, other: &Self) -> bool {
         std::ptr::eq(self, other)
@@ -185,13 +185,13 @@ impl Connection {
         self.submissions.is_closed()
     }
 
-    /// Waits for leave to send one batch in `lane`.
-    pub(crate) fn slot(&self, lane: TrafficClass) -> impl Future<Output = Slot> {
-        self.credits[lane as usize].slot()
+    /// Waits for permission to send one batch in `class`.
+    pub(crate) fn slot(&self, class: TrafficClass) -> impl Future<Output = Slot> {
+        self.credits[class as usize].slot()
     }
 
     /// Sends `batch` at once. The future gives None if the replica has sat on it for too long. The
-    /// caller watches for the line's loss.
+    /// caller watches for the connection's loss.
     pub(crate) fn submit(
         &self,
         slot: Slot,
@@ -204,7 +204,7 @@ impl Connection {
         let mut unanswered = lock(&self.unanswered);
         let id = unanswered.next_id;
         unanswered.next_id += 1;
-        // If this fails the line is lost, and the router is about to say so.
+        // If this fails the connection is lost, and the router is about to say so.
         let _ = self.submissions.unbounded_send(Submission { id, term: Some(term), batch });
         unanswered.by_id.insert(id, Sent { at: now, spent: slot.spend(cost), response });
         async { responded.await.ok() }
@@ -216,10 +216,10 @@ impl Connection {
         let sent = unanswered.by_id.remove(&id);
         unanswered.trip_ms = now.since(sent.as_ref().map_or(unanswered.forgotten, |it| it.at));
         if let Some(sent) = sent {
-            let reached = &mut unanswered.reached[sent.spent.lane() as usize];
+            let reached = &mut unanswered.reached[sent.spent.class() as usize];
             *reached = sent.at.max(*reached);
             sent.spent.refund(credit);
-            // Its courier may have moved on to another replica.
+            // Its sender may have moved on to another replica.
             let _ = sent.response.send(response);
         }
     }
@@ -235,7 +235,7 @@ impl Connection {
         let patience_ms = patience_ms.max(trip_ms.saturating_mul(2));
         let is_stuck = now.since(*heard_at) > patience_ms;
         let is_neglected = |_: &u64, sent: &mut Sent| {
-            let horizon = if is_stuck { now } else { reached[sent.spent.lane() as usize] };
+            let horizon = if is_stuck { now } else { reached[sent.spent.class() as usize] };
             horizon.since(sent.at) > patience_ms
         };
         for (_, sent) in by_id.extract_if(.., is_neglected) {

@@ -1,4 +1,4 @@
-//! Keeping to the credit that a replica grants in one lane.
+//! Keeping to the credit that a replica grants in one traffic class.
 //!
 //! Transactions that have no credit wait in their party's queue. There they gather into fuller
 //! batches, can be withdrawn, and go to a new leader without having burdened the old one.
@@ -10,9 +10,9 @@ use tollgate_protocol::TrafficClass;
 use tollgate_wire::MIN_CREDIT;
 
 pub(crate) struct Credit {
-    lane: TrafficClass,
+    class: TrafficClass,
     balance: watch::Sender<Balance>,
-    /// Senders take turns in the order in which they came, so identities that share a line share it
+    /// Senders take turns in the order in which they came, so identities that share a connection share it
     /// fairly, and the replica sees batches in the order in which they were counted.
     turn: Arc<Mutex<()>>,
 }
@@ -22,7 +22,7 @@ struct Balance {
     unanswered: u64,
 }
 
-/// Leave to send one batch, of any cost. Nobody else sends in its lane until it is spent or dropped.
+/// Permission to send one batch, of any cost. Nobody else sends in its traffic class until it is spent or dropped.
 pub(crate) struct Slot {
     credit: Arc<Credit>,
     _turn: OwnedMutexGuard<()>,
@@ -35,9 +35,9 @@ pub(crate) struct Spent {
 }
 
 impl Credit {
-    pub(crate) fn new(lane: TrafficClass) -> Arc<Self> {
+    pub(crate) fn new(class: TrafficClass) -> Arc<Self> {
         let balance = watch::Sender::new(Balance { granted: MIN_CREDIT, unanswered: 0 });
-        Arc::new(Self { lane, balance, turn: Arc::default() })
+        Arc::new(Self { class, balance, turn: Arc::default() })
     }
 
     pub(crate) async fn slot(self: &Arc<Self>) -> Slot {
@@ -56,8 +56,8 @@ impl Slot {
 }
 
 impl Spent {
-    pub(crate) fn lane(&self) -> TrafficClass {
-        self.credit.lane
+    pub(crate) fn class(&self) -> TrafficClass {
+        self.credit.class
     }
 
     /// The batch has been answered or given up on. The answer may have `granted` a new credit.

@@ -1,9 +1,9 @@
-//! Opening and closing lines as the [`Pool`] says.
+//! Opening and closing connections as the [`Pool`] says.
 //!
 //! Open connections may work when no new one can be made, as when names do not resolve. So one that has
 //! fallen silent is kept until the client has a better, and is used again if it speaks.
 //! A call that is slow is kept in the same way, while others are tried: on a slow link they all are.
-//! Both are also kept for any further line that the plan wants, as for a second replica's word.
+//! Both are also kept for any further connection that the pool wants, as for a second replica's word.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,14 +32,14 @@ const FAILURES_TO_REPORT: u32 = 3;
 /// What a client keeps for one replica.
 #[derive(Default)]
 struct Slot {
-    /// It is here until its task has ended, so a line is gone before the next is dialled.
+    /// It is here until its task has ended, so a connection is gone before the next is dialled.
     task: Option<AbortHandle>,
     failures: u32,
     /// The connection that has fallen silent, until it speaks or breaks.
     silent: Option<Awaited>,
     /// The oldest call that is still unanswered.
     late: Option<Awaited>,
-    /// What either has given, until the next line begins.
+    /// What either has given, until the next connection begins.
     woken: Option<Dialled>,
 }
 
@@ -51,7 +51,7 @@ struct Dialled {
     dial_time: Duration,
 }
 
-/// How a line has ended.
+/// How a connection has ended.
 enum Ended {
     Closed,
     Silent(Dialled),
@@ -59,34 +59,34 @@ enum Ended {
     Unanswered(Awaited),
 }
 
-/// Keeps the lines that `router` needs, for ever.
-pub(crate) async fn keep_lines(
+/// Keeps the connections that `router` needs, for ever.
+pub(crate) async fn keep_connections(
     network: Arc<dyn Dial>,
     router: Arc<Router>,
     settings: GameParams,
     seed: u64,
 ) {
-    let mut plan = Pool::new(router.order.clone(), &settings, seed, Instant::now());
+    let mut pool = Pool::new(router.order.clone(), &settings, seed, Instant::now());
     let mut slots = Vec::from_iter(router.order.iter().map(|_| Slot::default()));
-    let mut lines = JoinSet::new();
+    let mut connections = JoinSet::new();
     loop {
         let ((looks, needs), now) = (router.look(), Instant::now());
         let is_served = looks.iter().flatten().any(|look| look.is_good && !look.is_in_doubt);
         for ((replica, slot), look) in (0..).zip(&mut slots).zip(&looks) {
-            if look.is_some() || is_served && !plan.is_wanted(replica) {
+            if look.is_some() || is_served && !pool.is_wanted(replica) {
                 (slot.silent, slot.late, slot.woken) = (None, None, None);
             } else if slot.woken.is_some() && slot.task.is_none() {
-                plan.open(replica, now);
+                pool.open(replica, now);
             }
         }
-        let again_at = plan.update(&looks, needs, now);
-        router.is_spreading.store(plan.is_busy(now), Relaxed);
+        let again_at = pool.update(&looks, needs, now);
+        router.is_spreading.store(pool.is_busy(now), Relaxed);
         for (replica, slot) in (0..).zip(&mut slots) {
-            match (&slot.task, plan.is_open(replica)) {
+            match (&slot.task, pool.is_open(replica)) {
                 (None, true) => {
-                    let line =
-                        line(replica, slot.woken.take(), network.clone(), router.clone(), settings);
-                    slot.task = Some(lines.spawn(line));
+                    let life =
+                        live(replica, slot.woken.take(), network.clone(), router.clone(), settings);
+                    slot.task = Some(connections.spawn(life));
                 }
                 (Some(task), false) => task.abort(),
                 _ => {}
@@ -94,7 +94,7 @@ pub(crate) async fn keep_lines(
         }
         let ended = tokio::select! {
             biased;
-            Some(ended) = lines.join_next_with_id() => ended,
+            Some(ended) = connections.join_next_with_id() => ended,
             () = router.changed.notified() => continue,
             () = poll_fn(|context| poll_awaited(&mut slots, context)) => continue,
             Some(()) = OptionFuture::from(again_at.map(sleep_until)) => continue,
@@ -102,8 +102,9 @@ pub(crate) async fn keep_lines(
         let id = ended.as_ref().map_or_else(|error| error.id(), |(id, _)| *id);
         let is_its =
             |(_, slot): &(_, &mut Slot)| slot.task.as_ref().is_some_and(|it| it.id() == id);
-        let (replica, slot) = (0..).zip(&mut slots).find(is_its).expect("every line has a slot");
-        plan.handle_failure(replica, Instant::now());
+        let (replica, slot) =
+            (0..).zip(&mut slots).find(is_its).expect("every connection has a slot");
+        pool.handle_failure(replica, Instant::now());
         slot.handle_end(replica, ended.map_or(Ended::Closed, |(_, ended)| ended));
     }
 }
@@ -112,10 +113,9 @@ pub(crate) async fn keep_lines(
 fn poll_awaited(slots: &mut [Slot], context: &mut Context) -> Poll<()> {
     for Slot { silent, late, woken, .. } in slots {
         for awaited in [silent, late] {
-            if let Some(Poll::Ready(connection)) = awaited.as_mut().map(|it| it.poll_unpin(context))
-            {
+            if let Some(Poll::Ready(dialled)) = awaited.as_mut().map(|it| it.poll_unpin(context)) {
                 *awaited = None;
-                *woken = connection.or(woken.take());
+                *woken = dialled.or(woken.take());
                 return Poll::Ready(());
             }
         }
@@ -128,14 +128,14 @@ impl Slot {
         self.task = None;
         let error = match ended {
             Ended::Closed => None,
-            Ended::Silent(connection) => {
-                let mut heartbeats = connection.judge.heartbeats(Pace::Resting);
+            Ended::Silent(dialled) => {
+                let mut heartbeats = dialled.judge.heartbeats(Pace::Resting);
                 let wake = async move {
                     let asked_at = Instant::now();
                     heartbeats.next().await?;
                     // Its link may have become slow.
                     let dial_time = LATE_DIAL_TIMEOUT.min(2 * asked_at.elapsed());
-                    Some(Dialled { dial_time, ..connection })
+                    Some(Dialled { dial_time, ..dialled })
                 };
                 self.silent = Some(wake.boxed());
                 None
@@ -153,8 +153,8 @@ impl Slot {
     }
 }
 
-/// The whole life of one line, on a new connection or else on the `woken` one.
-async fn line(
+/// The whole life of one connection: a new one, or else the `woken` one.
+async fn live(
     replica: ReplicaId,
     woken: Option<Dialled>,
     network: Arc<dyn Dial>,
@@ -165,8 +165,8 @@ async fn line(
     let dialled_at = Instant::now();
     let connect = move |judge| Dialled { judge, dial_time: dialled_at.elapsed() };
     let mut call = network.dial(replica).map_ok(connect);
-    let connection = match (timeout(patience, &mut call).await, woken) {
-        (Ok(Ok(connection)), _) | (_, Some(connection)) => connection,
+    let dialled = match (timeout(patience, &mut call).await, woken) {
+        (Ok(Ok(dialled)), _) | (_, Some(dialled)) => dialled,
         (Ok(Err(error)), None) => return Ended::Refused(error),
         (Err(_), None) => {
             let late = timeout(LATE_DIAL_TIMEOUT, call);
@@ -174,9 +174,9 @@ async fn line(
         }
     };
     drop(call);
-    let Dialled { judge, dial_time } = &connection;
+    let Dialled { judge, dial_time } = &dialled;
     match listen(replica, judge.clone(), *dial_time, &router, &settings).await {
         Ending::Broken => Ended::Closed,
-        Ending::Silent => Ended::Silent(connection),
+        Ending::Silent => Ended::Silent(dialled),
     }
 }

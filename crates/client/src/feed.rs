@@ -25,9 +25,9 @@ const SETTLING: Duration = Duration::from_millis(50);
 
 /// A feed is late once log time has gone on for so many rests beyond its heartbeat. Rests are counted
 /// as this process sees them, so that one which was itself paused does not blame its replica.
-/// On a slow link they count only once the stream can have begun, and the line's grace is added.
+/// On a slow link they count only once the stream can have begun, and the connection's grace is added.
 const LATE_RESTS: u32 = 4;
-/// On a line that is busy with long messages it may be so many times later.
+/// On a connection that is busy with long messages it may be so many times later.
 const FLOWING_PATIENCE: u32 = 8;
 
 /// What the feed says next.
@@ -100,9 +100,9 @@ struct Follower {
     client: Client,
     topics: Topics,
     cursor: Option<Cursor>,
-    /// That of the cursor, which means nothing in another.
+    /// The era in which the cursor was given. A cursor means nothing in another.
     era: u64,
-    /// The rests in which log time has moved since the last event batch, on whatever line.
+    /// The rests in which log time has moved since the last event batch, on whatever connection.
     silent_rests: u32,
     reader: mpsc::Sender<News>,
 }
@@ -115,22 +115,22 @@ impl Follower {
                 self.client.ready().await;
                 sleep(SETTLING).await;
             }
-            let (line, era) = self.client.0.router.best().await;
+            let (connection, era) = self.client.0.router.best().await;
             if std::mem::replace(&mut self.era, era) != era {
                 self.cursor = None;
             }
-            self.follow(&line).await;
+            self.follow(&connection).await;
         }
     }
 
     /// Returns when the stream ends, another replica would serve it better, or the pace changes.
-    async fn follow(&mut self, line: &Arc<Connection>) {
+    async fn follow(&mut self, connection: &Arc<Connection>) {
         let router = self.client.0.router.clone();
         let mut bettered = std::pin::pin!(async {
             loop {
-                router.bettered(line).await;
+                router.bettered(connection).await;
                 sleep(SETTLING).await;
-                if router.is_bettered(line) {
+                if router.is_bettered(connection) {
                     return;
                 }
             }
@@ -148,17 +148,17 @@ impl Follower {
         rests.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut looked_at = router.now();
         let asked_at = Instant::now();
-        let mut event_batches = line.judge.feed(self.cursor, topics);
+        let mut event_batches = connection.judge.feed(self.cursor, topics);
         loop {
             let event_batch = tokio::select! {
                 biased;
                 () = &mut bettered => {
-                    if let Some(Some(event_batch)) = line.while_flowing(event_batches.next()).await {
-                        self.pass_on(line, event_batch).await;
-                    } else if line.is_silent.load(Relaxed) {
-                        // If a large event batch has blocked it, a new line there would look well
+                    if let Some(Some(event_batch)) = connection.while_flowing(event_batches.next()).await {
+                        self.pass_on(connection, event_batch).await;
+                    } else if connection.is_silent.load(Relaxed) {
+                        // If a large event batch has blocked it, a new connection there would look well
                         // too.
-                        router.shun([line.replica], None);
+                        router.shun([connection.replica], None);
                     }
                     return;
                 }
@@ -166,22 +166,22 @@ impl Follower {
                 event_batch = event_batches.next() => event_batch,
                 _ = rests.tick() => {
                     let now = router.now();
-                    let Distance { trip, grace } = line.distance();
+                    let Distance { trip, grace } = connection.distance();
                     let has_moved = std::mem::replace(&mut looked_at, now) < now;
                     self.silent_rests += u32::from(has_moved && asked_at.elapsed() >= trip);
                     let grace_rests = grace.div_duration_f32(rest).ceil() as u32;
-                    let patience = if line.is_flowing() { FLOWING_PATIENCE } else { 1 };
+                    let patience = if connection.is_flowing() { FLOWING_PATIENCE } else { 1 };
                     if router.era() != self.era {
                         return;
                     } else if self.silent_rests > patience * late_rests + grace_rests {
                         self.silent_rests = 0;
-                        router.shun([line.replica], None);
+                        router.shun([connection.replica], None);
                     }
                     continue;
                 }
             };
             match event_batch {
-                Some(event_batch) => self.pass_on(line, event_batch).await,
+                Some(event_batch) => self.pass_on(connection, event_batch).await,
                 None => return sleep(RETRY_PAUSE).await,
             }
         }
@@ -189,16 +189,16 @@ impl Follower {
 
     async fn pass_on(
         &mut self,
-        line: &Connection,
+        connection: &Connection,
         EventBatch { cursor, now, gap, events }: EventBatch,
     ) {
-        if !self.client.0.router.handle_event_batch(line.replica, cursor, now, self.era) {
+        if !self.client.0.router.handle_event_batch(connection.replica, cursor, now, self.era) {
             return;
         }
         if self.cursor.is_some_and(|last| last.is_at_odds_with(cursor)) {
             self.client.0.router.handle_undoing();
         }
-        self.client.0.router.handle_claim(line, Landmark::in_events(&events));
+        self.client.0.router.handle_claim(connection, Landmark::in_events(&events));
         self.silent_rests = 0;
         let gap = (gap || self.cursor.is_none()).then_some(News::Gap { now });
         for news in gap.into_iter().chain([News::Events { now, events }]) {

@@ -3,139 +3,31 @@
 //! Heartbeats show that a replica is alive, and not that it does this client's work: a path may
 //! lose large packets, a follower's way to the leader may be stuck, and its reads may be flooded.
 //! So each kind of work is timed by itself. It is **late** at a replica that has answered none of
-//! that kind for a *patience* of log time. Nothing is lost by waiting while log time stands still.
+//! that kind for a *patience* of log time. Nothing is lost by waiting while log time stands still,
+//! and a party that the clock is waiting for is told so by its replica.
 //!
 //! Late work is not given up, since it may be nearly done. A **spare** copy goes through another
 //! replica, and one more after each further patience. The first answer counts. If that is a spare's,
 //! the replicas that it outran are **shunned**, which moves the rest of their work too.
 //!
-//! A judge that is only overloaded gets few copies. One piece of each kind has spares at a time,
-//! they keep to their lines' credit, and the patience grows to twice what the last answer took, for
+//! A judge that is only overloaded gets few copies. Only one request of each kind has spares at a time,
+//! they keep to their connections' credit, and the patience grows to twice what the last answer took, for
 //! a while. Work that has waited longer than that is stuck, and tries the other ways briskly.
 
 use std::pin::pin;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
-use tollgate_protocol::{GameParams, LogTime, TrafficClass};
+use tollgate_protocol::TrafficClass;
 use tollgate_wire::ReplicaId;
 
 use crate::lock;
 use crate::routes::{Route, Router};
+use crate::timings::{Moment, UnderWay, Work};
 
-/// Spares then reach all four other replicas in half a response window.
-const PATIENCES_PER_WINDOW: u64 = 8;
-/// For so many windows a slow answer is taken as a sign of how slow the next will be.
-const REMEMBERED_WINDOWS: u32 = 6;
 const LOOKS_PER_PATIENCE: u32 = 4;
-const KINDS: usize = TrafficClass::ALL.len() + 1;
-
-/// A kind of work. One may be stuck while the others pass.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Work {
-    Batch(TrafficClass),
-    Query,
-}
-
-impl Work {
-    fn index(self) -> usize {
-        match self {
-            Self::Batch(lane) => lane as usize,
-            Self::Query => TrafficClass::ALL.len(),
-        }
-    }
-
-    fn prefers_leader(self) -> bool {
-        matches!(self, Self::Batch(lane) if lane.is_timed())
-    }
-
-    fn least_patience_ms(self, window_ms: u64) -> u64 {
-        match self {
-            Self::Query | Self::Batch(TrafficClass::Moves | TrafficClass::Challenges) => {
-                window_ms / PATIENCES_PER_WINDOW
-            }
-            Self::Batch(TrafficClass::Claims) => 2 * window_ms / PATIENCES_PER_WINDOW,
-            Self::Batch(TrafficClass::Other) => window_ms,
-        }
-    }
-}
-
-/// How each kind of work is getting on. It outlasts the lines, since a new connection to the same
-/// replica is often no better.
-pub(crate) struct Hedging {
-    window_ms: u64,
-    kinds: [Kind; KINDS],
-}
-
-struct Kind {
-    /// By replica.
-    waits: Mutex<Vec<Wait>>,
-    /// The log time that the last answer took, and when it came.
-    last_answer: Mutex<(u64, Instant)>,
-    /// When the next spare may go. Whoever has spares under way holds the lock.
-    spare_at: tokio::sync::Mutex<Instant>,
-}
-
-/// One kind of work at one replica.
-#[derive(Clone, Copy, Default)]
-struct Wait {
-    under_way: usize,
-    /// Since when it has been asked and has not answered. Being turned away is no answer.
-    since: Option<Moment>,
-    /// When a piece of work last ended.
-    left_at: Option<Instant>,
-    /// When it was last late or sent a spare, unless it has answered since.
-    tried_at: Option<Instant>,
-}
-
-#[derive(Clone, Copy)]
-struct Moment(LogTime, Instant);
-
-impl Hedging {
-    pub(crate) fn new(replicas: u64, settings: &GameParams) -> Self {
-        let kind = |_| Kind {
-            waits: vec![Wait::default(); replicas as usize].into(),
-            last_answer: (0, Instant::now()).into(),
-            spare_at: Instant::now().into(),
-        };
-        Self { window_ms: settings.response_window_ms, kinds: std::array::from_fn(kind) }
-    }
-
-    fn least_patience(&self, work: Work) -> Duration {
-        Duration::from_millis(work.least_patience_ms(self.window_ms).max(1))
-    }
-
-    /// The longest wait that a slow judge would explain.
-    fn slowness(&self, work: Work) -> Duration {
-        let (took_ms, at) = *lock(&self.kinds[work.index()].last_answer);
-        let is_recent = at.elapsed() < Duration::from_millis(self.window_ms) * REMEMBERED_WINDOWS;
-        if is_recent { 2 * Duration::from_millis(took_ms) } else { Duration::ZERO }
-    }
-
-    fn patience(&self, work: Work) -> Duration {
-        let least = self.least_patience(work);
-        self.slowness(work).clamp(least, least * PATIENCES_PER_WINDOW as u32)
-    }
-
-    fn edit<T>(&self, work: Work, replica: ReplicaId, change: impl FnOnce(&mut Wait) -> T) -> T {
-        change(&mut lock(&self.kinds[work.index()].waits)[replica as usize])
-    }
-}
-
-/// One piece of work at one replica, until this is dropped.
-struct UnderWay<'a>(&'a Hedging, Work, ReplicaId);
-
-impl Drop for UnderWay<'_> {
-    fn drop(&mut self) {
-        self.0.edit(self.1, self.2, |wait| {
-            wait.under_way -= 1;
-            wait.left_at = Some(Instant::now());
-        });
-    }
-}
 
 impl Router {
     /// The first answer to `first`, which goes to `replica` in `term`, or to a `spare` of it. With none, the
@@ -152,8 +44,8 @@ impl Router {
         let mut first = pin!(self.timed(work, replica, first).fuse());
         let turn = async {
             loop {
-                until(self.detours.patience(work), || self.is_late(work, replica, began)).await;
-                let spare_at = self.detours.kinds[work.index()].spare_at.lock().await;
+                until(self.timings.patience(work), || self.is_late(work, replica, began)).await;
+                let spare_at = self.timings.kinds[work.index()].spare_at.lock().await;
                 if *spare_at > Instant::now() {
                     sleep_until(*spare_at).await;
                 }
@@ -168,7 +60,7 @@ impl Router {
             spare_at = turn => spare_at,
         };
 
-        self.detours.edit(work, replica, |wait| wait.tried_at = Some(Instant::now()));
+        self.timings.edit(work, replica, |wait| wait.tried_at = Some(Instant::now()));
         let go_by = async |way: ReplicaId| {
             let _wanted = self.want(way);
             let answer = self.timed(work, way, spare(self.spare_route(way).await)).await;
@@ -178,19 +70,19 @@ impl Router {
         // The replicas that have it, in the order in which they got it.
         let mut ways = vec![replica];
         let mut spares = FuturesUnordered::new();
-        let (mut is_first_open, least) = (true, self.detours.least_patience(work));
+        let (mut is_first_open, least) = (true, self.timings.least_patience(work));
         loop {
             if let Some(way) = self.next_way(work, &ways) {
                 tracing::debug!(late = replica, way, "sending late work another way too");
                 ways.push(way);
                 spares.push(Box::pin(go_by(way)));
             }
-            *spare_at = Instant::now() + self.detours.patience(work);
+            *spare_at = Instant::now() + self.timings.patience(work);
             let sent = self.moment();
             loop {
                 let is_due = move || {
-                    let is_stuck = self.has_passed(self.detours.slowness(work), began);
-                    let pause = if is_stuck { least } else { self.detours.patience(work) };
+                    let is_stuck = self.has_passed(self.timings.slowness(work), began);
+                    let pause = if is_stuck { least } else { self.timings.patience(work) };
                     self.has_passed(pause, sent)
                         && (!is_first_open || self.is_late(work, replica, began))
                 };
@@ -225,36 +117,37 @@ impl Router {
         replica: ReplicaId,
         attempt: impl Future<Output = Option<T>>,
     ) -> Option<T> {
-        let (detours, began) = (&self.detours, self.moment());
-        let pause = Duration::from_millis(work.least_patience_ms(detours.window_ms));
-        detours.edit(work, replica, |wait| {
+        let (timings, began) = (&self.timings, self.moment());
+        let pause = Duration::from_millis(work.least_patience_ms(timings.window_ms));
+        timings.edit(work, replica, |wait| {
             let was_idle =
                 wait.under_way == 0 && wait.left_at.is_none_or(|at| at.elapsed() > pause);
             wait.since = wait.since.filter(|_| !was_idle).or(Some(began));
             wait.under_way += 1;
         });
-        let _under_way = UnderWay(detours, work, replica);
+        let _under_way = UnderWay(timings, work, replica);
         let answer = attempt.await?;
         let now = self.moment();
-        detours.edit(work, replica, |wait| {
+        timings.edit(work, replica, |wait| {
             wait.since = (wait.under_way > 1).then_some(now);
             wait.tried_at = None;
         });
         // A replica that is working through more urgent batches has not passed these over.
-        for lane in
+        for class in
             TrafficClass::ALL.into_iter().filter(|&it| matches!(work, Work::Batch(own) if own < it))
         {
-            detours.edit(Work::Batch(lane), replica, |wait| wait.since = wait.since.and(Some(now)));
+            timings
+                .edit(Work::Batch(class), replica, |wait| wait.since = wait.since.and(Some(now)));
         }
-        *lock(&detours.kinds[work.index()].last_answer) = (now.0.since(began.0), now.1);
+        *lock(&timings.kinds[work.index()].last_answer) = (now.0.since(began.0), now.1);
         Some(answer)
     }
 
-    /// A query is also late if others keep passing it. For batches, the line sees to that.
+    /// A query is also late if others keep passing it. For batches, the connection sees to that.
     fn is_late(&self, work: Work, replica: ReplicaId, began: Moment) -> bool {
-        let since = self.detours.edit(work, replica, |wait| wait.since).unwrap_or(began);
-        let window = Duration::from_millis(self.detours.window_ms);
-        self.has_passed(self.detours.patience(work), since)
+        let since = self.timings.edit(work, replica, |wait| wait.since).unwrap_or(began);
+        let window = Duration::from_millis(self.timings.window_ms);
+        self.has_passed(self.timings.patience(work), since)
             || (work == Work::Query && self.has_passed(window, began))
     }
 
@@ -262,12 +155,12 @@ impl Router {
     fn next_way(&self, work: Work, taken: &[ReplicaId]) -> Option<ReplicaId> {
         let leader = self.leader();
         let rank = |&replica: &ReplicaId| {
-            let tried_at = self.detours.edit(work, replica, |wait| wait.tried_at);
+            let tried_at = self.timings.edit(work, replica, |wait| wait.tried_at);
             let is_second_best = (Some(replica) == leader) != work.prefers_leader();
             (tried_at, !self.is_connected(replica), is_second_best)
         };
         let way = self.order.iter().copied().filter(|it| !taken.contains(it)).min_by_key(rank)?;
-        self.detours.edit(work, way, |wait| wait.tried_at = Some(Instant::now()));
+        self.timings.edit(work, way, |wait| wait.tried_at = Some(Instant::now()));
         Some(way)
     }
 
@@ -281,7 +174,7 @@ impl Router {
     }
 }
 
-/// It looks now and then, since following the clock would make every heartbeat quick.
+/// Waits for `holds` by polling, since following the clock would make every heartbeat quick.
 async fn until(patience: Duration, holds: impl Fn() -> bool) {
     while !holds() {
         sleep(patience / LOOKS_PER_PATIENCE).await;

@@ -6,6 +6,18 @@
 //! and sends them again until the judge has done or refused them. Nothing here gives up: a caller
 //! that cannot wait for ever sets a timeout, or says that it no longer wants a transaction.
 //!
+//! | Question | Module |
+//! |---|---|
+//! | Which replicas are fit to use? | `health`, from what `listening` hears on each connection |
+//! | Which should the client be connected to? | `pool` decides, and `dialling` carries that out |
+//! | Where does one request go? | `routes` |
+//! | When does a late request go to a second replica too? | `hedging`, from `timings` |
+//! | When is a batch sent, and how large is it? | `queues`, within the replica's `credit` |
+//! | Which read goes first? | `priority_reads` |
+//! | Has the judge lost what it once said? | `epoch`, `rollback_check` |
+//!
+//! A **rest** is the time between two heartbeats on an idle connection, at most a second.
+//!
 //! Only tokio's clock is read, and only a [`Dial`] touches the network.
 
 mod connection;
@@ -13,6 +25,7 @@ mod credit;
 mod dialling;
 mod epoch;
 mod feed;
+mod health;
 mod hedging;
 mod listening;
 mod party;
@@ -25,7 +38,7 @@ mod relayed;
 mod rollback_check;
 mod routes;
 mod stats;
-mod survey;
+mod timings;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,16 +55,16 @@ use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Resp
 
 use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
-use crate::hedging::Work;
+pub use crate::health::Standing;
 pub use crate::party::{Listener, Party, Unraised};
-use crate::patience::Backlog;
-use crate::priority_reads::Turns;
+use crate::patience::ReadProgress;
+use crate::priority_reads::ReadScheduler;
 pub use crate::relayed::Relay;
 pub use crate::rollback_check::Landmark;
 use crate::routes::{Route, Router};
 use crate::stats::Counters;
 pub use crate::stats::Stats;
-pub use crate::survey::Standing;
+use crate::timings::Work;
 
 /// The pause before another replica is tried, so that a cluster which turns everything away is not
 /// asked in a tight loop.
@@ -65,10 +78,10 @@ struct Shared {
     genesis: Genesis,
     router: Arc<Router>,
     counters: Counters,
-    turns: Turns,
-    backlog: Backlog,
+    reads: ReadScheduler,
+    read_progress: ReadProgress,
     runtime: Handle,
-    lines: Arc<JoinSet<()>>,
+    connections: Arc<JoinSet<()>>,
 }
 
 impl Client {
@@ -105,24 +118,32 @@ impl Client {
     pub fn new(genesis: Genesis, network: impl Dial, seed: u64) -> Self {
         let network: Arc<dyn Dial> = Arc::new(network);
         let router = Arc::new(Router::new(network.replicas(), genesis.settings, seed));
-        let keeping = dialling::keep_lines(network, router.clone(), genesis.settings, seed);
+        let keeping = dialling::keep_connections(network, router.clone(), genesis.settings, seed);
         Self::over(genesis, router, JoinSet::from_iter([keeping]).into())
     }
 
-    /// A client on the same connections that shares no queue with this one. It has its own line of
+    /// A client on the same connections that shares no queue with this one. It has its own queue of
     /// queries, and its parties' batches are made and signed on the calling runtime.
     ///
     /// # Panics
     /// Outside a tokio runtime.
     pub fn apart(&self) -> Self {
-        Self::over(self.0.genesis.clone(), self.0.router.clone(), self.0.lines.clone())
+        Self::over(self.0.genesis.clone(), self.0.router.clone(), self.0.connections.clone())
     }
 
-    fn over(genesis: Genesis, router: Arc<Router>, lines: Arc<JoinSet<()>>) -> Self {
+    fn over(genesis: Genesis, router: Arc<Router>, connections: Arc<JoinSet<()>>) -> Self {
         let (counters, runtime) = (Counters::default(), Handle::current());
-        let turns = Turns::new(genesis.settings.challenge_window_ms);
-        let backlog = Backlog::default();
-        Self(Arc::new(Shared { genesis, router, counters, turns, backlog, runtime, lines }))
+        let reads = ReadScheduler::new(genesis.settings.challenge_window_ms);
+        let read_progress = ReadProgress::default();
+        Self(Arc::new(Shared {
+            genesis,
+            router,
+            counters,
+            reads,
+            read_progress,
+            runtime,
+            connections,
+        }))
     }
 
     /// The cluster's keys and settings.
@@ -209,23 +230,24 @@ impl Client {
     /// responds, even if only to say that it is busy.
     pub async fn submit(&self, bytes: impl Into<Bytes>) -> Result<Vec<Outcome>, Refusal> {
         let bytes = bytes.into();
-        let (lane, cost) = match Batch::decode(&bytes) {
+        let (class, cost) = match Batch::decode(&bytes) {
             Ok(batch) => (batch.body.lane(), batch.body.cost()),
             Err(_) => (TrafficClass::Other, Batch::SIGNATURE_COST),
         };
         loop {
-            let (route, slot) = self.wait_for_credit(lane).await;
-            if let Some(response) = self.attempt(route, slot, lane, bytes.clone(), cost).await {
+            let (route, slot) = self.wait_for_credit(class).await;
+            if let Some(response) = self.attempt(route, slot, class, bytes.clone(), cost).await {
                 return response;
             }
         }
     }
 
-    /// A good replica, and leave to send it one batch in `lane`.
-    async fn wait_for_credit(&self, lane: TrafficClass) -> (Route, Slot) {
+    /// A good replica, and permission to send it one batch in `class`.
+    async fn wait_for_credit(&self, class: TrafficClass) -> (Route, Slot) {
         loop {
-            let route = self.0.router.route(lane.into()).await;
-            if let Some(slot) = self.0.router.while_good(&route, route.line.slot(lane)).await {
+            let route = self.0.router.route(class.into()).await;
+            if let Some(slot) = self.0.router.while_good(&route, route.connection.slot(class)).await
+            {
                 return (route, slot);
             }
         }
@@ -237,11 +259,11 @@ impl Client {
         &self,
         route: Route,
         slot: Slot,
-        lane: TrafficClass,
+        class: TrafficClass,
         batch: Bytes,
         cost: u64,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
-        // The replica would hang up, on every identity that shares the line.
+        // The replica would hang up, on every identity that shares the connection.
         if batch.len() > MAX_REQUEST_BYTES / 2 {
             return Some(Err(Refusal::Oversized));
         }
@@ -260,13 +282,13 @@ impl Client {
             response
         };
         let spare = move |route: Route| async move {
-            let slot = router.while_good(&route, route.line.slot(lane)).await?;
+            let slot = router.while_good(&route, route.connection.slot(class)).await?;
             has_spares.store(true, Ordering::Relaxed);
             send(route, slot).await
         };
-        let (way, term) = (route.line.replica, route.term);
+        let (way, term) = (route.connection.replica, route.term);
         let first = send(route, slot);
-        router.with_spares(Work::Batch(lane), way, term, first, spare).await
+        router.with_spares(Work::Batch(class), way, term, first, spare).await
     }
 
     async fn send(
@@ -277,7 +299,7 @@ impl Client {
         cost: u64,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         self.0.counters.count_batch();
-        let response = route.line.submit(slot, batch, cost, route.term, self.now());
+        let response = route.connection.submit(slot, batch, cost, route.term, self.now());
         match self.0.router.while_good(route, response).await.flatten() {
             Some(Response::Outcomes(outcomes)) => return Some(Ok(outcomes)),
             Some(Response::Refused(refusal)) => return Some(Err(refusal)),

@@ -1,6 +1,6 @@
-//! Reading one line, and noticing when it has been silent for too long.
+//! Reading one connection, and noticing when it has been silent for too long.
 //!
-//! A line rests until it has been waited for much longer than usual. It then asks for quick
+//! A connection rests until it has been waited for much longer than usual. It then asks for quick
 //! heartbeats for a moment, which tell a slow replica from a paused one. So neither an idle party
 //! nor one that is served as usual, however slowly, costs its replica more than a heartbeat in each
 //! rest.
@@ -19,40 +19,32 @@ use tollgate_protocol::{GameParams, LogTime};
 use tollgate_wire::{Backoff, Heartbeat, Judge, Pace, ReplicaId, Response};
 
 use crate::connection::{Connection, Distance};
+use crate::health::{DOUBTFUL_BEATS, beat};
 use crate::rollback_check::Landmark;
 use crate::routes::Router;
 
-/// A line is in doubt once word from it is so many beats overdue. Beats are counted in place of
-/// time so that a process which was itself paused or starved does not blame its connections.
-const DOUBTFUL_BEATS: u32 = 4;
-/// One that is waited for is worth a second opinion after this many.
+/// A connection that is waited for is worth a second opinion after so many missed [beats](beat).
 const SUSPECT_BEATS: u32 = 2;
 /// So many quick heartbeats take longer than any lag is tolerated, and show that it is only slow.
 const QUICK_HEARTBEATS: u32 = 8;
-/// A line is given up once its beats come to this, because after a partition TCP's own backoff
+/// A connection is given up once its beats come to this, because after a partition TCP's own backoff
 /// would keep it silent for much longer.
 const SILENCE: Duration = Duration::from_secs(2);
 /// No party can connect over a slower link.
 const LONGEST_TRIP: Duration = Duration::from_secs(5);
 /// While log time stands still, a second replica is asked the time at least this often.
 const SLOWEST_GLANCE: Duration = Duration::from_secs(60);
-/// Two must fit between quick heartbeats.
-const SHORTEST_BEAT: Duration = Duration::from_millis(50);
 
-pub(crate) fn beat(settings: &GameParams) -> Duration {
-    SHORTEST_BEAT.max(Duration::from_millis(settings.tolerated_lag_ms()) / DOUBTFUL_BEATS)
-}
-
-/// Tells the router of a line's end, however that comes about.
+/// Tells the router of a connection's end, however that comes about.
 struct Open<'a> {
-    line: Arc<Connection>,
+    connection: Arc<Connection>,
     router: &'a Router,
 }
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        self.line.close();
-        self.router.handle_loss(self.line.replica);
+        self.connection.close();
+        self.router.handle_loss(self.connection.replica);
     }
 }
 
@@ -72,74 +64,75 @@ pub(crate) async fn listen(
 ) -> Ending {
     let (submissions, outgoing) = mpsc::unbounded();
     let mut acks = judge.submit(outgoing.boxed());
-    let Open { line, .. } =
-        &Open { line: Connection::new(replica, judge, submissions).into(), router };
-    let mut vigil = Vigil::new(line, settings);
-    let mut resting = line.judge.heartbeats(Pace::Resting);
+    let Open { connection, .. } =
+        &Open { connection: Connection::new(replica, judge, submissions).into(), router };
+    let mut watchdog = Watchdog::new(connection, settings);
+    let mut resting = connection.judge.heartbeats(Pace::Resting);
     let mut quick: Option<BoxStream<Heartbeat>> = None;
-    let mut trip = Trip::new(dial_time, vigil.beat);
-    trip.publish(line, router);
-    let mut timer = pin!(sleep_until(vigil.due_at));
+    let mut trip = Trip::new(dial_time, watchdog.beat);
+    trip.publish(connection, router);
+    let mut timer = pin!(sleep_until(watchdog.due_at));
     let mut patience = SILENCE.max(dial_time);
-    while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= patience {
+    while connection.has_flowed_within(SILENCE) || watchdog.missed_beats * watchdog.beat <= patience
+    {
         tokio::select! {
             biased;
             heartbeat = resting.next() => {
                 let Some(heartbeat) = heartbeat else { return Ending::Broken };
-                trip.handle_resting_heartbeat(line, router);
+                trip.handle_resting_heartbeat(connection, router);
                 patience = SILENCE.max(2 * trip.if_slow().unwrap_or_default());
-                vigil.heartbeat_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
-                vigil.handle_heartbeat(heartbeat, trip.grace(), router);
+                watchdog.heartbeat_due_at = Instant::now() + watchdog.rest + watchdog.beat / 2;
+                watchdog.handle_heartbeat(heartbeat, trip.grace(), router);
                 // On a slow link every echo is late, and more connections would only add to that.
-                if trip.if_slow().is_none() && vigil.is_missed(heartbeat.now) {
+                if trip.if_slow().is_none() && watchdog.is_missed(heartbeat.now) {
                     router.handle_being_missed();
                 }
-                line.forget_neglected(heartbeat.now, settings.response_window_ms);
+                connection.forget_neglected(heartbeat.now, settings.response_window_ms);
             }
             Some(heartbeat) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
                 let Some(heartbeat) = heartbeat else { return Ending::Broken };
-                trip.handle_quick_heartbeat(line, router);
-                // Only the stream that is as old as the line shows that its other streams live.
-                if Instant::now() < vigil.heartbeat_due_at {
-                    vigil.handle_heartbeat(heartbeat, trip.grace(), router);
+                trip.handle_quick_heartbeat(connection, router);
+                // Only the stream that is as old as the connection shows that its other streams live.
+                if Instant::now() < watchdog.heartbeat_due_at {
+                    watchdog.handle_heartbeat(heartbeat, trip.grace(), router);
                 }
             }
             ack = acks.next() => {
                 let Some(ack) = ack else { return Ending::Broken };
                 // Being turned away at once is no more use than waiting.
                 if matches!(ack.response, Response::Elsewhere { .. }) {
-                    vigil.quick_heartbeats = QUICK_HEARTBEATS;
+                    watchdog.quick_heartbeats = QUICK_HEARTBEATS;
                 }
                 ack.entry.inspect(|&entry| router.handle_entry(entry));
-                router.handle_claim(line, Landmark::in_response(&ack.response));
-                line.handle_ack(ack, router.now());
-                vigil.handle_word();
+                router.handle_claim(connection, Landmark::in_response(&ack.response));
+                connection.handle_ack(ack, router.now());
+                watchdog.handle_word();
             }
-            () = &mut timer => match vigil.handle_timer() {
+            () = &mut timer => match watchdog.handle_timer() {
                 missed if missed >= trip.doubtful_beats() => router.handle_silence(replica),
-                SUSPECT_BEATS.. if line.is_awaited() => router.want_witness(),
+                SUSPECT_BEATS.. if connection.is_awaited() => router.want_witness(),
                 _ => {}
             },
-            () = line.needed.notified() => vigil.handle_need(),
+            () = connection.needed.notified() => watchdog.handle_need(),
         }
-        line.is_silent.store(vigil.missed_beats >= trip.doubtful_beats(), Relaxed);
-        quick = match vigil.pace() {
+        connection.is_silent.store(watchdog.missed_beats >= trip.doubtful_beats(), Relaxed);
+        quick = match watchdog.pace() {
             Pace::Quick => quick.or_else(|| {
                 trip.quick_asked_at = Some(Instant::now());
-                Some(line.judge.heartbeats(Pace::Quick))
+                Some(connection.judge.heartbeats(Pace::Quick))
             }),
             Pace::Resting => None,
         };
         // Until quick heartbeats can have begun, only a resting one can be missed.
         if let Some(begun_at) = trip.quick_heartbeats_due_at().filter(|_| quick.is_some()) {
-            vigil.due_at = vigil.due_at.max(begun_at.min(vigil.heartbeat_due_at));
+            watchdog.due_at = watchdog.due_at.max(begun_at.min(watchdog.heartbeat_due_at));
         }
-        timer.as_mut().reset(vigil.due_at);
+        timer.as_mut().reset(watchdog.due_at);
     }
     Ending::Silent
 }
 
-/// A line's round trip, by how long its streams of heartbeats take to begin.
+/// A connection's round trip, by how long its streams of heartbeats take to begin.
 struct Trip {
     beat: Duration,
     /// The last two. The lesser counts, since one may have met a pause.
@@ -158,27 +151,27 @@ impl Trip {
         Self { beat, samples, least, resting_asked_at: Some(Instant::now()), quick_asked_at: None }
     }
 
-    fn handle_resting_heartbeat(&mut self, line: &Connection, router: &Router) {
+    fn handle_resting_heartbeat(&mut self, connection: &Connection, router: &Router) {
         let asked_at = self.resting_asked_at.take();
-        self.sample(asked_at, line, router);
+        self.sample(asked_at, connection, router);
     }
 
-    fn handle_quick_heartbeat(&mut self, line: &Connection, router: &Router) {
+    fn handle_quick_heartbeat(&mut self, connection: &Connection, router: &Router) {
         let asked_at = self.quick_asked_at.take();
-        self.sample(asked_at, line, router);
+        self.sample(asked_at, connection, router);
     }
 
-    fn sample(&mut self, asked_at: Option<Instant>, line: &Connection, router: &Router) {
+    fn sample(&mut self, asked_at: Option<Instant>, connection: &Connection, router: &Router) {
         if let Some(asked_at) = asked_at {
             self.samples = [self.samples[1], asked_at.elapsed()];
             self.least = self.least.min(self.samples[1]);
-            self.publish(line, router);
+            self.publish(connection, router);
         }
     }
 
-    fn publish(&self, line: &Connection, router: &Router) {
+    fn publish(&self, connection: &Connection, router: &Router) {
         let trip = self.if_slow().unwrap_or_default();
-        line.set_distance(Distance { trip, grace: self.grace() });
+        connection.set_distance(Distance { trip, grace: self.grace() });
         router.handle_trip(self.samples[1].min(LONGEST_TRIP));
     }
 
@@ -189,7 +182,7 @@ impl Trip {
     }
 
     /// How much later than usual any word may come, since TCP can hold it back for a round trip.
-    /// A line that has ever been quick gets none, or a replica could earn it by pausing twice.
+    /// A connection that has ever been quick gets none, or a replica could earn it by pausing twice.
     fn grace(&self) -> Duration {
         let trip = self.if_slow().filter(|_| self.least > SUSPECT_BEATS * self.beat);
         trip.unwrap_or_default()
@@ -204,9 +197,9 @@ impl Trip {
     }
 }
 
-/// When word from a line is due.
-struct Vigil<'a> {
-    line: &'a Arc<Connection>,
+/// When word from a connection is due.
+struct Watchdog<'a> {
+    connection: &'a Arc<Connection>,
     beat: Duration,
     rest: Duration,
     /// When the next beat is missed, if nothing comes first.
@@ -220,13 +213,13 @@ struct Vigil<'a> {
     latest: (u64, LogTime),
     /// How many more heartbeats should be quick because an answer is late.
     quick_heartbeats: u32,
-    timekeeping: Timekeeping,
+    lag_check: LagCheck,
     /// Since when the replica has said that it cannot hear this party, and its log time then.
     unheard_since: Option<(Instant, LogTime)>,
 }
 
 /// Holds a replica's log time against the others'. One whose disk hangs may report no lag.
-struct Timekeeping {
+struct LagCheck {
     rest: Duration,
     window: Duration,
     /// A time that the client knew at least a rest ago. A later one would count against heartbeats
@@ -242,7 +235,7 @@ struct Timekeeping {
     era: u64,
 }
 
-impl Timekeeping {
+impl LagCheck {
     fn new(settings: &GameParams) -> Self {
         let window = Duration::from_millis(settings.response_window_ms).min(SLOWEST_GLANCE);
         let (rest, start) = (Pace::Resting.period(settings), (Instant::now(), LogTime(0)));
@@ -282,12 +275,12 @@ impl Timekeeping {
     }
 }
 
-impl<'a> Vigil<'a> {
-    fn new(line: &'a Arc<Connection>, settings: &GameParams) -> Self {
+impl<'a> Watchdog<'a> {
+    fn new(connection: &'a Arc<Connection>, settings: &GameParams) -> Self {
         let (beat, rest) = (beat(settings), Pace::Resting.period(settings));
         let due_at = Instant::now() + beat;
         Self {
-            line,
+            connection,
             beat,
             rest,
             due_at,
@@ -296,13 +289,13 @@ impl<'a> Vigil<'a> {
             is_timing_answer: false,
             latest: (0, LogTime(0)),
             quick_heartbeats: 0,
-            timekeeping: Timekeeping::new(settings),
+            lag_check: LagCheck::new(settings),
             unheard_since: None,
         }
     }
 
     fn pace(&self) -> Pace {
-        if self.quick_heartbeats > 0 || self.line.keeps_time() {
+        if self.quick_heartbeats > 0 || self.connection.keeps_time() {
             Pace::Quick
         } else {
             Pace::Resting
@@ -315,14 +308,14 @@ impl<'a> Vigil<'a> {
             self.pace() == Pace::Quick && (heartbeat.term, heartbeat.now) < self.latest;
         if !is_overtaken || heartbeat.leader.is_none() {
             self.latest = (heartbeat.term, heartbeat.now);
-            let behind_ms = self.timekeeping.handle_heartbeat(heartbeat, router);
+            let behind_ms = self.lag_check.handle_heartbeat(heartbeat, router);
             let lag_ms = heartbeat.lag_ms.max(behind_ms.saturating_sub(grace.as_millis() as u64));
-            router.handle_heartbeat(self.line, Heartbeat { lag_ms, ..heartbeat });
+            router.handle_heartbeat(self.connection, Heartbeat { lag_ms, ..heartbeat });
         }
-        let is_late = self.quick_heartbeats > 0 && self.line.is_awaited();
+        let is_late = self.quick_heartbeats > 0 && self.connection.is_awaited();
         self.quick_heartbeats = if is_late { self.quick_heartbeats - 1 } else { 0 };
         if is_late && self.quick_heartbeats == 0 {
-            self.line.note_wait(self.rest);
+            self.connection.note_wait(self.rest);
         }
         // A heartbeat is no answer, and must not put off the moment at which one counts as late.
         if self.pace() == Pace::Quick || self.missed_beats > 0 || !self.is_timing_answer {
@@ -338,7 +331,7 @@ impl<'a> Vigil<'a> {
     fn is_missed(&mut self, now: LogTime) -> bool {
         let earlier = self.unheard_since.filter(|&(_, then)| then == now);
         let since = earlier.unwrap_or((Instant::now(), now));
-        self.unheard_since = self.line.judge.is_unheard().then_some(since);
+        self.unheard_since = self.connection.judge.is_unheard().then_some(since);
         self.unheard_since.is_some_and(|(since, _)| since.elapsed() >= self.rest / 2)
     }
 
@@ -347,12 +340,12 @@ impl<'a> Vigil<'a> {
         self.is_timing_answer = false;
         self.due_at = match self.pace() {
             Pace::Quick => Instant::now() + self.beat,
-            Pace::Resting if self.line.is_awaited() => self.answer_due_at(),
+            Pace::Resting if self.connection.is_awaited() => self.answer_due_at(),
             Pace::Resting => self.heartbeat_due_at,
         };
     }
 
-    /// The line has come to be waited for, or to keep time.
+    /// The connection has come to be waited for, or to keep time.
     fn handle_need(&mut self) {
         if self.missed_beats == 0 && self.quick_heartbeats == 0 {
             self.due_at = match self.pace() {
@@ -363,14 +356,14 @@ impl<'a> Vigil<'a> {
     }
 
     fn answer_due_at(&mut self) -> Instant {
-        let patience = self.beat.max(2 * self.line.last_wait());
+        let patience = self.beat.max(2 * self.connection.last_wait());
         self.is_timing_answer = patience < self.rest;
         if self.is_timing_answer { Instant::now() + patience } else { self.heartbeat_due_at }
     }
 
     /// Gives the number of beats that have been missed.
     fn handle_timer(&mut self) -> u32 {
-        let is_awaited = self.line.is_awaited();
+        let is_awaited = self.connection.is_awaited();
         self.is_timing_answer = false;
         if is_awaited || self.pace() == Pace::Quick || Instant::now() >= self.heartbeat_due_at {
             self.missed_beats += 1;

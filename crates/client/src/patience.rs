@@ -1,7 +1,7 @@
-//! Telling a judge that is away from one that is working through this client's line of reads.
+//! Telling a judge that is away from one that is working through this client's queue of reads.
 //!
-//! Work that is given up in that line is begun again at its back. If the line is long enough, nothing
-//! that needs two reads in a row then ever ends, and so the line never gets shorter.
+//! Work that is given up in that queue is begun again at its back. If the queue is long enough, nothing
+//! that needs two reads in a row then ever ends, and so the queue never gets shorter.
 //!
 //! Nor is a judge away because it is far. A wait that counts round trips grows with the link.
 
@@ -15,7 +15,7 @@ use tollgate_wire::MAX_QUERIES;
 use crate::Client;
 
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub(crate) struct ReadProgress {
     /// The reads that are under way, or waiting for their turns.
     reads: AtomicUsize,
     /// How many have been answered while others waited for their turns.
@@ -23,9 +23,9 @@ pub(crate) struct Backlog {
 }
 
 /// One read, until this is dropped.
-pub(crate) struct Read<'a>(&'a Backlog);
+pub(crate) struct Read<'a>(&'a ReadProgress);
 
-impl Backlog {
+impl ReadProgress {
     pub(crate) fn enter(&self) -> Read<'_> {
         self.reads.fetch_add(1, Relaxed);
         Read(self)
@@ -68,15 +68,15 @@ impl Client {
         }
     }
 
-    /// Does `work`, unless it goes on for a whole `patience` in which no line of reads has advanced.
+    /// Does `work`, unless it goes on for a whole `patience` in which no queue of reads has advanced.
     pub async fn patiently<F: Future>(&self, patience: Duration, work: F) -> Option<F::Output> {
         let mut work = pin!(work);
         loop {
-            let advances = self.0.backlog.advances.load(Relaxed);
+            let advances = self.0.read_progress.advances.load(Relaxed);
             if let Ok(done) = timeout(patience, &mut work).await {
                 return Some(done);
             }
-            if self.0.backlog.advances.load(Relaxed) == advances {
+            if self.0.read_progress.advances.load(Relaxed) == advances {
                 return None;
             }
         }

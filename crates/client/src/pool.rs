@@ -1,10 +1,10 @@
 //! Which replicas the client should be connected to. It touches no socket and reads no clock.
 //!
-//! A judge has thousands of clients, so each keeps only one line, to its **home**: a follower that is
+//! A judge has thousands of clients, so each keeps only one connection, to its **home**: a follower that is
 //! not in doubt. Every client prefers the replicas in an order of its own, which spreads them evenly.
-//! It opens more lines only for a reason, and closes them once that has passed:
+//! It opens more connections only for a reason, and closes them once that has passed:
 //!
-//! | Reason | Lines |
+//! | Reason | Connections |
 //! |---|---|
 //! | It has no home | One more at each step, until one of them will do |
 //! | An answer is late, and its home is silent or has not heard from the leader | A second follower |
@@ -21,13 +21,13 @@ use tokio::time::Instant;
 use tollgate_protocol::GameParams;
 use tollgate_wire::{Backoff, Jitter, Pace, ReplicaId};
 
-use crate::listening::beat;
+use crate::health::beat;
 
 /// A client that makes so many requests in a second is busy.
 pub(crate) const BUSY_REQUESTS: u64 = 64;
-/// How long a line is kept after its reason has passed.
+/// How long a connection is kept after its reason has passed.
 const LINGER: Duration = Duration::from_secs(20);
-/// How long any line is kept, so that a replica that is slow to greet still gets its chance.
+/// How long any connection is kept, so that a replica that is slow to greet still gets its chance.
 const TRIAL: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 /// The longest pause before the same replica is dialled again.
@@ -46,24 +46,28 @@ pub(crate) fn order(replicas: u64, mut seed: u64) -> Vec<ReplicaId> {
     (1..=replicas).rev().map(draw).collect()
 }
 
-/// A line that has had its first heartbeat.
+/// How a connection looks, once it has had its first heartbeat.
 #[derive(Clone, Copy)]
-pub(crate) struct Look {
+pub(crate) struct ConnectionState {
     pub is_good: bool,
     pub is_in_doubt: bool,
     pub is_awaited: bool,
 }
 
+/// The client's present reasons for more connections.
 pub(crate) struct Needs {
     pub leader: Option<ReplicaId>,
     pub wants_leader: bool,
+    /// A second follower, which would tell of an election that the home has missed.
     pub wants_witness: bool,
+    /// The same for a moment only, which would tell a later log time if there is one.
     pub wants_glance: bool,
+    /// Whether log time may be waiting for this party, which its replica cannot hear.
     pub is_missed: bool,
     pub wants_all: bool,
     /// By replica, how many spares are to go there.
     pub spares: Vec<usize>,
-    /// All that it has ever sent to followers.
+    /// How many requests the client has ever sent to followers.
     pub requests: u64,
 }
 
@@ -87,18 +91,18 @@ pub(crate) struct Pool {
 }
 
 struct Slot {
-    /// When its line was dialled, if it is open or on its way.
+    /// When its connection was dialled, if it is open or on its way.
     dialled_at: Option<Instant>,
     redial_at: Instant,
     backoff: Backoff,
-    /// Whether there is a reason for a line to it, even between two tries.
+    /// Whether there is a reason for a connection to it, even between two tries.
     is_wanted: bool,
 }
 
 /// The search for a home.
 struct Search {
     began: Instant,
-    /// How much of the grace it takes. Others take more or less, so they do not all move at once.
+    /// Scales how long it waits out an election. It differs among clients, so they do not all move at once.
     patience: f64,
     step_at: Instant,
     backoff: Backoff,
@@ -137,7 +141,7 @@ impl Pool {
         }
     }
 
-    /// Whether there should be a line to `replica`.
+    /// Whether there should be a connection to `replica`.
     pub fn is_open(&self, replica: ReplicaId) -> bool {
         self.slots[replica as usize].dialled_at.is_some()
     }
@@ -155,7 +159,7 @@ impl Pool {
         now < self.busy_until
     }
 
-    /// The line to `replica` has broken, or could not be opened.
+    /// The connection to `replica` has broken, or could not be opened.
     pub fn handle_failure(&mut self, replica: ReplicaId, now: Instant) {
         // A second opinion is not worth calling again and again at a replica that is too busy.
         if self.is_open(replica) {
@@ -169,10 +173,10 @@ impl Pool {
         }
     }
 
-    /// Opens and closes lines. It must be called whenever `looks` change, and at the time returned.
+    /// Opens and closes connections. It must be called whenever `looks` change, and at the time returned.
     pub fn update(
         &mut self,
-        looks: &[Option<Look>],
+        looks: &[Option<ConnectionState>],
         needs: Needs,
         now: Instant,
     ) -> Option<Instant> {
@@ -245,14 +249,19 @@ impl Pool {
     }
 
     /// Dials one more replica, if it is time to.
-    fn search(&mut self, looks: &[Option<Look>], leader: Option<ReplicaId>, now: Instant) {
+    fn search(
+        &mut self,
+        looks: &[Option<ConnectionState>],
+        leader: Option<ReplicaId>,
+        now: Instant,
+    ) {
         let mut search = self.search.take().unwrap_or_else(|| {
             let mut backoff = Backoff::new(FIRST_PAUSE, self.rest).with_jitter(self.jitter.seed());
             let step_at = now + backoff.wait();
             Search { began: now, patience: self.jitter.factor(), step_at, backoff, place: 0 }
         });
         let mut due = search.step_at;
-        // A line that is prompt and names no leader, or itself, is most likely seeing an election.
+        // A connection that is prompt and names no leader, or itself, is most likely seeing an election.
         if looks.iter().flatten().map(|look| look.is_in_doubt).max() == Some(false) {
             let has_leader = looks.iter().flatten().any(|look| look.is_good);
             let grace = if has_leader { self.rest } else { 3 * self.beat };

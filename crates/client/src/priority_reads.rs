@@ -3,11 +3,11 @@
 //! A replica answers one owner's queries in the order in which they came. So an **owed** read passes
 //! those that wait here, and once it is **late** few others are sent until its work is done.
 //!
-//! A **look** finds out whether there is such work. It keeps the line short in the same way, but looks
-//! may be many, so they wait in a lane of their own and stay out of the way of owed reads.
+//! A **look** is a read that finds out whether there is such work. A late look holds other reads back
+//! too. But looks may be many, so they wait in a **lane** of their own, behind owed reads.
 //!
-//! What must be short is the time in the replica's line. So a lane widens while its replies are quick.
-//! Otherwise its own narrowness would keep looks late, and so keep it narrow, for as long as users came.
+//! While work is late, each lane may have only a few reads under way. That limit grows while replies
+//! are quick. Otherwise the limit itself would keep looks late, and so stay in force for ever.
 
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -26,11 +26,11 @@ const BESIDE_LATE_WORK: usize = 16;
 const ROUNDS_TO_WIDEN: usize = 4;
 /// A reply is quick if it takes at most one such part of the challenge window, beyond a round trip.
 const QUICK_PARTS: u64 = 32;
-/// Work is not late for so many round trips, which a look and its proof take with no line at all.
+/// Work is not late for so many round trips, which a look and its proof take with no queue at all.
 const FREE_TRIPS: u32 = 6;
 /// With so many pieces of owed work late, they may be what keeps each other waiting.
 const BACKLOG: usize = 64;
-/// A read that is given up may be in a replica's line still. So beside late work, the next waits this long.
+/// A read that is given up may be in a replica's queue still. So beside late work, the next waits this long.
 const AFTER_ABANDONED: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -44,22 +44,22 @@ tokio::task_local! {
     static URGENCY: Urgency;
 }
 
-/// Who may send a query.
-pub(crate) struct Turns {
+/// Decides which read may be sent next.
+pub(crate) struct ReadScheduler {
     all: Semaphore,
     looks: Lane,
     others: Lane,
     late: watch::Sender<Lateness>,
 }
 
-/// Reads that are not owed wait in one of these first, so that few of them are ever in line for `all`.
+/// Reads that are not owed wait in one of these first, so that few of them are ever queued for `all`.
 struct Lane {
     any_time: Semaphore,
-    beside_late_work: Arc<Narrows>,
+    beside_late_work: Arc<AdaptiveLimit>,
 }
 
 /// Bounds a lane's reads under way while work is late.
-struct Narrows {
+struct AdaptiveLimit {
     permits: Arc<Semaphore>,
     quick: Duration,
     width: Mutex<Width>,
@@ -72,7 +72,7 @@ struct Width {
     quick_replies: usize,
 }
 
-impl Narrows {
+impl AdaptiveLimit {
     fn new(quick: Duration) -> Arc<Self> {
         let width = Width { wanted: BESIDE_LATE_WORK, issued: BESIDE_LATE_WORK, quick_replies: 0 };
         let permits = Arc::new(Semaphore::new(BESIDE_LATE_WORK));
@@ -129,12 +129,12 @@ impl Lateness {
     }
 }
 
-impl Turns {
+impl ReadScheduler {
     pub(crate) fn new(challenge_window_ms: u64) -> Self {
         let quick = Duration::from_millis(challenge_window_ms / QUICK_PARTS);
         let lane = || Lane {
             any_time: Semaphore::new(MAX_QUERIES),
-            beside_late_work: Narrows::new(quick),
+            beside_late_work: AdaptiveLimit::new(quick),
         };
         let late = watch::Sender::default();
         Self { all: Semaphore::new(MAX_QUERIES), looks: lane(), others: lane(), late }
@@ -145,8 +145,8 @@ impl Turns {
         self.lane()?.any_time.acquire().await.ok()
     }
 
-    /// Leave to send a read that has a place, until the result is dropped. It is needed each time, or an
-    /// election would have the whole line sent again ahead of late work.
+    /// Permission to send a read that has a place, until the result is dropped. It is needed each time, or an
+    /// election would have the whole queue sent again ahead of late work.
     pub(crate) async fn take(&self) -> Turn<'_> {
         let mut beside = None;
         if let Some(lane) = self.lane()
@@ -187,7 +187,7 @@ impl Turns {
         }
         self.late.send_modify(|late| {
             if late.is_none() {
-                // Nothing has bounded the line since they were last of use.
+                // Nothing has bounded the queue since they were last of use.
                 self.looks.beside_late_work.reset();
                 self.others.beside_late_work.reset();
             }
@@ -198,35 +198,34 @@ impl Turns {
     }
 }
 
-/// Leave to have one read under way.
+/// Permission to have one read under way.
 pub(crate) struct Turn<'a> {
     _among_all: Option<SemaphorePermit<'a>>,
-    beside: Option<(Arc<Narrows>, OwnedSemaphorePermit, Instant)>,
+    beside: Option<(Arc<AdaptiveLimit>, OwnedSemaphorePermit, Instant)>,
 }
 
 impl Turn<'_> {
     pub(crate) fn handle_reply(mut self, trip: Duration) {
-        if let Some((narrows, permit, taken_at)) = self.beside.take() {
-            narrows.give_back(permit, taken_at.elapsed() <= narrows.quick + trip);
+        if let Some((limit, permit, taken_at)) = self.beside.take() {
+            limit.give_back(permit, taken_at.elapsed() <= limit.quick + trip);
         }
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        if let (Some((narrows, permit, _)), Ok(runtime)) =
-            (self.beside.take(), Handle::try_current())
+        if let (Some((limit, permit, _)), Ok(runtime)) = (self.beside.take(), Handle::try_current())
         {
             runtime.spawn(async move {
                 sleep(AFTER_ABANDONED).await;
-                narrows.give_back(permit, false);
+                limit.give_back(permit, false);
             });
         }
     }
 }
 
 /// One piece of late work, until this is dropped.
-struct Late<'a>(&'a Turns, Urgency);
+struct Late<'a>(&'a ReadScheduler, Urgency);
 
 impl Drop for Late<'_> {
     fn drop(&mut self) {
@@ -237,16 +236,16 @@ impl Drop for Late<'_> {
 impl Client {
     /// Does `work`, whose reads through this client go ahead of all others. It is late after `patience`.
     pub async fn owed<T>(&self, patience: Duration, work: impl Future<Output = T>) -> T {
-        self.0.turns.run(Urgency::Owed, patience + self.time_on_link(), work).await
+        self.0.reads.run(Urgency::Owed, patience + self.time_on_link(), work).await
     }
 
     /// Does `work`, which may find that there is [owed](Self::owed) work and go on to do it. Its reads
     /// wait behind no others but those of other looks. It is late after `patience`.
     pub async fn look<T>(&self, patience: Duration, work: impl Future<Output = T>) -> T {
-        self.0.turns.run(Urgency::Look, patience + self.time_on_link(), work).await
+        self.0.reads.run(Urgency::Look, patience + self.time_on_link(), work).await
     }
 
-    /// A short line would not make that any shorter. It is bounded, since a replica can seem far at will.
+    /// The time that the link itself adds to a piece of work. It is bounded, since a replica can seem far at will.
     fn time_on_link(&self) -> Duration {
         let most = Duration::from_millis(self.genesis().settings.challenge_window_ms / 2);
         most.min(FREE_TRIPS * self.0.router.trip())
@@ -254,6 +253,6 @@ impl Client {
 
     /// Waits while much [owed](Self::owed) work is late. Whoever would take on more waits for this first.
     pub async fn keeping_up(&self) {
-        self.0.turns.until(|late| late.owed < BACKLOG).await;
+        self.0.reads.until(|late| late.owed < BACKLOG).await;
     }
 }

@@ -12,9 +12,9 @@ use tollgate_protocol::{
 use tollgate_wire::ReplicaId;
 
 use crate::connection::Connection;
-use crate::hedging::Work;
 use crate::rollback_check::Landmark;
 use crate::routes::Route;
+use crate::timings::Work;
 use crate::{Client, RETRY_PAUSE};
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
@@ -40,7 +40,7 @@ macro_rules! ask {
 
 impl Client {
     /// Asks one replica after another. A query that is late is not given up, since it would only go to
-    /// the back of the line. Others are asked as well.
+    /// the back of the queue. Others are asked as well.
     pub async fn query(&self, query: Query) -> Reply {
         self.query_apart_from(&[], query).await.1
     }
@@ -67,9 +67,9 @@ impl Client {
         let witness_apart_from = async |barred: &[ReplicaId]| {
             let (answer, games_from) = (AnswerRef::Id(receipt.id), Query::NO_GAMES);
             match self.query_apart_from(barred, Query::Answer { answer, games_from }).await {
-                (line, Reply::Answer(Some(view))) => (view.receipt == *receipt
+                (connection, Reply::Answer(Some(view))) => (view.receipt == *receipt
                     && view.server == server)
-                    .then_some((line.replica, view.signature)),
+                    .then_some((connection.replica, view.signature)),
                 _ => None,
             }
         };
@@ -97,10 +97,10 @@ impl Client {
     /// Whether either of two replicas shows the answer. The second is not asked if the first does.
     pub async fn either_shows(&self, answer: AnswerRef) -> bool {
         let query = Query::Answer { answer, games_from: Query::NO_GAMES };
-        let (line, first) = self.query_apart_from(&[], query.clone()).await;
+        let (connection, first) = self.query_apart_from(&[], query.clone()).await;
         matches!(first, Reply::Answer(Some(_)))
             || matches!(
-                self.query_apart_from(&[line.replica], query).await.1,
+                self.query_apart_from(&[connection.replica], query).await.1,
                 Reply::Answer(Some(_))
             )
     }
@@ -129,8 +129,8 @@ impl Client {
         is_same: impl Fn(&T, &T) -> bool,
     ) -> T {
         let ask = async |barred: &[ReplicaId]| {
-            let (line, reply) = self.query_apart_from(barred, query.clone()).await;
-            (line, read(reply))
+            let (connection, reply) = self.query_apart_from(barred, query.clone()).await;
+            (connection, read(reply))
         };
         loop {
             let (a, first) = ask(&[]).await;
@@ -154,31 +154,33 @@ impl Client {
         for _ in 0..2 {
             let query = Query::Answer { answer: AnswerRef::No(answer), games_from: 0 };
             match self.query_apart_from(barred.as_slice(), query).await {
-                (line, Reply::Answer(Some(view))) if holds(&view) => barred = Some(line.replica),
+                (connection, Reply::Answer(Some(view))) if holds(&view) => {
+                    barred = Some(connection.replica)
+                }
                 _ => return false,
             }
         }
         true
     }
 
-    /// The reply of any replica but the `barred`, and the line that it came on.
+    /// The reply of any replica but the `barred`, and the connection that it came on.
     pub(crate) async fn query_apart_from(
         &self,
         barred: &[ReplicaId],
         query: Query,
     ) -> (Arc<Connection>, Reply) {
-        let read = self.0.backlog.enter();
-        let _place = self.0.turns.place().await;
+        let read = self.0.read_progress.enter();
+        let _place = self.0.reads.place().await;
         let (router, query) = (&self.0.router, &query);
         loop {
-            let turn = self.0.turns.take().await;
+            let turn = self.0.reads.take().await;
             let route = router.route_apart_from(barred).await;
             let first = self.ask_once(&route, query);
             let spare = |route: Route| async move {
-                let route = Some(route).filter(|it| !barred.contains(&it.line.replica))?;
+                let route = Some(route).filter(|it| !barred.contains(&it.connection.replica))?;
                 self.ask_once(&route, query).await
             };
-            let (way, term) = (route.line.replica, route.term);
+            let (way, term) = (route.connection.replica, route.term);
             if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
                 read.handle_reply();
                 turn.handle_reply(router.trip());
@@ -188,18 +190,18 @@ impl Client {
     }
 
     async fn ask_once(&self, route: &Route, query: &Query) -> Option<(Arc<Connection>, Reply)> {
-        let mut asking = route.line.judge.query(query.clone());
+        let mut asking = route.connection.judge.query(query.clone());
         let reply = match self.0.router.while_good(route, &mut asking).await {
             Some(reply) => reply,
-            None => route.line.while_flowing(asking).await?,
+            None => route.connection.while_flowing(asking).await?,
         };
         if let Err(why) = &reply {
-            tracing::debug!(replica = route.line.replica, %why, "a query was turned away");
+            tracing::debug!(replica = route.connection.replica, %why, "a query was turned away");
             sleep(RETRY_PAUSE).await;
         }
         let reply = reply.ok()?;
-        self.0.router.handle_claim(&route.line, Landmark::in_reply(&reply));
-        Some((route.line.clone(), reply))
+        self.0.router.handle_claim(&route.connection, Landmark::in_reply(&reply));
+        Some((route.connection.clone(), reply))
     }
 
     /// The clock, the settings and the totals.
@@ -207,13 +209,13 @@ impl Client {
         ask!(self, Query::Overview => Overview)
     }
 
-    /// The same, and the line that it came on.
-    pub(crate) async fn overview_with_line(&self) -> (Arc<Connection>, Overview) {
+    /// The same, and the connection that it came on.
+    pub(crate) async fn overview_with_connection(&self) -> (Arc<Connection>, Overview) {
         loop {
-            if let (line, Reply::Overview(overview)) =
+            if let (connection, Reply::Overview(overview)) =
                 self.query_apart_from(&[], Query::Overview).await
             {
-                return (line, overview);
+                return (connection, overview);
             }
             sleep(RETRY_PAUSE).await;
         }

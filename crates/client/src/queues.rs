@@ -1,6 +1,6 @@
 //! When one party's transactions are sent, and how many together.
 //!
-//! There is no timer. A transaction that finds its lane idle goes at once; those that come while it
+//! There is no timer. A transaction that finds its traffic class idle goes at once; those that come while it
 //! is in flight gather behind it. The more batches are in flight, the fuller the next must be to
 //! join them. Batches therefore grow exactly as the judge slows down, which is when its time for
 //! signatures matters. A slow link is no slow judge, so there a batch of moves or challenges is
@@ -20,7 +20,7 @@ pub(crate) struct Queued<T> {
 }
 
 pub(crate) struct Queues<T> {
-    lanes: [Queue<T>; TrafficClass::ALL.len()],
+    classes: [Queue<T>; TrafficClass::ALL.len()],
 }
 
 struct Queue<T> {
@@ -33,9 +33,9 @@ struct Queue<T> {
 }
 
 impl<T> Queue<T> {
-    fn is_ready(&self, lane: TrafficClass) -> bool {
+    fn is_ready(&self, class: TrafficClass) -> bool {
         // A user waits for each claim, and its order's signature must be checked anyway.
-        let wanted = if lane == TrafficClass::Claims { 0 } else { self.in_flight * GATHERED };
+        let wanted = if class == TrafficClass::Claims { 0 } else { self.in_flight * GATHERED };
         !self.is_loading && self.waiting_room >= wanted.clamp(1, Batch::ROOM)
     }
 }
@@ -44,38 +44,39 @@ impl<T> Queues<T> {
     pub(crate) fn new() -> Self {
         let queue =
             |_| Queue { waiting: [].into(), waiting_room: 0, in_flight: 0, is_loading: false };
-        Self { lanes: std::array::from_fn(queue) }
+        Self { classes: std::array::from_fn(queue) }
     }
 
-    pub(crate) fn push(&mut self, lane: TrafficClass, transaction: Queued<T>) {
-        let queue = &mut self.lanes[lane as usize];
+    pub(crate) fn push(&mut self, class: TrafficClass, transaction: Queued<T>) {
+        let queue = &mut self.classes[class as usize];
         queue.waiting_room += transaction.room;
         queue.waiting.push_back(transaction);
     }
 
     /// Puts transactions that must be sent again ahead of those that have not been sent at all.
-    pub(crate) fn put_back(&mut self, lane: TrafficClass, transactions: Vec<Queued<T>>) {
-        let queue = &mut self.lanes[lane as usize];
+    pub(crate) fn put_back(&mut self, class: TrafficClass, transactions: Vec<Queued<T>>) {
+        let queue = &mut self.classes[class as usize];
         for transaction in transactions.into_iter().rev() {
             queue.waiting_room += transaction.room;
             queue.waiting.push_front(transaction);
         }
     }
 
-    /// A lane in which a batch should start now. It must [`load`](Self::load), and then
+    /// A traffic class in which a batch should start now. It must [`load`](Self::load), and then
     /// [`finish`](Self::finish).
     pub(crate) fn start(&mut self) -> Option<TrafficClass> {
-        let lane =
-            TrafficClass::ALL.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
-        let queue = &mut self.lanes[lane as usize];
+        let class = TrafficClass::ALL
+            .into_iter()
+            .find(|&class| self.classes[class as usize].is_ready(class))?;
+        let queue = &mut self.classes[class as usize];
         queue.in_flight += 1;
         queue.is_loading = true;
-        Some(lane)
+        Some(class)
     }
 
     /// As many transactions as fit in a batch; or one that is too large, for the judge to refuse.
-    pub(crate) fn load(&mut self, lane: TrafficClass) -> Vec<Queued<T>> {
-        let queue = &mut self.lanes[lane as usize];
+    pub(crate) fn load(&mut self, class: TrafficClass) -> Vec<Queued<T>> {
+        let queue = &mut self.classes[class as usize];
         let mut taken = 0;
         let fitting = queue.waiting.iter().take_while(|transaction| {
             let room = if transaction.room > MAX_TRANSACTION_BYTES {
@@ -97,7 +98,7 @@ impl<T> Queues<T> {
         transactions
     }
 
-    pub(crate) fn finish(&mut self, lane: TrafficClass) {
-        self.lanes[lane as usize].in_flight -= 1;
+    pub(crate) fn finish(&mut self, class: TrafficClass) {
+        self.classes[class as usize].in_flight -= 1;
     }
 }

@@ -141,9 +141,9 @@ impl Follower {
         loop {
             let mut asking = std::pin::pin!(async {
                 sleep(rest).await;
-                self.client.overview_with_line().await
+                self.client.overview_with_connection().await
             });
-            let (line, overview) = loop {
+            let (connection, overview) = loop {
                 tokio::select! {
                     biased;
                     overview = &mut asking => break overview,
@@ -152,7 +152,7 @@ impl Follower {
             };
             let events = timeout(self.patience, waiting.confirm(&overview)).await;
             let events = events.map_err(|_| Fault::Late)??;
-            self.client.0.router.handle_claim(&line, Landmark::in_events(&events));
+            self.client.0.router.handle_claim(&connection, Landmark::in_events(&events));
             self.relay.is_in_use.store(true, Relaxed);
             self.tell(News::Events { now: overview.now, events }).await;
         }

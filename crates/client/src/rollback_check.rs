@@ -4,8 +4,8 @@
 //! party that was away meanwhile then finds a log as long as the one that it knew. But a log that has
 //! lost any claim has lost the last, so to ask for that one is enough.
 //!
-//! A replica cannot lose what it has told without ending its connections. So each line has a landmark,
-//! the last claim that it has told of, and the judge is asked for that once the line has ended.
+//! A replica cannot lose what it has told without ending its connections. So each connection has a landmark,
+//! the last claim that it has told of, and the judge is asked for that once the connection has ended.
 //!
 //! A log may also lose a verdict and no claim, or be given the last claim again. A running party's feed shows
 //! that. One that stops must save its *place*, the furthest cursor of its feeds, and ask for that too.
@@ -77,31 +77,31 @@ impl Landmark {
 
 #[derive(Default)]
 pub(crate) struct Landmarks {
-    of_lines: BTreeMap<ReplicaId, Landmark>,
-    /// Those of lines that have ended, until the judge has borne them out.
+    of_connections: BTreeMap<ReplicaId, Landmark>,
+    /// Those of connections that have ended, until the judge has borne them out.
     pub(crate) in_doubt: BTreeSet<Landmark>,
     pub(crate) place: Option<Cursor>,
 }
 
 impl Landmarks {
-    /// The open line to `replica` has told of a claim.
+    /// The open connection to `replica` has told of a claim.
     pub(crate) fn handle_claim(&mut self, replica: ReplicaId, landmark: Landmark) {
-        let last = self.of_lines.entry(replica).or_insert(landmark);
+        let last = self.of_connections.entry(replica).or_insert(landmark);
         *last = landmark.max(*last);
     }
 
     pub(crate) fn handle_loss(&mut self, replica: ReplicaId) {
-        self.in_doubt.extend(self.of_lines.remove(&replica));
+        self.in_doubt.extend(self.of_connections.remove(&replica));
     }
 
     pub(crate) fn handle_borne_out(&mut self, landmark: Landmark) {
-        if self.of_lines.values().any(|&later| later >= landmark) {
+        if self.of_connections.values().any(|&later| later >= landmark) {
             self.in_doubt.remove(&landmark);
         }
     }
 
     pub(crate) fn all(&self) -> BTreeSet<Landmark> {
-        self.of_lines.values().chain(&self.in_doubt).copied().collect()
+        self.of_connections.values().chain(&self.in_doubt).copied().collect()
     }
 }
 
@@ -129,14 +129,14 @@ impl Client {
         let mut timeouts = Backoff::new(window, window.max(LONGEST_PATIENCE));
         loop {
             // The replica has then applied all that is committed.
-            let (line, _) = self.overview_with_line().await;
-            match has_place(&line, place, timeouts.wait()).await {
+            let (connection, _) = self.overview_with_connection().await;
+            match has_place(&connection, place, timeouts.wait()).await {
                 Ok(Some(has_place)) => return has_place,
                 Ok(None) => sleep(RETRY_PAUSE).await,
                 // The link may be slow, and then every replica is.
                 Err(_) => timeouts.lengthen(),
             }
-            self.0.router.shun([line.replica], None);
+            self.0.router.shun([connection.replica], None);
         }
     }
 
@@ -146,7 +146,7 @@ impl Client {
         Landmark::in_reply(&self.query(Query::Answer { answer, games_from: Query::NO_GAMES }).await)
     }
 
-    /// Returns once the judge has denied the landmark of a line that has ended.
+    /// Returns once the judge has denied the landmark of a connection that has ended.
     pub(crate) async fn find_lost_claim(&self) {
         loop {
             let landmark = self.0.router.landmark_in_doubt().await;
@@ -158,14 +158,15 @@ impl Client {
     }
 }
 
-/// None if the line's feed ends. Each of the two calls gets the `patience`.
+/// None if the connection's feed ends. Each of the two calls gets the `patience`.
 async fn has_place(
-    line: &Connection,
+    connection: &Connection,
     place: Cursor,
     patience: Duration,
 ) -> Result<Option<bool>, Elapsed> {
     let first_after = async |after| {
-        let first = timeout(patience, line.judge.feed(after, Topics::default()).next()).await?;
+        let first =
+            timeout(patience, connection.judge.feed(after, Topics::default()).next()).await?;
         Ok::<_, Elapsed>(first.map(|event_batch| event_batch.cursor))
     };
     let mut own = first_after(None).await?;

@@ -12,11 +12,11 @@ use tollgate_wire::{Cursor, Heartbeat, Pace, Position, ReplicaId};
 
 use crate::connection::{Awaited, Connection};
 use crate::epoch::{Age, Epochs};
-use crate::hedging::Hedging;
+use crate::health::{Health, Standing};
 use crate::lock;
-use crate::pool::{self, BUSY_REQUESTS, Look, Needs};
+use crate::pool::{self, BUSY_REQUESTS, ConnectionState, Needs};
 use crate::rollback_check::{Landmark, Landmarks};
-use crate::survey::{Standing, Survey};
+use crate::timings::WorkTimings;
 
 /// How long a replica that has been late with work is used only if no other can be.
 const SHUNNING: Duration = Duration::from_secs(20);
@@ -31,21 +31,21 @@ pub(crate) enum Prefer {
 }
 
 impl From<TrafficClass> for Prefer {
-    fn from(lane: TrafficClass) -> Self {
-        if lane.is_timed() { Self::Leader } else { Self::Follower }
+    fn from(class: TrafficClass) -> Self {
+        if class.is_timed() { Self::Leader } else { Self::Follower }
     }
 }
 
 /// A replica that was good in some term, and is waited for.
 pub(crate) struct Route {
-    pub(crate) line: Arc<Connection>,
+    pub(crate) connection: Arc<Connection>,
     pub(crate) term: u64,
     /// Spares go to shunned replicas too.
     is_spare: bool,
     _awaited: Awaited,
 }
 
-/// Keeps a line to a replica open, until this is dropped.
+/// Keeps a connection to a replica open, until this is dropped.
 pub(crate) struct Wanted<'a>(&'a Router, ReplicaId);
 
 impl Drop for Wanted<'_> {
@@ -67,20 +67,21 @@ struct Routes {
 }
 
 impl Routes {
-    fn lines(&self) -> impl Iterator<Item = &Arc<Connection>> {
+    fn connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
         self.followers.iter().chain(&self.leader)
     }
 
-    /// With no way to the leader, moves keep to one follower. Each line has credit of its own, so
+    /// With no way to the leader, moves keep to one follower. Each connection has credit of its own, so
     /// by way of them all a party would pile four times its share on a new leader.
     fn choose(&self, prefer: Prefer, turn: u64) -> Option<&Arc<Connection>> {
         match prefer {
             Prefer::Leader => self.leader.as_ref().or(self.followers.first()),
-            Prefer::Follower => self.lines().nth(turn as usize % self.followers.len().max(1)),
+            Prefer::Follower => self.connections().nth(turn as usize % self.followers.len().max(1)),
         }
     }
 }
 
+/// All that a client knows of the replicas, and the choice among them for each request.
 pub(crate) struct Router {
     clock: watch::Sender<LogTime>,
     /// Quick while somebody follows the clock.
@@ -89,10 +90,10 @@ pub(crate) struct Router {
     known: Mutex<Known>,
     /// Every replica, in this client's order of preference.
     pub(crate) order: Vec<ReplicaId>,
-    /// Tells whoever opens and closes lines to [look](Self::look) again.
+    /// Tells whoever opens and closes connections to [look](Self::look) again.
     pub(crate) changed: Notify,
     requests: AtomicU64,
-    /// The last round trip that any line has measured.
+    /// The last round trip that any connection has measured.
     trip_ms: AtomicU64,
     wants_leader: AtomicBool,
     wants_witness: AtomicBool,
@@ -101,7 +102,7 @@ pub(crate) struct Router {
     pub(crate) wants_all: AtomicBool,
     /// Whether requests go to each follower in turn, and not to the best.
     pub(crate) is_spreading: AtomicBool,
-    pub(crate) detours: Hedging,
+    pub(crate) timings: WorkTimings,
     settings: GameParams,
     /// Whether the judge has left the epoch that the client keeps to. Nothing is routed after that.
     is_outlived: watch::Sender<bool>,
@@ -110,12 +111,12 @@ pub(crate) struct Router {
 }
 
 struct Known {
-    survey: Survey,
+    health: Health,
     epochs: Epochs,
     keeps_to_epoch: bool,
     landmarks: Landmarks,
-    /// These three are by replica.
-    lines: Vec<Option<Arc<Connection>>>,
+    /// This list and the next two are indexed by replica.
+    connections: Vec<Option<Arc<Connection>>>,
     shunned_until: Vec<Option<Instant>>,
     spares: Vec<usize>,
 }
@@ -129,11 +130,11 @@ impl Known {
 impl Router {
     pub(crate) fn new(replicas: u64, settings: GameParams, seed: u64) -> Self {
         let known = Known {
-            survey: Survey::new(replicas, settings),
+            health: Health::new(replicas, settings),
             epochs: Epochs::new(replicas, &settings),
             keeps_to_epoch: false,
             landmarks: Landmarks::default(),
-            lines: vec![None; replicas as usize],
+            connections: vec![None; replicas as usize],
             shunned_until: vec![None; replicas as usize],
             spares: vec![0; replicas as usize],
         };
@@ -152,7 +153,7 @@ impl Router {
             is_missed: false.into(),
             wants_all: false.into(),
             is_spreading: false.into(),
-            detours: Hedging::new(replicas, &settings),
+            timings: WorkTimings::new(replicas, &settings),
             settings,
             is_outlived: watch::Sender::default(),
             doubts: watch::Sender::default(),
@@ -193,15 +194,15 @@ impl Router {
         lock(&self.known).epochs.handle_entry(entry);
     }
 
-    /// Takes the last claim in a message from `line`, before anybody else hears of it.
-    pub(crate) fn handle_claim(&self, line: &Connection, landmark: Option<Landmark>) {
+    /// Takes the last claim in a message from `connection`, before anybody else hears of it.
+    pub(crate) fn handle_claim(&self, connection: &Connection, landmark: Option<Landmark>) {
         let Some(landmark) = landmark else { return };
         let mut known = lock(&self.known);
-        if known.keeps_to_epoch && line.is_closed() {
+        if known.keeps_to_epoch && connection.is_closed() {
             known.landmarks.in_doubt.insert(landmark);
             self.doubts.send_replace(());
         } else if known.keeps_to_epoch {
-            known.landmarks.handle_claim(line.replica, landmark);
+            known.landmarks.handle_claim(connection.replica, landmark);
         }
     }
 
@@ -224,7 +225,7 @@ impl Router {
         }
     }
 
-    /// It stays in doubt if the line that has borne it out has ended too.
+    /// It stays in doubt if the connection that has borne it out has ended too.
     pub(crate) fn handle_borne_out(&self, landmark: Landmark) {
         lock(&self.known).landmarks.handle_borne_out(landmark);
     }
@@ -269,15 +270,15 @@ impl Router {
         clock
     }
 
-    pub(crate) fn handle_heartbeat(&self, line: &Arc<Connection>, heartbeat: Heartbeat) {
+    pub(crate) fn handle_heartbeat(&self, connection: &Arc<Connection>, heartbeat: Heartbeat) {
         let mut known = lock(&self.known);
-        let heartbeat = match known.epochs.handle_heartbeat(line.replica, heartbeat) {
+        let heartbeat = match known.epochs.handle_heartbeat(connection.replica, heartbeat) {
             Age::Current => heartbeat,
             Age::Foreign => {
                 Heartbeat { term: 0, leader: None, now: LogTime(0), lag_ms: 0, history: None }
             }
             Age::New => {
-                known.survey = Survey::new(known.lines.len() as u64, self.settings);
+                known.health = Health::new(known.connections.len() as u64, self.settings);
                 known.shunned_until.fill(None);
                 if known.keeps_to_epoch {
                     self.is_outlived.send_replace(true);
@@ -289,14 +290,14 @@ impl Router {
             }
         };
         self.handle_time(heartbeat.now);
-        known.survey.handle_heartbeat(line.replica, heartbeat, line.is_awaited());
-        known.lines[line.replica as usize] = Some(line.clone());
+        known.health.handle_heartbeat(connection.replica, heartbeat, connection.is_awaited());
+        known.connections[connection.replica as usize] = Some(connection.clone());
         self.publish(&known);
     }
 
     pub(crate) fn handle_silence(&self, replica: ReplicaId) {
         let mut known = lock(&self.known);
-        known.survey.handle_silence(replica);
+        known.health.handle_silence(replica);
         self.publish(&known);
     }
 
@@ -324,7 +325,7 @@ impl Router {
         Wanted(self, replica)
     }
 
-    /// Turns from replicas that have been `late` with work, which a `prompt` one may have done.
+    /// ReadScheduler from replicas that have been `late` with work, which a `prompt` one may have done.
     pub(crate) fn shun(
         &self,
         late: impl IntoIterator<Item = ReplicaId>,
@@ -342,7 +343,7 @@ impl Router {
     }
 
     pub(crate) fn is_connected(&self, replica: ReplicaId) -> bool {
-        lock(&self.known).lines[replica as usize].is_some()
+        lock(&self.known).connections[replica as usize].is_some()
     }
 
     pub(crate) fn handle_loss(&self, replica: ReplicaId) {
@@ -350,36 +351,40 @@ impl Router {
         known.epochs.handle_loss(replica);
         known.landmarks.handle_loss(replica);
         self.doubts.send_replace(());
-        known.survey.handle_loss(replica);
-        known.lines[replica as usize] = None;
+        known.health.handle_loss(replica);
+        known.connections[replica as usize] = None;
         self.publish(&known);
     }
 
     fn publish(&self, known: &Known) {
-        let Known { survey, lines, .. } = known;
-        let open = || self.order.iter().filter_map(|&replica| lines[replica as usize].as_ref());
+        let Known { health, connections, .. } = known;
+        let open =
+            || self.order.iter().filter_map(|&replica| connections[replica as usize].as_ref());
         let is_outlived = *self.is_outlived.borrow();
-        let good = open().filter(|line| survey.is_good(line.replica) && !is_outlived);
+        let good = open().filter(|connection| health.is_good(connection.replica) && !is_outlived);
         let (mut shunned, mut good): (Vec<_>, Vec<_>) =
-            good.cloned().partition(|line| known.is_shunned(line.replica));
+            good.cloned().partition(|connection| known.is_shunned(connection.replica));
         if good.is_empty() {
             good = std::mem::take(&mut shunned);
         }
         let (mut leader, mut followers): (Vec<_>, Vec<_>) =
-            good.into_iter().partition(|line| Some(line.replica) == survey.leader());
-        followers.sort_by_key(|line| survey.is_in_doubt(line.replica));
+            good.into_iter().partition(|connection| Some(connection.replica) == health.leader());
+        followers.sort_by_key(|connection| health.is_in_doubt(connection.replica));
         let era = known.epochs.era();
-        let routes = Routes { era, term: survey.term(), leader: leader.pop(), followers, shunned };
+        let routes = Routes { era, term: health.term(), leader: leader.pop(), followers, shunned };
 
         let is_followed = self.clock.receiver_count() > 0;
         replace(&self.pace, if is_followed { Pace::Quick } else { Pace::Resting });
-        let best = routes.lines().next();
-        open().for_each(|line| line.set_keeps_time(is_followed && Some(line) == best));
+        let best = routes.connections().next();
+        open().for_each(|connection| {
+            connection.set_keeps_time(is_followed && Some(connection) == best)
+        });
         if replace(&self.routes, routes) {
-            let good: Vec<_> = self.routes.borrow().lines().map(|line| line.replica).collect();
+            let good: Vec<_> =
+                self.routes.borrow().connections().map(|connection| connection.replica).collect();
             tracing::debug!(
-                term = survey.term(),
-                leader = survey.leader(),
+                term = health.term(),
+                leader = health.leader(),
                 ?good,
                 "routes changed"
             );
@@ -388,16 +393,17 @@ impl Router {
     }
 
     /// How each replica looks, and what has been asked of the router since the last call.
-    pub(crate) fn look(&self) -> (Vec<Option<Look>>, Needs) {
+    pub(crate) fn look(&self) -> (Vec<Option<ConnectionState>>, Needs) {
         let known = &*lock(&self.known);
-        let Known { survey, lines, .. } = known;
-        let look = |line: &Arc<Connection>| Look {
-            is_good: survey.is_good(line.replica),
-            is_in_doubt: survey.is_in_doubt(line.replica) || known.is_shunned(line.replica),
-            is_awaited: line.is_awaited(),
+        let Known { health, connections, .. } = known;
+        let look = |connection: &Arc<Connection>| ConnectionState {
+            is_good: health.is_good(connection.replica),
+            is_in_doubt: health.is_in_doubt(connection.replica)
+                || known.is_shunned(connection.replica),
+            is_awaited: connection.is_awaited(),
         };
         let needs = Needs {
-            leader: survey.leader(),
+            leader: health.leader(),
             wants_leader: self.wants_leader.swap(false, Relaxed),
             wants_witness: self.wants_witness.swap(false, Relaxed),
             wants_glance: self.wants_glance.swap(false, Relaxed),
@@ -406,24 +412,24 @@ impl Router {
             spares: known.spares.clone(),
             requests: self.requests.load(Relaxed),
         };
-        (lines.iter().map(|line| line.as_ref().map(look)).collect(), needs)
+        (connections.iter().map(|connection| connection.as_ref().map(look)).collect(), needs)
     }
 
     pub(crate) fn standings(&self) -> Vec<Standing> {
-        lock(&self.known).survey.standings()
+        lock(&self.known).health.standings()
     }
 
     pub(crate) fn leader(&self) -> Option<ReplicaId> {
-        lock(&self.known).survey.leader()
+        lock(&self.known).health.leader()
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.routes.borrow().lines().next().is_some()
+        self.routes.borrow().connections().next().is_some()
     }
 
     /// Waits until there is a good replica, and gives the best, with its [era](Epochs::era).
     pub(crate) async fn best(&self) -> (Arc<Connection>, u64) {
-        self.wait_for(|routes| Some((routes.lines().next()?.clone(), routes.era))).await
+        self.wait_for(|routes| Some((routes.connections().next()?.clone(), routes.era))).await
     }
 
     /// Waits until there is a good replica for one request.
@@ -440,8 +446,13 @@ impl Router {
         }
         let turn = if self.is_spreading.load(Relaxed) { turn } else { 0 };
         self.wait_for(|routes| {
-            let line = routes.choose(prefer, turn)?.clone();
-            Some(Route { _awaited: Awaited::new(&line), line, term: routes.term, is_spare: false })
+            let connection = routes.choose(prefer, turn)?.clone();
+            Some(Route {
+                _awaited: Awaited::new(&connection),
+                connection,
+                term: routes.term,
+                is_spare: false,
+            })
         })
         .await
     }
@@ -449,9 +460,15 @@ impl Router {
     /// Waits until `replica` is good, whether or not it is shunned.
     pub(crate) async fn spare_route(&self, replica: ReplicaId) -> Route {
         self.wait_for(|routes| {
-            let line = routes.lines().chain(&routes.shunned).find(|it| it.replica == replica)?;
-            let _awaited = Awaited::new(line);
-            Some(Route { _awaited, line: line.clone(), term: routes.term, is_spare: true })
+            let connection =
+                routes.connections().chain(&routes.shunned).find(|it| it.replica == replica)?;
+            let _awaited = Awaited::new(connection);
+            Some(Route {
+                _awaited,
+                connection: connection.clone(),
+                term: routes.term,
+                is_spare: true,
+            })
         })
         .await
     }
@@ -459,17 +476,22 @@ impl Router {
     /// As [`route`](Self::route) for a follower's work, which the replica `barred` must not do.
     pub(crate) async fn route_apart_from(&self, barred: &[ReplicaId]) -> Route {
         let route = self.route(Prefer::Follower).await;
-        if !barred.contains(&route.line.replica) {
+        if !barred.contains(&route.connection.replica) {
             return route;
         }
         drop(route);
-        // That keeps a second line for the next time.
+        // That keeps a second connection for the next time.
         self.want_witness();
         let find = |routes: &Routes| {
-            let mut lines = routes.lines().chain(&routes.shunned);
-            let line = lines.find(|it| !barred.contains(&it.replica))?;
-            let _awaited = Awaited::new(line);
-            Some(Route { _awaited, line: line.clone(), term: routes.term, is_spare: true })
+            let mut connections = routes.connections().chain(&routes.shunned);
+            let connection = connections.find(|it| !barred.contains(&it.replica))?;
+            let _awaited = Awaited::new(connection);
+            Some(Route {
+                _awaited,
+                connection: connection.clone(),
+                term: routes.term,
+                is_spare: true,
+            })
         };
         if let Some(route) = find(&self.routes.borrow()) {
             return route;
@@ -487,8 +509,8 @@ impl Router {
     /// route, since what it passed on may be stuck at the old leader.
     pub(crate) async fn while_good<F: Future>(&self, route: &Route, work: F) -> Option<F::Output> {
         let spoiled = self.wait_for(|routes| {
-            let is_good = routes.lines().any(|line| *line == route.line)
-                || (route.is_spare && routes.shunned.contains(&route.line));
+            let is_good = routes.connections().any(|connection| *connection == route.connection)
+                || (route.is_spare && routes.shunned.contains(&route.connection));
             (!is_good || routes.term != route.term).then_some(())
         });
         tokio::select! {
@@ -498,17 +520,18 @@ impl Router {
         }
     }
 
-    /// Waits until another line would serve a feed better than `line`: that is not good, or it leads.
-    pub(crate) async fn bettered(&self, line: &Arc<Connection>) {
-        self.wait_for(|routes| Self::betters(routes, line).then_some(())).await;
+    /// Waits until another connection would serve a feed better than `connection`: that is not good, or it leads.
+    pub(crate) async fn bettered(&self, connection: &Arc<Connection>) {
+        self.wait_for(|routes| Self::betters(routes, connection).then_some(())).await;
     }
 
-    pub(crate) fn is_bettered(&self, line: &Arc<Connection>) -> bool {
-        Self::betters(&self.routes.borrow(), line)
+    pub(crate) fn is_bettered(&self, connection: &Arc<Connection>) -> bool {
+        Self::betters(&self.routes.borrow(), connection)
     }
 
-    fn betters(routes: &Routes, line: &Arc<Connection>) -> bool {
-        routes.lines().next().is_some_and(|best| best != line) && !routes.followers.contains(line)
+    fn betters(routes: &Routes, connection: &Arc<Connection>) -> bool {
+        routes.connections().next().is_some_and(|best| best != connection)
+            && !routes.followers.contains(connection)
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&Routes) -> Option<T>) -> T {

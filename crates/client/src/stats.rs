@@ -15,9 +15,9 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// How often a transaction in `lane` was refused as busy, and then tried again.
-    pub fn busy(&self, lane: TrafficClass) -> u64 {
-        self.busy[lane as usize]
+    /// How often a transaction in `class` was refused as busy, and then tried again.
+    pub fn busy(&self, class: TrafficClass) -> u64 {
+        self.busy[class as usize]
     }
 }
 
@@ -37,8 +37,8 @@ impl Counters {
         self.unanswered.fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn count_busy(&self, lane: TrafficClass, transactions: usize) {
-        self.busy[lane as usize].fetch_add(transactions as u64, Relaxed);
+    pub(crate) fn count_busy(&self, class: TrafficClass, transactions: usize) {
+        self.busy[class as usize].fetch_add(transactions as u64, Relaxed);
     }
 
     pub(crate) fn read(&self) -> Stats {

@@ -21,12 +21,12 @@ pub trait Listener: Send + Sync + 'static {
     }
 
     /// The outcomes of one batch's transactions. None is
-    /// [`Busy`](tollgate_protocol::Refusal::Busy), but an transaction that had to be sent twice may
+    /// [`Busy`](tollgate_protocol::Refusal::Busy), but a transaction that had to be sent twice may
     /// come back [`Repeated`](tollgate_protocol::Refusal::Repeated).
     fn hear(&self, answered: Vec<(Transaction, Outcome)>);
 }
 
-/// An identity that transactions through a [`Client`]. While idle it has no task and no connection.
+/// An identity that sends transactions through a [`Client`]. While idle it has no task and no connection.
 ///
 /// Make one for each identity and clone it: only clones share batches. Transactions that are
 /// outstanding together may take effect in any order.
@@ -85,10 +85,10 @@ impl Party {
     fn update<T>(&self, change: impl FnOnce(&mut Queues<Letter>) -> T) -> T {
         let mut queues = lock(&self.0.queues);
         let changed = change(&mut queues);
-        let lanes: Vec<_> = std::iter::from_fn(|| queues.start()).collect();
+        let classes: Vec<_> = std::iter::from_fn(|| queues.start()).collect();
         drop(queues);
-        for lane in lanes {
-            self.0.client.0.runtime.spawn(self.clone().carry(lane));
+        for class in classes {
+            self.0.client.0.runtime.spawn(self.clone().carry(class));
         }
         changed
     }

@@ -20,30 +20,30 @@ impl Party {
     /// On a slow link, transactions with deadlines gather behind it for a rest at most. If they
     /// waited for its outcome, a move would take two round trips from the moment that it was owed,
     /// in place of one.
-    pub(super) async fn carry(self, lane: TrafficClass) {
-        let (route, slot) = self.client().wait_for_credit(lane).await;
-        let is_far = !route.line.distance().trip.is_zero();
-        let mut delivery = pin!(self.deliver(lane, route, slot));
+    pub(super) async fn carry(self, class: TrafficClass) {
+        let (route, slot) = self.client().wait_for_credit(class).await;
+        let is_far = !route.connection.distance().trip.is_zero();
+        let mut delivery = pin!(self.deliver(class, route, slot));
         let rest = Pace::Resting.period(&self.client().genesis().settings);
-        let prompt = match is_far && lane.is_timed() {
+        let prompt = match is_far && class.is_timed() {
             true => tokio::time::timeout(rest, &mut delivery).await.ok(),
             false => Some((&mut delivery).await),
         };
         let is_prompt = prompt.is_some();
         self.update(|queues| {
-            queues.put_back(lane, prompt.unwrap_or_default());
-            queues.finish(lane);
+            queues.put_back(class, prompt.unwrap_or_default());
+            queues.finish(class);
         });
         if !is_prompt {
             let unanswered = delivery.await;
-            self.update(|queues| queues.put_back(lane, unanswered));
+            self.update(|queues| queues.put_back(class, unanswered));
         }
     }
 
     /// Returns the transactions that have no outcome.
-    async fn deliver(&self, lane: TrafficClass, route: Route, slot: Slot) -> Vec<Queued<Letter>> {
+    async fn deliver(&self, class: TrafficClass, route: Route, slot: Slot) -> Vec<Queued<Letter>> {
         let client = self.client();
-        let load = self.update(|queues| queues.load(lane));
+        let load = self.update(|queues| queues.load(class));
         let letters = load.into_iter().map(|queued| queued.item);
         let (transactions, listeners): (Vec<_>, Vec<_>) =
             letters.filter(|(transaction, listener)| listener.wants(transaction)).unzip();
@@ -51,14 +51,14 @@ impl Party {
         if !transactions.is_empty() {
             let batch = self.identity().sign_batch(client.cluster(), Batch { transactions });
             let response =
-                client.attempt(route, slot, lane, encode(&batch).into(), batch.body.cost()).await;
+                client.attempt(route, slot, class, encode(&batch).into(), batch.body.cost()).await;
             let letters = batch.body.transactions.into_iter().zip(listeners);
             let outcomes = response.map(|response| {
                 response.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()])
             });
             unanswered = match outcomes {
                 Some(outcomes) if outcomes.len() == letters.len() => {
-                    self.settle(lane, letters.zip(outcomes)).await
+                    self.settle(class, letters.zip(outcomes)).await
                 }
                 _ => letters.collect(),
             };
@@ -69,12 +69,12 @@ impl Party {
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.
     async fn settle(
         &self,
-        lane: TrafficClass,
+        class: TrafficClass,
         outcomes: impl ExactSizeIterator<Item = (Letter, Outcome)>,
     ) -> Vec<Letter> {
         let (busy, wait_ms) = tell(outcomes);
         if !busy.is_empty() {
-            self.client().0.counters.count_busy(lane, busy.len());
+            self.client().0.counters.count_busy(class, busy.len());
             tokio::time::sleep(Duration::from_millis(wait_ms.max(1).into())).await;
         }
         busy

@@ -12,7 +12,7 @@ fn picks_per_batch() -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_on_an_idle_lane_waits_for_nothing_and_those_behind_it_share_a_batch() {
+async fn a_transaction_in_an_idle_class_waits_for_nothing_and_those_behind_it_share_a_batch() {
     let (stage, party) = Stage::open().await;
     let started = Instant::now();
     let first = async { party.transact(pick(0)).await.map(|_| started.elapsed()) };

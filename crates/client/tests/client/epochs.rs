@@ -62,7 +62,6 @@ async fn a_client_that_reaches_only_one_replica_learns_of_a_restore_too() {
     }
 }
 
-/// L17.
 #[tokio::test(start_paused = true)]
 async fn a_client_learns_of_a_restore_into_a_lower_epoch_however_few_replicas_it_reaches() {
     for reached in (1..=5).rev() {
@@ -79,7 +78,7 @@ async fn a_client_learns_of_a_restore_into_a_lower_epoch_however_few_replicas_it
 
 /// The term and the clock go on as if nothing had happened. Only the last of three power cuts changes the log.
 #[tokio::test(start_paused = true)]
-async fn a_client_is_told_if_a_number_has_gone_to_another_claim_while_its_lines_were_down() {
+async fn a_client_is_told_if_a_number_has_gone_to_another_claim_while_its_connections_were_down() {
     let claim = |root, closes_at| Some(claim(Root::from([root; 32]), LogTime(closes_at)));
     for (found, is_lost) in
         [(claim(1, 1), false), (claim(2, 1), true), (claim(1, 2), true), (None, true)]

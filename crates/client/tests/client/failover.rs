@@ -118,9 +118,9 @@ async fn a_raise_is_called_refused_only_if_no_copy_of_it_can_take_effect() {
     }
 }
 
-/// W47. The replica hears that connection, so it holds the clock for nobody.
+/// The replica hears that connection, so it holds the clock for nobody.
 #[tokio::test(start_paused = true)]
-async fn a_line_that_speaks_again_is_used_again_if_no_other_can_be_made() {
+async fn a_connection_that_speaks_again_is_used_again_if_no_other_can_be_made() {
     for (is_refused, pause_s) in [(true, 4), (false, 4), (true, 600), (false, 600)] {
         let (stage, party) = Stage::open().await;
         let mut feed = party.client().feed(Topics::default());
@@ -137,7 +137,6 @@ async fn a_line_that_speaks_again_is_used_again_if_no_other_can_be_made() {
     }
 }
 
-/// W50.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_connects() {
     for trip in [1100, 3000].map(Duration::from_millis) {
@@ -151,7 +150,7 @@ async fn a_party_on_a_slow_link_connects() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_party_takes_up_its_old_line_again_though_its_link_has_become_slow() {
+async fn a_party_takes_up_its_old_connection_again_though_its_link_has_become_slow() {
     let ((stage, party), trip) = (Stage::open().await, Duration::from_millis(2500));
     stage.edit(|script| (script.refuses_calls, script.frozen) = (Some(false), (0..5).collect()));
     sleep(2 * trip).await;
@@ -160,7 +159,7 @@ async fn a_party_takes_up_its_old_line_again_though_its_link_has_become_slow() {
     assert_eq!(outcome, Ok(Ok(Effect::Accepted)));
 }
 
-/// W50. A buyer needs that before it delivers an answer.
+/// A buyer needs that before it delivers an answer.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_gets_a_second_replicas_word() {
     for trip in [1100, 3000].map(Duration::from_millis) {
@@ -186,12 +185,12 @@ async fn open_on_a_slow_link(trip: Duration) -> (Stage, Party) {
     (stage, party)
 }
 
-/// W55. Quick heartbeats take a round trip to begin, and resting ones are a second apart.
+/// Quick heartbeats take a round trip to begin, and resting ones are a second apart.
 #[tokio::test(start_paused = true)]
-async fn a_sound_line_on_a_slow_link_keeps_its_work() {
+async fn a_sound_connection_on_a_slow_link_keeps_its_work() {
     for trip in [1100, 2500, 4000].map(Duration::from_millis) {
         let (stage, party) = open_on_a_slow_link(trip).await;
-        // The lines' resting heartbeats come at different moments, so each has the later time in
+        // The connections' resting heartbeats come at different moments, so each has the later time in
         // its turn.
         for replica in 0..5 {
             stage.edit(|script| script.frozen = Vec::from_iter(replica + 1..5));
@@ -208,9 +207,9 @@ async fn a_sound_line_on_a_slow_link_keeps_its_work() {
     }
 }
 
-/// W55. TCP waits a round trip or more for a lost packet, or for its window to open.
+/// TCP waits a round trip or more for a lost packet, or for its window to open.
 #[tokio::test(start_paused = true)]
-async fn a_line_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_three() {
+async fn a_connection_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_three() {
     let trip = Duration::from_millis(3500);
     let (stage, party) = open_on_a_slow_link(trip).await;
     stage.edit(|script| script.frozen = (0..5).collect());
@@ -225,9 +224,9 @@ async fn a_line_on_a_slow_link_outlasts_a_silence_of_one_round_trip_and_not_of_t
     assert_eq!(party.client().standings()[home.unwrap()], Standing::Unreachable);
 }
 
-/// W55. Heartbeats that TCP has held back come late, and tell an old time.
+/// Heartbeats that TCP has held back come late, and tell an old time.
 #[tokio::test(start_paused = true)]
-async fn a_line_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_trip_late() {
+async fn a_connection_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_trip_late() {
     let trip = Duration::from_millis(2500);
     for is_silent in [true, false] {
         let (stage, party) = open_on_a_slow_link(trip).await;
@@ -247,7 +246,7 @@ async fn a_line_on_a_slow_link_is_passed_over_only_if_it_is_more_than_a_round_tr
     }
 }
 
-/// Every call takes most of a response window, and the party has a line to every replica.
+/// Every call takes most of a response window, and the party has a connection to every replica.
 async fn open_with_a_short_window(trip: Duration) -> (Stage, Party) {
     let stage = Stage::default();
     stage.edit(|script| {
@@ -262,7 +261,7 @@ async fn open_with_a_short_window(trip: Duration) -> (Stage, Party) {
 
 const SHORT_WINDOW: Duration = Duration::from_secs(3);
 
-/// W55. Five rests are less than a round trip, so each replica in turn was left before its feed began.
+/// Five rests are less than a round trip, so each replica in turn was left before its feed began.
 #[tokio::test(start_paused = true)]
 async fn a_feed_on_a_slow_link_begins_after_one_round_trip_at_the_first_replica() {
     for trip in [1700, 2500].map(Duration::from_millis) {
@@ -283,14 +282,14 @@ async fn a_feed_on_a_slow_link_still_leaves_a_replica_that_never_sends_it() {
     assert_eq!(stage.seen.lock().unwrap().feeds, [1, 2]);
 }
 
-/// W55. News of a move and the move itself take one round trip together, as a transaction and its
+/// News of a move and the move itself take one round trip together, as a transaction and its
 /// outcome do.
 #[tokio::test(start_paused = true)]
 async fn a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before() {
     let trip = Duration::from_millis(1700);
     for transaction in [pick, |answer| Transaction::challenge(AnswerNo(answer))] {
         let (_stage, party) = open_with_a_short_window(trip).await;
-        // Its outcome brings the line's credit.
+        // Its outcome brings the connection's credit.
         party.transact(transaction(0)).await.unwrap();
         let timed = async |answer| {
             sleep(Duration::from_millis(50) * answer as u32).await;
@@ -303,11 +302,11 @@ async fn a_move_on_a_slow_link_does_not_wait_for_the_outcome_of_the_one_before()
     }
 }
 
-/// W55. TCP can hold a line back for a round trip, as BBR does every 10 to 20 s. The stage's event
+/// TCP can hold a connection back for a round trip, as BBR does every 10 to 20 s. The stage's event
 /// batches take no time, so a move would be made one round trip after they come.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a move would spend the allowance")]
-async fn news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move() {
+async fn news_that_one_connection_holds_back_for_a_round_trip_still_leaves_time_for_a_move() {
     let trip = Duration::from_millis(1700);
     let (stage, party) = open_with_a_short_window(trip).await;
     let mut feed = party.client().feed(Topics { games: true, ..Topics::default() });
@@ -327,7 +326,7 @@ async fn news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_
     assert!(took + trip <= SHORT_WINDOW, "a move would spend the allowance: news took {took:?}");
 }
 
-/// W50. That may take a third connection.
+/// That may take a third connection.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_gets_a_third_replicas_word_when_two_differ() {
     let trip = Duration::from_millis(2500);
@@ -338,7 +337,7 @@ async fn a_party_on_a_slow_link_gets_a_third_replicas_word_when_two_differ() {
     assert!(tokio::time::timeout(20 * trip, asking).await.expect("it asks for ever").is_some());
 }
 
-/// W54. That takes two calls in a row, which outlast the response window.
+/// That takes two calls in a row, which outlast the response window.
 #[tokio::test(start_paused = true)]
 async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {
     for trip in [1100, 4500].map(Duration::from_millis) {
@@ -349,7 +348,7 @@ async fn a_party_on_a_slow_link_learns_that_the_judge_still_has_its_place() {
     }
 }
 
-/// L24. A rival has always just put back what this party wants changed.
+/// A rival has always just put back what this party wants changed.
 #[tokio::test(start_paused = true)]
 async fn a_revision_is_sent_anew_only_if_it_cannot_have_taken_effect() {
     let repeated = Err(Refusal::Repeated);

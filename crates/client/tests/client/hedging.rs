@@ -98,7 +98,7 @@ async fn a_spare_that_is_refused_as_repeated_gives_way_to_the_outcome_of_the_fir
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_that_finds_the_game_over_or_whose_parts_are_repeated() {
+async fn a_spare_that_finds_the_game_over_or_its_parts_repeated_gives_way_to_the_first() {
     for repeat in [Err(Refusal::GameOver), Ok(Effect::Each(vec![Err(Refusal::Repeated)]))] {
         let (stage, party) = Stage::open().await;
         stage.edit(|script| (script.delay, script.repeating) = (WINDOW * 3 / 10, vec![1, 2, 3, 4]));
@@ -169,7 +169,7 @@ async fn a_feed_that_is_silent_beside_its_heartbeats_goes_on_from_another_replic
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_feed_whose_event_batches_kill_each_line_does_not_go_round_the_same_two_replicas() {
+async fn a_feed_whose_event_batches_kill_each_connection_does_not_go_round_the_same_two_replicas() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.narrow = vec![0, 1, 2, 3]);
     let servers = [party.key()].into();

@@ -12,7 +12,7 @@ use crate::stage::Stage;
 
 const TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Its line of reads takes longer than the patience. Each piece needs two, and is begun again if it is given up.
+/// Its queue of reads takes longer than the patience. Each piece needs two, and is begun again if it is given up.
 fn crowd(client: &Client) -> JoinSet<()> {
     let piece = |client: Client| async move {
         let work = async || (client.models().await, client.models().await);
@@ -22,14 +22,14 @@ fn crowd(client: &Client) -> JoinSet<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn work_that_needs_two_reads_ends_though_the_line_is_longer_than_its_patience() {
+async fn work_that_needs_two_reads_ends_though_the_queue_is_longer_than_its_patience() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.query_delay = TIMEOUT / 5);
     timeout(20 * TIMEOUT, crowd(party.client()).join_all()).await.expect("the line never clears");
 }
 
 #[tokio::test(start_paused = true)]
-async fn work_is_given_up_if_the_line_stands_still_or_there_is_none() {
+async fn work_is_given_up_if_the_queue_stands_still_or_there_is_none() {
     let (stage, party) = Stage::open().await;
     let (client, start) = (party.client(), Instant::now());
     let stuck = async { (client.models().await, pending::<()>().await) };

@@ -47,7 +47,7 @@ async fn late_work_lets_few_other_reads_by_until_it_is_done_or_given_up() {
     assert_eq!(sent(), MAX_QUERIES);
 }
 
-/// W33. Looks may be as many as a gateway's places.
+/// Looks may be as many as a gateway's places.
 #[tokio::test(start_paused = true)]
 async fn an_owed_read_passes_a_crowd_of_late_looks_and_they_hold_up_no_new_work() {
     let (stage, party) = Stage::open().await;
@@ -65,7 +65,7 @@ async fn an_owed_read_passes_a_crowd_of_late_looks_and_they_hold_up_no_new_work(
     assert!(began.elapsed() < 2 * DELAY, "it took {:?}", began.elapsed());
 }
 
-/// W33. Otherwise a late look would make a line in which the next was late too, for ever.
+/// Otherwise a late look would make a queue in which the next was late too, for ever.
 #[tokio::test(start_paused = true)]
 async fn a_look_does_not_wait_behind_the_reads_that_late_work_holds_back() {
     let (stage, party) = Stage::open().await;
@@ -85,9 +85,9 @@ async fn a_look_does_not_wait_behind_the_reads_that_late_work_holds_back() {
     }
 }
 
-/// W33. Each that gave up used to let the next be sent, which then gave up too.
+/// Each that gave up used to let the next be sent, which then gave up too.
 #[tokio::test(start_paused = true)]
-async fn reads_that_are_given_up_one_after_another_do_not_fill_the_line_beside_late_work() {
+async fn reads_that_are_given_up_one_after_another_do_not_fill_the_queue_beside_late_work() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.query_delay = 10 * DELAY);
     let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
@@ -106,9 +106,8 @@ async fn reads_that_are_given_up_one_after_another_do_not_fill_the_line_beside_l
     }
 }
 
-/// W33.
 #[tokio::test(start_paused = true)]
-async fn an_election_does_not_send_the_whole_line_again_beside_late_work() {
+async fn an_election_does_not_send_the_whole_queue_again_beside_late_work() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.query_delay = 100 * DELAY);
     let (client, sent) = (party.client(), || stage.seen.lock().unwrap().queries);
@@ -124,7 +123,7 @@ async fn an_election_does_not_send_the_whole_line_again_beside_late_work() {
     }
 }
 
-/// X36. Purchases come ten times as fast as 16 reads at a time could serve them, and a look is late for a while.
+/// Purchases come ten times as fast as 16 reads at a time could serve them, and a look is late for a while.
 #[tokio::test(start_paused = true)]
 async fn a_late_look_does_not_keep_later_ones_late_for_ever() {
     let (stage, party) = Stage::open().await;
@@ -145,7 +144,7 @@ async fn a_late_look_does_not_keep_later_ones_late_for_ever() {
     assert!(took < 2 * DELAY, "it took {took:?}");
 }
 
-/// X36. The line must still be short for the late work.
+/// The queue must still be short for the late work.
 #[tokio::test(start_paused = true)]
 async fn a_lane_that_has_widened_narrows_when_replies_are_slow_and_when_work_is_late_anew() {
     let (stage, party) = Stage::open().await;
@@ -180,7 +179,7 @@ async fn a_lane_that_has_widened_narrows_when_replies_are_slow_and_when_work_is_
 
 const TRIP: Duration = Duration::from_millis(300);
 
-/// A judge with no line, whose every reply takes more than a thirty-second of the window.
+/// A judge with no queue, whose every reply takes more than a thirty-second of the window.
 async fn far_judge() -> (Stage, Client) {
     let stage = Stage::default();
     stage.edit(|it| {
@@ -190,7 +189,7 @@ async fn far_judge() -> (Stage, Client) {
     (stage, party.client().clone())
 }
 
-/// W33. Looks that waited for each other came too late to overturn a claim.
+/// Looks that waited for each other came too late to overturn a claim.
 #[tokio::test(start_paused = true)]
 async fn a_look_is_not_late_for_the_length_of_its_link() {
     let (_stage, client) = far_judge().await;
@@ -209,9 +208,8 @@ async fn a_look_is_not_late_for_the_length_of_its_link() {
     assert!(longest < 7 * TRIP, "it took {longest:?}");
 }
 
-/// W33.
 #[tokio::test(start_paused = true)]
-async fn nor_does_the_length_of_its_link_keep_a_lane_narrow() {
+async fn a_long_link_does_not_keep_a_lane_narrow() {
     let (_stage, client) = far_judge().await;
     let watch = async {
         sleep(10 * TRIP).await;

@@ -21,7 +21,7 @@ async fn rested() -> (Stage, Party) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_party_that_is_idle_or_promptly_served_keeps_one_resting_line() {
+async fn a_party_that_is_idle_or_promptly_served_keeps_one_resting_connection() {
     let (stage, party) = rested().await;
     let _feed = party.client().feed(Topics { claims: true, ..Topics::default() });
     for total in 1..=100 {
@@ -122,7 +122,7 @@ async fn a_judge_that_is_slow_for_good_is_asked_for_nothing_more() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_line_whose_first_streams_are_dead_is_replaced_though_new_ones_work() {
+async fn a_connection_whose_first_streams_are_dead_is_replaced_though_new_ones_work() {
     let (stage, party) = rested().await;
     stage.edit(|script| script.boots += 1);
     let _clock = party.client().clock();

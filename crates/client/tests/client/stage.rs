@@ -38,7 +38,7 @@ pub struct Script {
     pub stuck: Vec<ReplicaId>,
     /// They heartbeat, and turn every batch and query away.
     pub refusing: Vec<ReplicaId>,
-    /// A line to one of them falls silent once it is asked for the feed.
+    /// A connection to one of them falls silent once it is asked for the feed.
     pub narrow: Vec<ReplicaId>,
     /// Its log time has stopped there, and it reports no lag.
     pub stopped: Option<(ReplicaId, LogTime)>,
@@ -175,7 +175,7 @@ impl Dial for Stage {
 struct Replica {
     id: ReplicaId,
     stage: Stage,
-    /// Since when the line has carried no heartbeats, and whether it carries a reply in their
+    /// Since when the connection has carried no heartbeats, and whether it carries a reply in their
     /// place.
     blocked: Arc<Mutex<Option<(Instant, bool)>>>,
 }

@@ -1,4 +1,4 @@
-//! Whom log time waits for.
+//! Which queued batches log time waits for, at the leader and at followers.
 
 use tollgate_protocol::{
     AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, SignedBatch, SignedTokens,
@@ -66,7 +66,7 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
         passing_ms(&bench, &watcher, (&challenges, 200), &moves).await <= 2 * settings.max_tick_ms
     );
 
-    // Nor do its refused challenges hold the clock for more than their own guarantee.
+    // Its refused challenges hold the clock for no more than their own guarantee.
     let challenges = sign(unfunded.into_iter().cycle().take(picks().len()).collect());
     let paid_ms = settings.service_time(challenges.body.cost()).ms();
     let passed_ms = passing_ms(&bench, &watcher, (&challenges, 1), &challenges).await;
@@ -96,7 +96,7 @@ async fn ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the
     let forged = SignedBatch { signer: bonded.signer, ..stranger.clone() };
     assert!(passing_ms(&bench, &identity(99), (&stranger, 1), &stranger).await > 900);
     assert!(passing_ms(&bench, &identity(99), (&forged, 1), &forged).await > 900);
-    // Nor does carrying a bonded party's own batches make a connection that party's.
+    // Carrying a bonded party's own batches does not make a connection that party's.
     assert!(passing_ms(&bench, &identity(99), (&bonded, 1), &bonded).await > 900);
     let paid_ms = settings.service_time(bonded.body.cost()).ms();
     for copies in [1, 20, 100] {
@@ -175,8 +175,8 @@ async fn one_follower_slows_log_time_to_a_tenth_at_most() {
     assert!((8000..10_000).contains(&passed_ms), "{passed_ms} ms in 80 s");
 }
 
-/// A limit, W28. The leader hears just the same from a follower that is sick, or that lies. This is the very
-/// history of the test above, with the opposite demand.
+/// A known limit: a follower that is faulty or lying reports just the same, and must not be able to
+/// slow the clock below a tenth.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "log time outran the guaranteed rate")]
 async fn log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is() {
@@ -192,9 +192,8 @@ fn server_behind(bench: &Bench, follower: &Node) -> (Party, Switch) {
     (client.party(bench.server.identity().clone()), reached)
 }
 
-/// It does not send its moves singly, as the test above does.
 #[tokio::test(start_paused = true)]
-async fn a_shipped_party_behind_so_slow_a_follower_merges_its_moves_and_keeps_up() {
+async fn a_shipped_party_behind_a_very_slow_follower_merges_its_moves_and_keeps_up() {
     let bench = Bench::new().await;
     let [leader, follower, ..] = bench.roles();
     let ((server, _), cpu) = (server_behind(&bench, follower), follower.cpu.clone());
@@ -219,7 +218,7 @@ async fn a_shipped_party_behind_so_slow_a_follower_merges_its_moves_and_keeps_up
 }
 
 #[tokio::test(start_paused = true)]
-async fn behind_one_that_is_stuck_it_moves_as_soon_as_any_other_way_opens_as_after_a_cut() {
+async fn a_party_behind_a_stuck_follower_moves_as_soon_as_it_can_reach_another_replica() {
     for opening in [0, 2] {
         let bench = Bench::new().await;
         let roles @ [_, follower, ..] = bench.roles();
@@ -266,7 +265,7 @@ async fn log_time_does_not_wait_for_two_followers_that_are_stuck() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_waits_for_three_only_until_they_have_caught_up_and_never_for_a_stranger() {
+async fn log_time_waits_for_three_stuck_followers_until_they_catch_up_and_never_for_a_stranger() {
     let bench = Bench::new().await;
     let [leader, _, followers @ ..] = bench.roles();
     for (sender, least_ms, most_ms) in
@@ -340,7 +339,8 @@ async fn buyer_with_junk(bench: &Bench, count: usize) -> (Identity, SignedBatch)
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_waits_for_a_buyer_at_a_tenth_of_a_partys_rate_and_for_nothing_else_that_it_sends() {
+async fn log_time_waits_for_a_buyers_proofs_at_a_tenth_of_a_partys_rate_and_for_nothing_else_of_its()
+ {
     let (bench, settings) = (Bench::new().await, GameParams::default());
     let (buyer, junk) = buyer_with_junk(&bench, 1).await;
     let passed_ms = passing_ms(&bench, &buyer, (&junk, 1), &junk).await;
@@ -397,7 +397,7 @@ async fn strangers_a_buyer_and_a_party_that_flood_every_follower_do_not_slow_the
     assert_eq!(leader.reading("backlog_holds"), 0);
 }
 
-/// W28. If a batch that is withdrawn counted as served, the follower would seem only busy.
+/// If a batch that is withdrawn counted as served, the follower would seem only busy.
 #[tokio::test(start_paused = true)]
 async fn a_buyer_that_keeps_hanging_up_does_not_make_log_time_wait_for_a_stuck_follower() {
     let bench = Bench::new().await;

@@ -93,7 +93,7 @@ async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
 
 /// It was cut off, or it has started again with an old file, and it has yet to catch up with the log.
 #[tokio::test]
-async fn a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago() {
+async fn a_follower_that_lags_causes_no_pause_for_parties_that_it_missed_long_ago() {
     let mut bench = Bench::new().await;
     until(|| bench.ports[0].replica.machine.now() > LogTime(3000)).await;
     bench.judge.stop(1);
@@ -108,7 +108,8 @@ async fn a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago() 
 
 /// Its parties can reach no other replica, and fall silent while its rules are stalled.
 #[tokio::test]
-async fn a_follower_that_lags_begins_a_hold_for_a_new_silence_and_keeps_it_once_it_has_caught_up() {
+async fn a_follower_that_lags_begins_a_pause_for_a_new_silence_and_keeps_it_once_it_has_caught_up()
+{
     let (bench, parties) = (Bench::new().await, [(); 2].map(|()| new_identity()));
     bench.bond(&parties).await;
     let id = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;

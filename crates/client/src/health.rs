@@ -6,8 +6,21 @@
 //! evidence, so nobody fails over and adds retries to the load; and since deadlines are in log time
 //! too, nothing is lost by waiting.
 
+use std::time::Duration;
+
 use tollgate_protocol::GameParams;
 use tollgate_wire::{Heartbeat, ReplicaId};
+
+/// A connection is in doubt once word from it is so many beats overdue. Beats are counted in place of
+/// time so that a process which was itself paused or starved does not blame its connections.
+pub(crate) const DOUBTFUL_BEATS: u32 = 4;
+/// Two beats must fit between quick heartbeats.
+const SHORTEST_BEAT: Duration = Duration::from_millis(50);
+
+/// The unit in which a connection's silence is counted.
+pub(crate) fn beat(settings: &GameParams) -> Duration {
+    SHORTEST_BEAT.max(Duration::from_millis(settings.tolerated_lag_ms()) / DOUBTFUL_BEATS)
+}
 
 /// How one replica looks to a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +37,7 @@ pub enum Standing {
     Unreachable,
 }
 
-pub(crate) struct Survey {
+pub(crate) struct Health {
     settings: GameParams,
     /// The highest term in which any replica has named a leader.
     term: u64,
@@ -38,7 +51,7 @@ struct Heard {
     is_in_doubt: bool,
 }
 
-impl Survey {
+impl Health {
     pub(crate) fn new(replicas: u64, settings: GameParams) -> Self {
         Self { settings, term: 0, leader: None, replicas: vec![None; replicas as usize] }
     }
@@ -121,6 +134,7 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
+
     use tollgate_protocol::LogTime;
 
     use super::*;
@@ -131,33 +145,33 @@ mod tests {
 
     #[test]
     fn a_replica_is_not_blamed_for_heartbeats_that_this_process_has_been_too_busy_to_read() {
-        let mut survey = Survey::new(2, GameParams::default());
-        survey.handle_heartbeat(1, heartbeat(0, 0), true);
-        survey.handle_heartbeat(0, heartbeat(5000, 0), true);
-        assert!(survey.is_good(1));
-        survey.handle_silence(1);
-        assert!(!survey.is_good(1));
-        survey.handle_heartbeat(1, heartbeat(5000, 0), true);
-        assert!(survey.is_good(1));
+        let mut health = Health::new(2, GameParams::default());
+        health.handle_heartbeat(1, heartbeat(0, 0), true);
+        health.handle_heartbeat(0, heartbeat(5000, 0), true);
+        assert!(health.is_good(1));
+        health.handle_silence(1);
+        assert!(!health.is_good(1));
+        health.handle_heartbeat(1, heartbeat(5000, 0), true);
+        assert!(health.is_good(1));
     }
 
     #[test]
     fn a_follower_is_in_doubt_while_the_leader_that_it_names_says_that_it_does_not_lead() {
-        let mut survey = Survey::new(2, GameParams::default());
-        survey.handle_heartbeat(0, Heartbeat { leader: None, ..heartbeat(0, 0) }, true);
-        survey.handle_heartbeat(1, heartbeat(0, 0), true);
-        assert!(survey.is_good(1) && survey.is_in_doubt(1));
-        survey.handle_heartbeat(0, heartbeat(0, 0), true);
-        assert!(!survey.is_in_doubt(1));
+        let mut health = Health::new(2, GameParams::default());
+        health.handle_heartbeat(0, Heartbeat { leader: None, ..heartbeat(0, 0) }, true);
+        health.handle_heartbeat(1, heartbeat(0, 0), true);
+        assert!(health.is_good(1) && health.is_in_doubt(1));
+        health.handle_heartbeat(0, heartbeat(0, 0), true);
+        assert!(!health.is_in_doubt(1));
     }
 
     #[test]
     fn a_replica_that_lags_is_left_only_for_one_that_does_not() {
-        let mut survey = Survey::new(3, GameParams::default());
-        survey.handle_heartbeat(1, heartbeat(0, 5000), false);
-        survey.handle_heartbeat(2, heartbeat(2000, 3000), false);
-        assert!(survey.is_good(1) && survey.is_in_doubt(1));
-        survey.handle_heartbeat(0, heartbeat(5000, 0), false);
-        assert!(!survey.is_good(1) && !survey.is_good(2));
+        let mut health = Health::new(3, GameParams::default());
+        health.handle_heartbeat(1, heartbeat(0, 5000), false);
+        health.handle_heartbeat(2, heartbeat(2000, 3000), false);
+        assert!(health.is_good(1) && health.is_in_doubt(1));
+        health.handle_heartbeat(0, heartbeat(5000, 0), false);
+        assert!(!health.is_good(1) && !health.is_good(2));
     }
 }
