@@ -68,8 +68,12 @@ const OBSTACLE_MS: u64 = 7000;
 /// How long a buyer waits for each turn at a slow port. A turn pays for 400 ms of log time.
 const BUYERS_TURN_MS: u64 = 2000;
 
+/// A lost replica's report stays fresh for a second, and followers report every 200 ms.
+const CUT_OFF: Obstacle =
+    Obstacle { what: "the parties are cut off", at: None, noticing_ms: 1200, pace_percent: 0 };
+
 /// Faults of the judge's own, for which log time must wait. One strikes at a time.
-const OBSTACLES: [Episode; 10] = [
+const OBSTACLES: [Episode; 11] = [
     HAND_OVER,
     |script| script.slow_every_disk(),
     |script| script.deafen_the_leader_to_its_peers(),
@@ -79,6 +83,7 @@ const OBSTACLES: [Episode; 10] = [
     |script| script.stall_moves_at_most_followers(),
     |script| script.cut_the_parties_off(),
     |script| script.lose_replicas_with_the_parties(),
+    |script| script.lose_the_only_replicas_in_reach(),
     |script| script.restart_the_judge_in_an_outage(),
 ];
 
@@ -212,7 +217,8 @@ impl Nemesis {
             self.next_ms += LONGEST_MS + NOTICING_MS;
         }
         if self.strikes_alone {
-            self.next_ms += OBSTACLE_MS + NOTICING_MS;
+            let ends_at_ms = script.spells.iter().map(|it| it.until_ms).fold(now_ms, u64::max);
+            self.next_ms += OBSTACLE_MS.max(ends_at_ms - now_ms) + NOTICING_MS;
         }
         script.spells
     }
@@ -471,14 +477,7 @@ impl Script<'_> {
         let mut parties = vec![Node::SERVER, Node::GATEWAY, Node::MOB];
         parties.extend(Node::WATCHERS);
         parties.extend(self.rng.one_in(2).then_some(Node::CHEATER));
-        // A lost replica's report stays fresh for a second, and followers report every 200 ms.
-        let obstacle = Obstacle {
-            what: "the parties are cut off",
-            at: None,
-            noticing_ms: 1200,
-            pace_percent: 0,
-        };
-        self.strike([self.cut(parties, self.replicas.to_vec())], obstacle);
+        self.strike([self.cut(parties, self.replicas.to_vec())], CUT_OFF);
     }
 
     fn lose_replicas_with_the_parties(&mut self) {
@@ -487,6 +486,21 @@ impl Script<'_> {
         for replica in self.first(2) {
             self.add(0, OBSTACLE_MS, Fault::Crash(replica, Outage::PowerCut, Loss::Unflushed));
         }
+    }
+
+    /// The parties have long reached only two replicas, so no other sees them fall silent.
+    fn lose_the_only_replicas_in_reach(&mut self) {
+        self.rng.shuffle(&mut self.replicas);
+        let (near, far) = self.replicas.split_at(2);
+        let parties = Vec::from_iter(HONEST.into_iter().chain([Node::MOB, Node::CHEATER]));
+        let (near, cut) = (near.to_vec(), Fault::Cut(parties, far.to_vec()));
+        self.add(0, LONGEST_MS + OBSTACLE_MS, cut);
+        self.now_ms += LONGEST_MS;
+        let crash = |replica| Fault::Crash(replica, Outage::PowerCut, Loss::Unflushed);
+        self.strike(
+            near.into_iter().map(crash),
+            Obstacle { what: "the parties' replicas are lost", ..CUT_OFF },
+        );
     }
 
     fn restart_the_judge_in_an_outage(&mut self) {
