@@ -234,6 +234,53 @@ async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     assert!(bench.get(0, "/v1/status").await.1.contains(r#""role":"rejoining""#));
 }
 
+#[tokio::test]
+async fn the_status_and_the_metrics_say_why_log_time_is_paused() {
+    let bench = Bench::new().await;
+    (0..5).for_each(|id| bench.judge.replica(id).unwrap().watch_port(JammedPort));
+    let paused_seconds = |metrics: &str| {
+        let name = r#"tollgate_judge_clock_paused_seconds_total{reason="port_unreachable"} "#;
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok())
+    };
+    let shown = async {
+        for id in (0..5).cycle() {
+            let status = bench.get(id, "/v1/status").await.1;
+            if status.contains(r#""clock_paused_because":"port_unreachable""#)
+                && paused_seconds(&bench.get(id, "/metrics").await.1) > Some(1.0)
+            {
+                break;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), shown)
+        .await
+        .expect("no reason was shown");
+}
+
+/// A port for parties to which no connection can be made.
+struct JammedPort;
+
+impl tollgate_judge::PortProbes for JammedPort {
+    async fn dial_self(&self) -> bool {
+        false
+    }
+
+    async fn wait_for_turn(&self, _: tollgate_judge::Reader) {}
+
+    fn favour_buyers(&self, _: bool) {}
+
+    fn slot_queue(&self) -> tollgate_judge::SlotQueue {
+        tollgate_judge::SlotQueue {
+            evictions: 0,
+            is_awaited: false,
+            first_turn: None,
+            last_turn: std::time::Instant::now(),
+            retry_within: std::time::Duration::ZERO,
+        }
+    }
+}
+
 /// A partition tells neither end, and what is sent into one may be held for long after it heals.
 #[tokio::test]
 async fn a_connection_to_a_peer_that_goes_dead_while_idle_is_replaced_before_it_is_needed() {
