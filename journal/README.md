@@ -39,6 +39,7 @@ and [rejoining](rejoining.md).
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
+| [one-governor](one-governor.md) | Seven mechanisms that paused log time become one pure decision, which the simulator drives |
 | [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
 | [reference-schedule](reference-schedule.md) | Giving a staller the time for its moves once, and why they are not priced warm |
@@ -309,6 +310,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T10](bug-T10-inlining.md) | A check's count of instructions depended on how the build was split | No |
 | [T11](bug-T11-drain-lengthens-a-pause.md) | The outside check kept a party away for too long, and excused too many second payments | No |
 | [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
+| [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
 
 ## Decisions without a file of their own
 
