@@ -10,6 +10,6 @@ cargo bench --workspace --bench gpu | tee target/gpu/tollgate.json
 
 # The server and the watcher share the GPU. False challengers always use the processor.
 for workload in gpu-siege gpu-storm; do
-    TOLLGATE_DEVICE=cuda cargo run --release -p tollgate -- load workloads/$workload.json \
+    TOLLGATE_DEVICE=cuda cargo run --release -p tollgate-lab -- load testing/workloads/$workload.json \
         --shipped --judge-cores 2 --report target/gpu/$workload.json
 done
