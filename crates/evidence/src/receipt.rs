@@ -124,7 +124,6 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
     };
     let check = |signatures: &[(usize, u32)]| check_with(signatures, &output);
     assert_eq!(check(&[(0, 7), (3, 7)]), Ok(()));
-    // X14.
     for tokens in [&[][..], &output[..6], &[7, 6, 5, 4, 3, 2, 1], &[1, 2, 3, 4, 5, 6, 7, 0]] {
         assert_eq!(check_with(&[(0, 7), (3, 7)], tokens), Err(BadReceipt::Altered));
     }

@@ -245,7 +245,6 @@ async fn log_changes(mut visits: watch::Receiver<Reached>) {
     }
 }
 
-/// W50.
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn a_replica_at_the_end_of_a_slow_link_counts_as_reached() {

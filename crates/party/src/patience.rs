@@ -24,7 +24,7 @@ pub async fn patiently_as_peer<T>(request: impl Future<Output = T>) -> anyhow::R
     tokio::time::timeout(TIMEOUT, request).await.ok().context(SILENCE)
 }
 
-/// W50. The first request of a command waits for its connection too.
+/// The first request of a command waits for its connection too.
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn a_command_gets_its_first_reply_on_the_slowest_link_that_connects() {

@@ -134,7 +134,6 @@ mod tests {
         assert_eq!(format!("{error:#}"), format!("look first: {CHANGED}"));
     }
 
-    /// W50.
     #[tokio::test(start_paused = true)]
     async fn an_unstaking_on_a_slow_link_outlasts_the_loss_of_its_connection() {
         for trip in [2500, 4000].map(Duration::from_millis) {

@@ -1,4 +1,4 @@
-//! The conversions without a socket, for the targets in `fuzz/`.
+//! The conversions without a socket, for the targets in `testing/fuzz`.
 
 use prost::Message as _;
 use tollgate_protocol::{Delivery, Query, Reply, Topics};

@@ -157,7 +157,7 @@ fn a_cluster_file_is_refused_if_its_genesis_was_edited_but_not_if_its_addresses_
     assert_eq!(read_with("127.0.0.1:1", "tunnel:2").unwrap().replicas[0].parties, "tunnel:2");
 }
 
-/// X27. A key that is in the way stops the first where a kill might.
+/// A key that is in the way stops the first where a kill might.
 #[test]
 fn a_founding_that_was_cut_short_stops_no_other_and_no_other_key_is_removed() {
     let root = tempfile::tempdir().unwrap();

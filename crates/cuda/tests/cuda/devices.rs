@@ -56,7 +56,7 @@ pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
     Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
 }
 
-/// X6. Note the digest here once these tests have passed on a real GPU, as `testing/bench/gpu.sh` runs them.
+/// Note the digest here once these tests have passed on a real GPU, as `testing/bench/gpu.sh` runs them.
 #[test]
 fn the_kernels_are_those_that_last_passed_on_a_real_gpu() {
     const LAST_PASSED: u64 = 0xc095_66f6_365c_3525;

@@ -56,13 +56,13 @@ proptest! {
 
 /// With little shared memory, a lone slot's scores do not fit there, and the other kernel attends.
 #[test]
-fn so_does_every_node_far_into_a_long_context() {
+fn every_node_far_into_a_long_context_leaves_the_reference_s_bytes() {
     let shape = Shape { layers: 1, heads: 1, width: 32, context: MAX_CONTEXT, ..Shape::TINY };
     agree(Recipe { shape, seed: 1, hostile: false }, 16_500, 6, true);
 }
 
 #[test]
-fn so_does_every_kind_of_node_with_long_heads() {
+fn every_kind_of_node_with_long_heads_leaves_the_reference_s_bytes() {
     let shape = Shape {
         architecture: EVERYTHING,
         tied_output: true,

@@ -293,7 +293,6 @@ fn journals_do_not_pile_up_once_a_compaction_has_left_a_table_with_no_file() {
     assert_eq!((rows, state.export().unwrap().rows.map(Result::unwrap).count()), (0, 1));
 }
 
-/// C22.
 #[test]
 fn the_filler_is_never_read_as_a_row() {
     let directory = tempfile::tempdir().unwrap();

@@ -102,7 +102,7 @@ fn a_message_that_spells_out_a_control_token_cannot_end_its_turn() {
 }
 
 #[test]
-fn nor_is_that_token_made_by_merging_its_parts() {
+fn a_control_token_is_not_made_by_merging_its_parts_in_a_message() {
     let words = ["<unk>", "<s>", "</s>", "▁", "h", "i", "</", "s>"].map(text);
     let bytes = (0..=255).map(|byte| text(&format!("<0x{byte:02X}>")));
     let template = "{% for it in messages %}<s>{{ it.content }}</s>{% endfor %}";

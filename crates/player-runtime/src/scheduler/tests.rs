@@ -647,7 +647,7 @@ fn audit(answer: u64) -> PendingMove {
     PendingMove { turn: Turn::Audit, ..pick(answer, Some(answer)) }
 }
 
-/// W55. The claim and the draw come by two feeds, in either order.
+/// The claim and the draw come by two feeds, in either order.
 #[test]
 fn an_audit_of_a_new_claim_waits_for_no_fetch() {
     let mut scheduler = scheduler(2, usize::MAX);

@@ -197,7 +197,6 @@ async fn more_transcripts_are_fetched_as_soon_as_a_move_has_made_room() {
     assert_eq!(rig.asked().await, 8);
 }
 
-/// W60.
 #[tokio::test(start_paused = true)]
 async fn a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent() {
     let rig = Rig::new(1);

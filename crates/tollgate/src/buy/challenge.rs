@@ -291,7 +291,7 @@ mod tests {
         (played, funds(&party).await.unwrap().stake, tries.get())
     }
 
-    /// X31. The other command has put in all that this one needs, or nearly all, and takes it back.
+    /// The other command has put in all that this one needs, or nearly all, and takes it back.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_challenge_whose_stake_another_command_has_taken_back_is_staked_for_again() {
         let min_stake = Economics::default().min_stake;
@@ -309,9 +309,9 @@ mod tests {
         }
     }
 
-    /// X31. One command has locked the stake, and a third has made it up again by the time that this one looks.
+    /// One command has locked the stake, and a third has made it up again by the time that this one looks.
     #[tokio::test(flavor = "multi_thread")]
-    async fn so_is_one_whose_stake_a_third_command_has_made_up_since() {
+    async fn a_refused_challenge_is_made_again_once_another_command_has_made_up_its_stake() {
         let min_stake = Economics::default().min_stake;
         let check = async |party: &Party, number| {
             if number > 0 {

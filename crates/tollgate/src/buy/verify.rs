@@ -186,7 +186,6 @@ mod tests {
         report.err().unwrap().to_string()
     }
 
-    /// W50.
     #[tokio::test(start_paused = true)]
     async fn a_buyer_on_a_slow_link_gets_two_replicas_word_of_an_answer_and_its_transcript() {
         for trip in [1700, 2500, 4000].map(Duration::from_millis) {

@@ -34,7 +34,7 @@ fn each_long_fault_test_that_ci_names_exists() {
     }
 }
 
-/// Known issue T5.
+/// Expected to fail: docs/guarantees.md lists this among the open bugs and limits.
 #[test]
 #[should_panic(expected = "CI leaves out")]
 fn ci_runs_every_ignored_fault_test() {

@@ -172,7 +172,7 @@ async fn a_restored_disk_whose_state_is_gone_does_not_pass_for_an_empty_judge() 
     }
 }
 
-/// L14. With no mark, five replicas would found an empty judge.
+/// With no mark, five replicas would found an empty judge.
 #[test]
 fn a_restore_that_finds_no_cluster_file_leaves_its_mark() {
     let root = tempfile::tempdir().unwrap();

@@ -85,7 +85,7 @@ fn a_party_or_a_mirror_stops_if_three_replicas_have_other_settings() {
 }
 
 #[test]
-fn nor_does_a_challenger_by_hand_stake_on_such_a_file() {
+fn a_challenger_by_hand_stakes_nothing_on_a_cluster_file_with_other_settings() {
     let dir = tempfile::tempdir().unwrap();
     found_as_before(dir.path(), 4096);
     let flags = "--cheaters 1 --watchers 0";

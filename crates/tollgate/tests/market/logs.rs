@@ -66,13 +66,13 @@ fn a_watcher_whose_log_is_on_a_full_disk_catches_a_lie() {
 }
 
 #[test]
-fn so_does_one_whose_log_is_no_longer_read() {
+fn a_watcher_whose_log_is_no_longer_read_catches_a_lie() {
     let (log, _reader) = stalled_reader();
     a_watcher_catches_a_lie_and_ends_well(log);
 }
 
 #[test]
-fn so_does_a_challenger_by_hand() {
+fn a_challenger_by_hand_whose_log_fails_catches_a_lie() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "--cheaters 1 --watchers 0 --challenge-window 10m");
     let (stalled, _reader) = stalled_reader();

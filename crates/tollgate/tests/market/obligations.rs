@@ -128,7 +128,7 @@ fn a_watcher_leaves_the_seat_that_its_key_has_for_another_model() {
     assert_eq!(seats(), 0);
 }
 
-/// X37. A try shows nothing if the watcher had started by then, or if the judge was too slow for it.
+/// A try shows nothing if the watcher had started by then, or if the judge was too slow for it.
 #[test]
 fn a_watcher_that_is_stopped_as_it_starts_leaves_the_seat_of_its_last_life() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());

@@ -87,7 +87,7 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
     assert!(local.json("balance")["balance"].as_u64() > funds["balance"].as_u64());
 }
 
-/// W48. The stall is longer than a command's patience, and than the allowance.
+/// The stall is longer than a command's patience, and than the allowance.
 #[test]
 fn a_challenger_plays_on_after_any_stall_of_the_judge() {
     let dir = tempfile::tempdir().unwrap();

@@ -137,7 +137,7 @@ fn a_watcher_that_was_down_while_the_judge_went_back_to_images_checks_the_same_n
 }
 
 #[test]
-fn so_does_one_that_was_paused_and_it_throws_its_bookmark_away_before_it_starts_again() {
+fn a_watcher_that_was_paused_while_the_judge_went_back_throws_its_bookmark_away() {
     let send = |sent| move |local: &mut Local| signal(local.node("watcher-0").pid, sent);
     let log = find_lies_after_images(send(Signal::STOP), send(Signal::CONT));
     assert!(log.contains("starting again") && !log.contains("its bookmark"), "{log}");

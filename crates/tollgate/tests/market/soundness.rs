@@ -57,7 +57,7 @@ fn a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more() {
 }
 
 #[test]
-fn nor_does_it_challenge_a_lie_that_was_waiting_for_stake() {
+fn a_watcher_that_loses_on_a_step_drops_the_lies_that_were_waiting_for_stake() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "--challenge-window 1h");
     let (watcher, cheater) = (hand_of(&local, "watcher-0"), Hand::join(&local));
@@ -97,7 +97,6 @@ fn nor_does_it_challenge_a_lie_that_was_waiting_for_stake() {
     assert!(view.games.items.is_empty(), "it has staked again");
 }
 
-/// X16.
 #[test]
 fn a_server_whose_key_has_retired_elsewhere_says_that_it_is_not_ready() {
     let dir = tempfile::tempdir().unwrap();

@@ -124,7 +124,7 @@ fn an_honest_standby_leaves_a_lost_cheaters_wrong_answer_to_time_out() {
     );
 }
 
-/// W56. It steps in only after half an allowance, so its own games do not tell whether it is needed.
+/// It steps in only after half an allowance, so its own games do not tell whether it is needed.
 #[test]
 fn a_standby_shows_and_warns_of_a_challenged_answer_that_it_has_not_stepped_in_on() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());

@@ -510,7 +510,7 @@ mod tests {
         assert_eq!(open().start(), AnswerNo(3));
     }
 
-    /// X39. Its games must be played, whatever is wrong with the disk.
+    /// Its games must be played, whatever is wrong with the disk.
     #[test]
     fn a_data_directory_that_cannot_be_made_is_as_good_as_an_empty_one() {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -518,7 +518,6 @@ mod tests {
         assert_eq!(*bookmark.found(), Mark::default());
     }
 
-    /// X39.
     #[test]
     fn a_void_mark_that_cannot_be_removed_stops_no_start_and_lets_no_bookmark_count() {
         let data = tempfile::tempdir().unwrap();
@@ -578,7 +577,6 @@ mod tests {
         assert_eq!(left_of(&open(), 9), [2, 5, 6, 7]);
     }
 
-    /// W40.
     #[test]
     fn a_bookmark_knows_when_the_weights_have_been_imported_again() {
         let [data, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());

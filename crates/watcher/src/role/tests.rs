@@ -89,7 +89,6 @@ async fn until(holds: impl AsyncFn() -> bool) {
     tokio::time::timeout(Duration::from_secs(120), wait).await.unwrap();
 }
 
-/// W51.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_move_leaves_the_lie_for_the_next_life_while_its_window_is_open() {
     let refused = refused_as_late(3_600_000, false).await;
@@ -135,7 +134,7 @@ async fn restart_on_a_slow_link(landmarks: &[Landmark], place: u64) -> (AnswerNo
     (bookmark.start(), trips(began.elapsed()))
 }
 
-/// W55. One is for the models, and three are for the place.
+/// One is for the models, and three are for the place.
 #[tokio::test(start_paused = true)]
 async fn a_start_makes_its_independent_reads_together() {
     assert_eq!(restart_on_a_slow_link(&[0, 1, 2].map(landmark), 1).await, (FRONTIER, 4));
@@ -188,7 +187,7 @@ fn args_in(data: &Path, identity: &Identity) -> Args {
     clap::FromArgMatches::from_arg_matches(&matches).unwrap()
 }
 
-/// W55. The judge hears the watcher all through its start, so that comes out of its allowance.
+/// The judge hears the watcher all through its start, so that comes out of its allowance.
 #[tokio::test(start_paused = true)]
 async fn a_start_on_a_slow_link_keeps_its_games_waiting_for_one_round_trip_at_most() {
     let (data, judge) = (tempfile::tempdir().unwrap(), FarJudge::new(TRIP));
@@ -286,7 +285,7 @@ async fn restart_until_it_challenges(lie: AnswerNo, place: u64, has_games: bool)
     }
 }
 
-/// W55. A lie whose window closes meanwhile stands.
+/// A lie whose window closes meanwhile stands.
 #[tokio::test(start_paused = true)]
 async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most() {
     let Restart { checks_waited, challenge_waited, .. } =
@@ -296,7 +295,7 @@ async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_m
     assert_eq!(challenge_waited, 5);
 }
 
-/// W55. A lie whose window closes meanwhile stands.
+/// A lie whose window closes meanwhile stands.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "its challenge has waited")]
 async fn a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most() {
@@ -325,7 +324,7 @@ async fn checks_that_began_on_a_bookmark_that_the_judge_has_lost_go_back_for_wha
     restart_until_it_challenges(PASSED, LAST_INDEX + 1, true).await;
 }
 
-/// W50. A seat that is left behind is drawn for audits that nobody does, and loses its bond.
+/// A seat that is left behind is drawn for audits that nobody does, and loses its bond.
 #[tokio::test(start_paused = true)]
 async fn a_watcher_that_stops_on_a_slow_link_leaves_its_seat() {
     let judge = FarJudge::new(TRIP);
@@ -338,7 +337,7 @@ async fn a_watcher_that_stops_on_a_slow_link_leaves_its_seat() {
     assert!(!account().seats[0].is_taken);
 }
 
-/// X37. Its start is dropped while that transaction is on its way.
+/// Its start is dropped while that transaction is on its way.
 #[tokio::test(start_paused = true)]
 async fn a_watcher_that_stops_as_it_takes_its_seat_leaves_it() {
     let judge = FarJudge::new(TRIP);

@@ -271,7 +271,7 @@ fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new
     }
 }
 
-/// W40. Nothing tells the lies from the rest before their replays, and there is time for only half of those.
+/// Nothing tells the lies from the rest before their replays, and there is time for only half of those.
 #[test]
 #[should_panic(expected = "a lie was never checked")]
 fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {

@@ -160,7 +160,7 @@ fn take_audits_away(tracker: &mut Challenger) {
     tracker.handle_pending_moves(PARTY, &Scope::From(AnswerNo(LIES)), vec![]);
 }
 
-/// W59. The checks have left the answer to its audit, and count it as done.
+/// The checks have left the answer to its audit, and count it as done.
 #[test]
 fn a_lie_that_an_audit_finds_just_as_it_is_taken_away_is_still_challenged() {
     let mut pauper = Pauper::new();
@@ -168,7 +168,7 @@ fn a_lie_that_an_audit_finds_just_as_it_is_taken_away_is_still_challenged() {
     assert!(pauper.sent_in(ROUND_TRIP_MS).contains(&LIES));
 }
 
-/// W59. That challenge is no longer a move that it owes.
+/// That challenge is no longer a move that it owes.
 #[test]
 fn a_lie_whose_audit_was_taken_away_is_held_back_by_a_watcher_that_is_too_slow_or_wrong() {
     for is_wrong in [false, true] {

@@ -1,4 +1,4 @@
-//! X16. A server wakes, and finds what another process with its key has done meanwhile.
+//! A server wakes, and finds what another process with its key has done meanwhile.
 
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -64,7 +64,7 @@ async fn a_renewal_does_not_undo_a_confinement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_does_the_first_offer_of_a_server_that_stalled_as_it_started() {
+async fn the_first_offer_of_a_server_that_stalled_as_it_started_undoes_no_confinement() {
     let (test_market, other) = test_market().await;
     let confinement = confine(&test_market, None).await;
     test_market.server.confine(Some(other)).await.unwrap();
@@ -134,7 +134,7 @@ async fn a_server_names_its_standby_again_though_its_offer_is_untouched() {
     assert_eq!(account(&test_market).await.standby, NEW);
 }
 
-/// W53. The older process has named its standby again, and has then been stopped.
+/// The older process has named its standby again, and has then been stopped.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the standby that it dropped is named")]
 async fn a_standby_that_a_server_has_dropped_stays_dropped() {

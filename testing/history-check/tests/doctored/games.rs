@@ -13,7 +13,7 @@ fn an_honest_server_or_watcher_that_loses_is_caught() {
 }
 
 #[test]
-fn so_is_a_watcher_that_has_timed_out_unheard_and_then_won() {
+fn a_watcher_that_has_timed_out_unheard_and_then_won_is_caught_as_a_loser() {
     repeat(won_by_step(), json!({ "games": { "resumptions": 1 } })).breaks("right-stands");
 }
 

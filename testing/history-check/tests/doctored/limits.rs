@@ -175,7 +175,7 @@ fn five_stalls_that_do_not_repeat_are_caught_in_one_long_run_on_a_quiet_machine(
     assert!(!is_kept, "the stalls were taken for the machine's");
 }
 
-/// Known issue T1. A busy host has had ten stops a second. One sound run of `smoke.json` in six is then like this, or worse.
+/// A busy host has had ten stops a second. One sound run of `smoke.json` in six is then like this, or worse.
 #[test]
 #[should_panic(expected = "the machine's stops were taken for stalls")]
 fn a_short_run_on_a_busy_machine_is_not_failed_for_its_stops() {
