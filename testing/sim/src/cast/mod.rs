@@ -31,7 +31,8 @@ use tollgate_protocol::{Side, Speed};
 use self::paced::Paced;
 use crate::checks::Knowledge;
 use crate::scenario::{Attack, Kind, MODEL, PartyMachine};
-use crate::world::{Cores, Disk, Drive, Interface, Node, Port, Processor, WeakProcessor, World};
+use crate::world::links::Interface;
+use crate::world::{Cores, Disk, Drive, Node, Port, Processor, WeakProcessor, World};
 
 /// How far the roles have got. It outlives their processes.
 #[derive(Default)]

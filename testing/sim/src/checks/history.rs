@@ -15,7 +15,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::EventBatch;
 
-use super::watchers::Watch;
+use super::watch::Watch;
 use super::{RunRecord, require};
 use crate::scenario::{MODEL, Scenario, steered_prompt};
 use crate::world::Node;

@@ -13,6 +13,7 @@ mod record;
 mod settlement;
 mod survey;
 mod tap;
+mod watch;
 mod watchers;
 
 use std::fmt;

@@ -1,28 +1,11 @@
 //! What is asked of an honest watcher that may be short of time and of stake.
 
-use std::collections::BTreeMap;
+use tollgate_protocol::{AccountView, AnswerNo, Funds, LogTime, PartyKey, Transcript};
 
-use tollgate_protocol::{AccountView, AnswerNo, Credits, Funds, LogTime, PartyKey, Transcript};
-
+use super::watch::Finding;
 use super::{History, require};
 use crate::scenario::Scenario;
 use crate::world::Node;
-
-/// What is known of one of a watcher's identities.
-#[derive(Default)]
-pub(super) struct Watch {
-    /// The wrong answers that its present process has found.
-    findings: BTreeMap<AnswerNo, Finding>,
-    unbonded_since: Option<LogTime>,
-}
-
-struct Finding {
-    deposit: Credits,
-    window_closes_at: LogTime,
-    affordable_since: Option<LogTime>,
-    /// The longest for which it could have been challenged.
-    affordable_ms: u64,
-}
 
 impl History {
     pub fn handle_finding(&mut self, scenario: &Scenario, watcher: PartyKey, wrong: &Transcript) {

@@ -15,7 +15,7 @@ use tollgate_server::Outbox;
 
 use super::log::Log;
 use super::state::State;
-use super::{Node, World};
+use super::{Drive, Node, World};
 use crate::rng::SharedRng;
 
 #[derive(Clone, Default)]
@@ -52,15 +52,6 @@ impl World {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
-}
-
-/// A disk in use. It belongs to one process, and must be made there.
-#[derive(Clone)]
-pub struct Drive {
-    pub(super) world: Arc<World>,
-    node: Node,
-    /// Each with how many writes must be durable first.
-    pub(super) flushes: mpsc::UnboundedSender<(u64, Flushed)>,
 }
 
 impl Drive {
