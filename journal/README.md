@@ -95,6 +95,7 @@ and [rejoining](rejoining.md).
 | [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [ending-early](ending-early.md) | Ending the bill at a stop string or a hang-up, with no new ids and no tokens for nothing |
 | [claiming-what-was-accepted](claiming-what-was-accepted.md) | Speed, stake and model changes under open sales, and settings that cannot work |
+| [no-length-limit](no-length-limit.md) | Chats with no `max_tokens`: a queue at the gateway, small balances, and why stake is not reserved as the output grows |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |

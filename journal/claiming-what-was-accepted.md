@@ -26,7 +26,7 @@ The judge knows nothing of a run until its claim. So everything that it checks a
 while the first still has sales. But that process has lowered the speed because its machine is slower, and it is the one that will defend. Raising the speed would
 risk a collateral of a hundred prices to save one. So two processes with one key can still cost each other their open sales, and the manual says to let the old one end first.
 
-**A run that outgrows the server's memory** is still stopped unpaid. Only its first 512 tokens have room set aside.
+**A run that outgrows the server's memory** is still stopped unpaid. Only its first 512 tokens have room set aside, though it [goes ahead of new orders](no-length-limit.md#memory) for more.
 
 ## Settings that cannot work
 

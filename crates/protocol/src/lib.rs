@@ -68,7 +68,7 @@ pub use query::{
     Scope, Turn,
 };
 pub use refusal::{Fund, Refusal};
-pub use sale::{CROWDING, Decline, Delivery};
+pub use sale::{BusyCause, CROWDING, Decline, Delivery};
 pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};

@@ -58,15 +58,45 @@ pub enum Decline {
         /// When to send it again.
         retry_after_ms: u32,
     },
-    /// The server is full or at its cap, is defending, is short of stake or cannot reach the judge.
-    #[error("the server is busy; try again in {retry_after_ms} ms")]
+    /// The server cannot take the order now.
+    #[error("the server {cause}; try again in {retry_after_ms} ms")]
     Busy {
+        /// What it says is in the way.
+        cause: BusyCause,
         /// When to send it again.
         retry_after_ms: u32,
     },
 }
 
+/// Why a server is busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BusyCause {
+    /// Anything else, such as a flood of orders or a start that is not over.
+    #[error("is busy")]
+    Other,
+    /// The order would fit if the server had no other sales under way. So it is worth waiting for.
+    #[error("is full with other orders")]
+    Sales,
+    /// It owes moves in a dispute, which come first.
+    #[error("is defending disputed answers")]
+    Defence,
+    /// Its free stake does not cover the collateral at the order's length limit.
+    #[error("has too little free stake for an answer of this length limit")]
+    Stake,
+    /// At its speed, the judge's cap has no room for an answer at the order's length limit.
+    #[error("could not defend another pending answer of this length limit")]
+    Speed,
+    /// The judge is slow to answer it.
+    #[error("has no timely word from the judge")]
+    Judge,
+}
+
 impl Decline {
+    /// The server is busy for this `cause`.
+    pub const fn busy(cause: BusyCause, retry_after_ms: u32) -> Self {
+        Self::Busy { cause, retry_after_ms }
+    }
+
     /// An audit is ordered, and the model has no seat. That is no fault of the server's or of its claim's.
     pub fn no_auditor() -> Self {
         Refusal::malformed("this model has no auditor; order it without an audit").into()
@@ -75,7 +105,7 @@ impl Decline {
     /// When the same order may succeed at the same server, if it ever may.
     pub fn retry_after(&self) -> Option<Duration> {
         match *self {
-            Self::Capped { retry_after_ms } | Self::Busy { retry_after_ms } => {
+            Self::Capped { retry_after_ms } | Self::Busy { retry_after_ms, .. } => {
                 Some(Duration::from_millis(retry_after_ms.into()))
             }
             Self::Refused(_)

@@ -118,6 +118,13 @@ impl Capacity {
         self.state.lock().full.filter(|(_, at)| at.elapsed() < FULL_FOR).map(|(why, _)| why)
     }
 
+    /// Whether `load` would be granted if no other sale were under way.
+    pub fn would_fit_alone(&self, load: Work) -> bool {
+        let state = self.state.lock();
+        let needed = self.settings().least_speed(Work(state.pending_us.saturating_add(load.0)));
+        self.admit(state.declared, needed).is_ok()
+    }
+
     /// Has the account read again before the next order is taken.
     pub fn doubt(&self) {
         self.state.lock().pending_us = u64::MAX;

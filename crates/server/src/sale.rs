@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths, Order,
-    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Speed, Task, Token, Transcript,
-    WantedLogprobs,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths,
+    Order, PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Speed, Task, Token,
+    Transcript, WantedLogprobs,
 };
 use tollgate_rules::{Quote, audit_price};
 
@@ -22,10 +24,14 @@ use crate::provider::OpenProvider;
 use crate::runner::{Finished, Job, Progress};
 use crate::shared::{Shared, steering_room};
 
-pub const BUSY: Decline = Decline::Busy { retry_after_ms: 250 };
+pub const BUSY: Decline = Decline::busy(BusyCause::Other, 250);
+const CROWDED: Decline = Decline::busy(BusyCause::Sales, 250);
+const DEFENDING: Decline = Decline::busy(BusyCause::Defence, 250);
+const NO_JUDGE: Decline = Decline::busy(BusyCause::Judge, 250);
 
 /// Stake, and room under the cap, come free only as answers are settled.
-const TOO_MUCH_PENDING: Decline = Decline::Busy { retry_after_ms: 5000 };
+const NO_STAKE: Decline = Decline::busy(BusyCause::Stake, 5000);
+const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
 /// The log time that an order must leave for its claim to reach the judge.
 const FILING_MS: u64 = 10_000;
 /// How long an order waits for the player runtime to catch up.
@@ -35,6 +41,8 @@ const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// How much of its output a run has room for from the start. A chat's length limit is the whole
 /// context by default, so setting all of that aside would turn buyers away from an empty server.
 const ASSURED_TOKENS: u32 = 512;
+/// How much more room a run asks for, once it has less than this left.
+const GROWTH_TOKENS: u32 = 256;
 /// How many unpaid tokens an order with a spent nonce counts as. It is not run, but it takes a place
 /// among the queries to the judge, which its user must not be able to fill for nothing.
 const SPENT_NONCE_TOKENS: u64 = 512;
@@ -96,7 +104,7 @@ impl Sale {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
         timeout(PLAYER_RUNTIME_PATIENCE, self.shared.config.player_runtime.idle())
             .await
-            .map_err(|_| BUSY)?;
+            .map_err(|_| DEFENDING)?;
         let purchase = match purchase {
             Some(purchase) => purchase,
             None => self.read_purchase(&self.shared.customer_queries).await?,
@@ -114,8 +122,10 @@ impl Sale {
             self.check_staffing().await?;
         }
         let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
-        let reservation = timeout(JUDGE_PATIENCE, self.provider().capacity.reserve(load(longest)));
-        let reservation = reservation.await.map_err(|_| BUSY)?.map_err(|_| TOO_MUCH_PENDING)?;
+        let capacity = &self.provider().capacity;
+        let reservation = timeout(JUDGE_PATIENCE, capacity.reserve(load(longest))).await;
+        let why_full = |_| if capacity.would_fit_alone(load(longest)) { CROWDED } else { AT_CAP };
+        let reservation = reservation.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
         let collateral = self.collateral(longest, reservation.speed());
         self.reserve_collateral(collateral).await?;
         let result = self.run_and_claim(reservation.speed(), cost).await;
@@ -179,7 +189,7 @@ impl Sale {
         }
         let mut stake = stake.lock();
         if !stake.covers(collateral) {
-            return Err(TOO_MUCH_PENDING);
+            return Err(if collateral <= stake.known() { CROWDED } else { NO_STAKE });
         }
         stake.reserve(collateral);
         Ok(())
@@ -249,16 +259,21 @@ impl Sale {
             early_end: EarlyEnd::new(self.shorter.clone(), &self.stop_strings),
         };
         if !self.shared.config.runner.start(job) {
-            return Err(BUSY);
+            return Err(CROWDED);
         }
         let (mut streamed, mut ready) = (0, vec![]);
         let mut fulfilled = self.order.clone();
         let mut pausing = pin!(self.pause_for_defence(&is_paused));
-        while tokio::select! {
-            biased;
-            count = reports.recv_many(&mut ready, usize::MAX) => count > 0,
-            never = &mut pausing => match never {},
-        } {
+        let mut growing = pin!(Fuse::terminated());
+        loop {
+            tokio::select! {
+                biased;
+                Ok(more) = &mut growing => room.merge(more),
+                count = reports.recv_many(&mut ready, usize::MAX) => if count == 0 {
+                    return Err(BUSY);
+                },
+                never = &mut pausing => match never {},
+            }
             let (mut tokens, mut logprobs, mut finished) = (vec![], vec![], None);
             for report in ready.drain(..) {
                 match report {
@@ -286,11 +301,20 @@ impl Sale {
             if let Some(finished) = finished {
                 return Ok((fulfilled, finished));
             }
-            let positions = self.order.body.task.prompt_len + streamed;
-            let more = self.room_for(positions.saturating_sub(room.num_permits() as u32));
-            room.merge(more.inspect_err(|_| cost.unpaid_tokens = positions.into())?);
+            let Task { prompt_len, max_tokens, .. } = self.order.body.task;
+            let positions = prompt_len + streamed;
+            if positions > room.num_permits() as u32 {
+                growing.set(Fuse::terminated());
+                let more = self.room_for(positions - room.num_permits() as u32);
+                room.merge(more.inspect_err(|_| cost.unpaid_tokens = positions.into())?);
+            }
+            // It asks for room before it needs it. No new order gets any while a run is asking.
+            let spare = room.num_permits() as u32 - positions;
+            let wanted = (max_tokens.saturating_sub(streamed + spare)).min(GROWTH_TOKENS);
+            if spare < GROWTH_TOKENS && wanted > 0 && growing.is_terminated() {
+                growing.set(self.shared.room.acquire_many(wanted).fuse());
+            }
         }
-        Err(BUSY)
     }
 
     /// Deadlines are set for a whole processor, and buyers choose how long their runs are. So a run
@@ -308,7 +332,7 @@ impl Sale {
     }
 
     fn room_for(&self, positions: u32) -> Result<SemaphorePermit<'_>, Decline> {
-        self.shared.room.try_acquire_many(positions).map_err(|_| BUSY)
+        self.shared.room.try_acquire_many(positions).map_err(|_| CROWDED)
     }
 
     fn transcript(&self, receipt: &Receipt, task: Task, output: Vec<Token>) -> Transcript {
@@ -341,5 +365,5 @@ impl Sale {
 /// just as the judge came to it.
 async fn ask<T>(places: &Semaphore, query: impl Future<Output = T>) -> Result<T, Decline> {
     let _place = places.try_acquire().map_err(|_| BUSY)?;
-    timeout(JUDGE_PATIENCE, query).await.map_err(|_| BUSY)
+    timeout(JUDGE_PATIENCE, query).await.map_err(|_| NO_JUDGE)
 }

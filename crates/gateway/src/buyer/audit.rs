@@ -79,7 +79,7 @@ impl Buyer {
         mut purchase: Purchase<impl Route>,
         is_retry: bool,
         patience: Duration,
-        is_awaited: impl Fn() -> bool,
+        is_awaited: impl Fn() -> bool + Sync,
         ended_on: &mut AnswerId,
     ) -> Result<Bought, Failure> {
         let following = self.audits.follow(&self.client);
@@ -95,7 +95,7 @@ impl Buyer {
                 && !this_try.is_shared()
                 && !self.unclaimed.may_stand(self.id(&purchase)).await
                 && !self.may_stand_at_a_twin(self.id(&purchase)).await;
-            let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
+            let lie = match Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
                     let audited = timeout(patience, self.await_audit(bought, &following)).await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -13,6 +14,7 @@ use tollgate_vm::tokens_root;
 
 use super::early_end::Shortening;
 use super::evidence::{Evidence, Lookout};
+use super::queue::Place;
 use super::received::Received;
 use super::unclaimed::{Excerpts, Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
@@ -46,6 +48,10 @@ pub struct Buying<'a, R> {
     is_in_doubt: bool,
     /// Whether the last server that was tried went on long after it was asked to stop.
     has_run_on: bool,
+    /// The length limit of its orders. It is under the task's only if the user cannot afford that.
+    limit: u32,
+    /// Held from the front of the queue until a server has begun.
+    place: Option<Place>,
 }
 
 /// How an order to one server ended.
@@ -78,11 +84,17 @@ impl<'a, R: Route> Buying<'a, R> {
             last_expiry,
             is_in_doubt: false,
             has_run_on: false,
+            limit: purchase.max_tokens,
+            place: None,
         })
     }
 
     /// If it `is_retry`, the judge may have the answer already.
-    pub async fn run(mut self, is_retry: bool) -> Result<Bought, Failure> {
+    pub async fn run(
+        mut self,
+        is_retry: bool,
+        is_awaited: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Bought, Failure> {
         if is_retry && let Some(bought) = self.ask_judge().await? {
             return Ok(bought);
         }
@@ -93,7 +105,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let result = tokio::select! {
             biased;
             never = lookout.run() => match never {},
-            result = self.go_round() => result,
+            result = self.go_round(is_awaited) => result,
         };
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
@@ -123,8 +135,13 @@ impl<'a, R: Route> Buying<'a, R> {
         }
     }
 
-    async fn go_round(&mut self) -> Result<Bought, Failure> {
-        let started = Instant::now();
+    async fn go_round(
+        &mut self,
+        is_awaited: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Bought, Failure> {
+        let arrived = Instant::now();
+        // When it last had reason to expect room. Other failures are retried only for a while from then.
+        let mut started = arrived;
         loop {
             let mut tried = vec![];
             let mut failures = vec![];
@@ -139,15 +156,14 @@ impl<'a, R: Route> Buying<'a, R> {
                     result => return result,
                 }
             }
-            // At a fixed pace, the buyers who pile up in an overload would soon keep the servers
-            // busy with nothing but declining them.
-            let pause = failures.iter().filter_map(retry_after).min();
-            let pause = pause.map(|pause| pause.max(started.elapsed() / 2));
-            match pause.filter(|&pause| started.elapsed() + pause <= self.purchase.retry_for) {
-                Some(pause) => sleep(pause).await,
-                None => {
-                    return Err(failures.into_iter().min_by_key(rank).unwrap_or(Failure::Unserved));
-                }
+            let may_go_on = if self.queue(&failures, arrived, is_awaited).await {
+                started = Instant::now();
+                true
+            } else {
+                self.back_off(&failures, started).await
+            };
+            if !may_go_on {
+                return Err(failures.into_iter().min_by_key(rank).unwrap_or(Failure::Unserved));
             }
             // A slow claim has most likely landed in that pause. To order it again would have it
             // run for nothing by a server that is behind already, and held against the user.
@@ -159,11 +175,47 @@ impl<'a, R: Route> Buying<'a, R> {
         }
     }
 
+    /// Waits for its turn, if a server is only full with other orders. Says whether it has.
+    async fn queue(
+        &mut self,
+        failures: &[Failure],
+        arrived: Instant,
+        is_awaited: &(dyn Fn() -> bool + Sync),
+    ) -> bool {
+        let queue = &self.buyer.queue;
+        let is_crowded = |it: &Failure| matches!(it, Failure::Declined(it) if queue.is_worth_waiting(it, arrived));
+        if !failures.iter().any(is_crowded) {
+            return false;
+        }
+        if self.place.is_some() {
+            sleep(PAUSE).await;
+            return is_awaited();
+        }
+        self.place = queue.front(self.purchase.user.key(), arrived, is_awaited).await;
+        self.place.is_some()
+    }
+
+    /// Pauses before another round, unless none is worth it or the time since it `started` would be up.
+    async fn back_off(&self, failures: &[Failure], started: Instant) -> bool {
+        // At a fixed pace, the buyers who pile up in an overload would soon keep the servers
+        // busy with nothing but declining them.
+        let pause = failures.iter().filter_map(retry_after).min();
+        let pause = pause.map(|pause| pause.max(started.elapsed() / 2));
+        let pause = pause.filter(|&pause| started.elapsed() + pause <= self.purchase.retry_for);
+        OptionFuture::from(pause.map(sleep)).await.is_some()
+    }
+
     /// Orders from one server, and tells the route how that server did.
     async fn try_server(&mut self, listing: &Listing) -> Result<Bought, Failure> {
         let started = Instant::now();
         let excerpts_before = self.evidence.count();
-        let result = self.order_and_verify(listing).await;
+        let result = loop {
+            let limit = self.limit;
+            let result = self.order_and_verify(listing).await;
+            if self.limit == limit {
+                break result;
+            }
+        };
         let has_streamed = self.evidence.count() > excerpts_before;
         let service = match service(&result, has_streamed) {
             Service::Sold if self.has_run_on => Service::Failed,
@@ -197,7 +249,8 @@ impl<'a, R: Route> Buying<'a, R> {
                 let signer = (0..).zip(client.genesis().replicas).find(|it| it.1 == signed.signer);
                 let word = client.second_word(&receipt, server, signer.map(|it| it.0));
                 let countersigned = self.patiently(word).await?.ok_or(Failure::Unserved)?;
-                self.stream(self.wanted(&output)?);
+                let wanted = self.wanted(&output, receipt.price).await?;
+                self.stream(wanted);
                 return Ok(Bought {
                     server,
                     output,
@@ -221,8 +274,20 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// The part of a claimed `output` that is for the user, if it is an answer to this request.
-    fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
-        let wanted = self.purchase.early_end.wanted(&self.task, output);
+    async fn wanted<'o>(
+        &self,
+        output: &'o [Token],
+        price: Credits,
+    ) -> Result<&'o [Token], Failure> {
+        let early_end = &self.purchase.early_end;
+        let mut wanted = early_end.wanted(&self.task, output);
+        // A user who could not pay for it again has all that its balance buys, whoever shortened the order.
+        if wanted.is_none()
+            && early_end.fits_balance
+            && (output.len() == self.limit as usize || self.balance().await? < price)
+        {
+            wanted = Some(output);
+        }
         let wanted = wanted.ok_or(Failure::Spent { by: self.evidence.id })?;
         if output.starts_with(&self.streamed) { Ok(wanted) } else { Err(Failure::Diverged) }
     }
@@ -235,21 +300,35 @@ impl<'a, R: Route> Buying<'a, R> {
         Ok(if is_spent { Failure::Spent { by } } else { Failure::Unserved })
     }
 
-    /// Nor is a server's word taken that the user is short of credits.
-    async fn shortfall(&self, listing: &Listing) -> Result<Failure, Failure> {
-        let account = self.patiently(self.buyer.client.account(self.purchase.user.key())).await?;
-        let available = account.map_or(Credits::ZERO, |account| account.funds.balance);
-        let longest = Lengths::of(&self.task, self.task.max_tokens);
-        let mut needed = listing.tariff.price(longest);
-        if self.purchase.audit.is_some() {
-            let terms = self.patiently(self.buyer.client.overview()).await?.terms;
-            needed += tollgate_rules::audit_price(terms, &self.buyer.manifest, longest);
+    /// Nor is a server's word taken that the user is short of credits. If it is true, a default limit is lowered
+    /// to the longest answer that the user can pay for.
+    async fn shortfall(&mut self, listing: &Listing) -> Result<Failure, Failure> {
+        let available = self.balance().await?;
+        let terms = match self.purchase.audit {
+            Some(_) => Some(self.patiently(self.buyer.client.overview()).await?.terms),
+            None => None,
+        };
+        let cost = |output| {
+            let lengths = Lengths::of(&self.task, output);
+            let audit =
+                terms.map(|it| tollgate_rules::audit_price(it, &self.buyer.manifest, lengths));
+            listing.tariff.price(lengths) + audit.unwrap_or_default()
+        };
+        let needed = cost(self.limit);
+        if needed <= available {
+            return Ok(Failure::Unserved);
         }
-        Ok(if available < needed {
-            Failure::Declined(Decline::Unfunded { needed, available })
-        } else {
-            Failure::Unserved
-        })
+        if self.purchase.early_end.fits_balance {
+            let limits = Vec::from_iter(self.streamed.len().max(1) as u32..self.limit);
+            let affordable = &limits[..limits.partition_point(|&limit| cost(limit) <= available)];
+            self.limit = affordable.last().copied().unwrap_or(self.limit);
+        }
+        Ok(Failure::Declined(Decline::Unfunded { needed, available }))
+    }
+
+    async fn balance(&self) -> Result<Credits, Failure> {
+        let account = self.patiently(self.buyer.client.account(self.purchase.user.key())).await?;
+        Ok(account.map_or(Credits::ZERO, |account| account.funds.balance))
     }
 
     /// The answer as two replicas have it, if it has been claimed.
@@ -260,7 +339,8 @@ impl<'a, R: Route> Buying<'a, R> {
         if tokens_root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        self.stream(self.wanted(&output)?);
+        let wanted = self.wanted(&output, view.receipt.price).await?;
+        self.stream(wanted);
         let signatures = timeout(SIGNATURES_PATIENCE, self.signatures(&view)).await;
         let (signed, countersigned) = signatures.ok().flatten().unzip();
         Ok(Some(Bought {
@@ -322,6 +402,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     next = self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))) => next?,
                 },
             };
+            self.place.take_if(|_| matches!(delivery, Some(Delivery::Excerpt(_))));
             match delivery {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
                     let first = self.evidence.count();
@@ -384,7 +465,7 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     fn order(&self, &Listing { server, tariff, .. }: &Listing) -> Order {
-        Order {
+        let full = Order {
             nonce: self.purchase.nonce,
             server,
             model: self.buyer.manifest.root(),
@@ -393,7 +474,8 @@ impl<'a, R: Route> Buying<'a, R> {
             expires_at: self.buyer.client.now().after(self.lifetime_ms(self.task.max_tokens)),
             audit: self.purchase.audit.is_some(),
             shortened_by: 0,
-        }
+        };
+        full.shortened_to(self.limit).unwrap_or(full)
     }
 
     /// How long a server has for the first `output` tokens.

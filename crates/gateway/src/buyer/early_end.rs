@@ -1,4 +1,4 @@
-//! Ending a purchase before its length limit: at a stop string, or when its reader has gone.
+//! Ending a purchase before its length limit: at a stop string, when its reader has gone, or at its user's last credit.
 //!
 //! The judge knows nothing of text or of readers. So the buyer signs the order again, shortened to the
 //! tokens that it has been sent, and an honest server claims that one. If more tokens were on their way,
@@ -37,6 +37,8 @@ pub struct EarlyEnd {
     pub stop_strings: Option<Arc<dyn StopStrings>>,
     /// Becomes true when nobody wants any more of the answer, now or in a retry.
     pub is_abandoned: Option<watch::Receiver<bool>>,
+    /// Whether the length limit is only a default, which gives way to what the user can afford.
+    pub fits_balance: bool,
 }
 
 impl EarlyEnd {

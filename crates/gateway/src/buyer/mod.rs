@@ -9,6 +9,7 @@ mod buying;
 mod early_end;
 mod evidence;
 mod probe;
+mod queue;
 mod received;
 mod route;
 mod unclaimed;
@@ -31,6 +32,7 @@ use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
 pub use self::early_end::{EarlyEnd, StopScanner, StopStrings};
+use self::queue::Queue;
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;
 
@@ -42,6 +44,7 @@ pub struct Buyer {
     manifest: Arc<Manifest>,
     audits: Arc<AuditFeed>,
     unclaimed: Arc<Unclaimed>,
+    queue: Arc<Queue>,
 }
 
 /// What a user wants, and from whom.
@@ -168,8 +171,13 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        let (audits, unclaimed) = Default::default();
-        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed }
+        let (audits, unclaimed, queue) = Default::default();
+        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed, queue }
+    }
+
+    /// The same buyer, but its purchases wait up to `longest_wait` while their servers are full with other orders.
+    pub fn with_queue(self, longest_wait: Duration) -> Self {
+        Self { queue: Queue::new(longest_wait).into(), ..self }
     }
 
     /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds
@@ -226,19 +234,19 @@ impl Buyer {
     }
 
     /// Also gives the id of the answer that it ended on, which in an audited purchase need not be the first.
-    /// It goes on to another only while it `is_awaited`.
+    /// It waits in the queue, or goes on to another answer, only while it `is_awaited`.
     pub(crate) async fn make(
         &self,
         purchase: Purchase<impl Route>,
         is_retry: bool,
-        is_awaited: impl Fn() -> bool,
+        is_awaited: impl Fn() -> bool + Sync,
     ) -> (AnswerId, Result<Bought, Failure>) {
         let mut id = self.id(&purchase);
         let result = match purchase.audit {
             Some(patience) => {
                 self.buy_audited(purchase, is_retry, patience, is_awaited, &mut id).await
             }
-            None => async { Buying::new(self, &purchase)?.run(is_retry).await }.await,
+            None => async { Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await }.await,
         };
         (id, result)
     }

@@ -115,6 +115,7 @@ impl Completion {
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
             is_abandoned: Some(is_abandoned),
+            fits_balance: request.max_tokens.is_none(),
         };
         let purchase = Purchase {
             nonce: ticket.nonce,
@@ -283,20 +284,27 @@ async fn route(
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
     let Gateway { client, buyer, directory, budgets, .. } = gateway;
-    let servers = directory.route(request.only.as_deref(), lengths)?;
-    let mut audit = Credits::ZERO;
-    if request.audit
-        && let Ok(overview) = timeout(budget::TIMEOUT, client.overview()).await
-    {
-        audit = tollgate_rules::audit_price(overview.terms, buyer.manifest(), lengths);
+    let mut terms = None;
+    let quote = |lengths, terms: Option<_>| {
+        let servers = directory.route(request.only.as_deref(), lengths)?;
+        let audit = terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
+        let audit = audit.unwrap_or_default();
+        Ok::<_, ApiError>((servers.lowest_price().unwrap_or_default() + audit, audit, servers))
+    };
+    if request.audit {
+        terms = timeout(budget::TIMEOUT, client.overview()).await.ok().map(|it| it.terms);
     }
-    let needed = servers.lowest_price().unwrap_or_default() + audit;
+    let (mut needed, mut audit, mut servers) = quote(lengths, terms)?;
     let balance = async { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) };
     let most = directory.highest_price(lengths) + audit;
     let Some(available) = budgets.limit(user, needed, most, balance).await else {
         return Ok(servers);
     };
     *shortage = Some(Shortage { user, balance: available });
+    // A default limit gives way to the balance, so the user need only afford one token.
+    if available < needed && request.max_tokens.is_none() {
+        (needed, audit, servers) = quote(Lengths { output: 1, ..lengths }, terms)?;
+    }
     if available < needed {
         return Err(ApiError::unfunded(needed, available));
     }

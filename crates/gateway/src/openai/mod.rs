@@ -53,6 +53,8 @@ use crate::disk;
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
+/// How long a request may wait for servers that are full with other orders. OpenAI's SDKs wait for 10 minutes.
+const LONGEST_QUEUE_WAIT: Duration = Duration::from_secs(120);
 /// How long a client may hold a place before its body is in.
 const UPLOAD: Duration = Duration::from_secs(30);
 
@@ -99,6 +101,7 @@ impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
         let Config { buyer, tokenizer, users, ceiling, audit_timeout, seed, on_purchase } = config;
+        let buyer = buyer.with_queue(LONGEST_QUEUE_WAIT);
         let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(seed);

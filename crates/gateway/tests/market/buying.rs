@@ -6,7 +6,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_protocol::{
-    By, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status, Stream, Token, Transaction,
+    BusyCause, By, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status, Stream, Token,
+    Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
@@ -130,7 +131,7 @@ async fn an_order_that_was_claimed_while_its_buyer_paused_is_not_sent_again() {
         let late = deals.lock().unwrap().try_recv().unwrap();
         async move {
             late.claim(&late.truth).await.unwrap();
-            vec![Delivery::Declined(Decline::Busy { retry_after_ms: 1 })]
+            vec![Delivery::Declined(Decline::busy(BusyCause::Other, 1))]
         }
     });
     let purchase = purchase(&user, &[&slow.await, &busy.await]);

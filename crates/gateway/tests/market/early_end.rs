@@ -278,7 +278,7 @@ async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
     for max_tokens in [OUTPUT_LEN, LONG] {
         let Purchase { user, nonce, prompt, steering, sampling, stop, .. } = purchase(&user, &[]);
         let purchase = Purchase {
-            early_end: EarlyEnd { stop_strings: Some(Arc::new(AtOnce)), is_abandoned: None },
+            early_end: EarlyEnd { stop_strings: Some(Arc::new(AtOnce)), ..EarlyEnd::default() },
             servers: Rated(server.clone(), Arc::clone(&ratings)),
             retry_for: Duration::ZERO,
             logprobs: None,

@@ -115,6 +115,23 @@ async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn room_that_comes_free_goes_to_a_growing_run_before_a_new_order() {
+    let mut stall = Stall::open().await;
+    let (user, other) = (stall.square.party(PLENTY).await, stall.square.party(PLENTY).await);
+    let (mut chat, job) = stall.start(&user, 1, stall.context - 1).await;
+    // The chat starts with room for 513 positions, and this takes the rest.
+    let rest = stall.context - 513;
+    let (neighbour, neighbours_job) = stall.start(&other, rest - 1, 1).await;
+    job.progress.send(Progress::Tokens(vec![1; 300])).unwrap();
+    chat.next().await;
+    stall.runs.release(neighbours_job);
+    expect_receipt(neighbour).await;
+
+    let decline = stall.runs.decline(stall.order(&other, rest - 1, 1)).await;
+    assert!(matches!(decline, Decline::Busy { .. }), "{decline:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits_alone() {
     let mut stall = Stall::open().await;
     let (user, other) = (stall.square.party(PLENTY).await, stall.square.party(PLENTY).await);

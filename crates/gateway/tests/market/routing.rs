@@ -9,8 +9,8 @@ use futures::stream::{self, BoxStream};
 use tollgate_gateway::buyer::{Bought, Failure, Listing, Purchase, Route, Service};
 use tollgate_gateway::directory::Directory;
 use tollgate_protocol::{
-    Credits, Decline, Delivery, Identity, Lengths, Offer, PartyKey, PlacedOrder, Tariff, Token,
-    Transaction,
+    BusyCause, Credits, Decline, Delivery, Identity, Lengths, Offer, PartyKey, PlacedOrder, Tariff,
+    Token, Transaction,
 };
 use tollgate_wire::market::Seller;
 
@@ -172,7 +172,7 @@ async fn only_the_server_that_lets_a_purchase_down_is_blamed() {
     let liar = square.rogue("liar", async |deal| {
         vec![
             deal.says(&deal.falsehood()[..3]),
-            Delivery::Declined(Decline::Busy { retry_after_ms: 1 }),
+            Delivery::Declined(Decline::busy(BusyCause::Other, 1)),
         ]
     });
     let liar = liar.await;

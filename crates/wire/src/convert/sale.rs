@@ -1,10 +1,19 @@
 //! What a server sends a buyer.
 
 use borsh::BorshDeserialize;
-use tollgate_protocol::{Decline, Delivery, encode};
+use tollgate_protocol::{BusyCause, Decline, Delivery, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{self, Nothing, decline, delivery};
+
+/// A cause that is not here, as from a server of another release, is [`BusyCause::Other`].
+const BUSY_CAUSES: [(BusyCause, proto::BusyCause); 5] = [
+    (BusyCause::Sales, proto::BusyCause::Sales),
+    (BusyCause::Defence, proto::BusyCause::Defence),
+    (BusyCause::Stake, proto::BusyCause::Stake),
+    (BusyCause::Speed, proto::BusyCause::Speed),
+    (BusyCause::Judge, proto::BusyCause::Judge),
+];
 
 fn signed<T: BorshDeserialize>(bytes: &[u8]) -> Converted<T> {
     borsh::from_slice(bytes).map_err(|_| BadMessage("an excerpt or a receipt does not decode"))
@@ -44,13 +53,18 @@ impl Convert<proto::Decline> for Decline {
                 Kind::Unfunded(proto::Shortfall { needed: needed.0, available: available.0 })
             }
             Self::Capped { retry_after_ms } => Kind::Capped(*retry_after_ms),
-            Self::Busy { retry_after_ms } => Kind::Busy(*retry_after_ms),
+            Self::Busy { retry_after_ms, .. } => Kind::Busy(*retry_after_ms),
         };
-        proto::Decline { kind: Some(kind) }
+        let is_cause =
+            |&(cause, _): &(_, _)| matches!(*self, Self::Busy { cause: own, .. } if own == cause);
+        let busy_cause = BUSY_CAUSES.into_iter().find(is_cause).map_or(0, |(_, it)| it.into());
+        proto::Decline { kind: Some(kind), busy_cause }
     }
 
     fn from_proto(decline: proto::Decline) -> Converted<Self> {
         use decline::Kind;
+        let cause = BUSY_CAUSES.into_iter().find(|(_, it)| *it == decline.busy_cause());
+        let cause = cause.map_or(BusyCause::Other, |(cause, _)| cause);
         Ok(match decline.kind.ok_or(UNKNOWN_CASE)? {
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),
             Kind::NotOffered(_) => Self::NotOffered,
@@ -60,7 +74,15 @@ impl Convert<proto::Decline> for Decline {
                 Self::Unfunded { needed: get(needed)?, available: get(available)? }
             }
             Kind::Capped(retry_after_ms) => Self::Capped { retry_after_ms },
-            Kind::Busy(retry_after_ms) => Self::Busy { retry_after_ms },
+            Kind::Busy(retry_after_ms) => Self::Busy { cause, retry_after_ms },
         })
+    }
+}
+
+#[test]
+fn a_busy_servers_cause_crosses_the_wire() {
+    for cause in BUSY_CAUSES.map(|(cause, _)| cause).into_iter().chain([BusyCause::Other]) {
+        let decline = Decline::busy(cause, 7);
+        assert_eq!(Decline::from_proto(decline.to_proto()).unwrap(), decline);
     }
 }

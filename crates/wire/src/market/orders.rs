@@ -13,7 +13,9 @@ use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
 use tollgate_listener::grpc::Requests;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Usage, http2};
-use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs};
+use tollgate_protocol::{
+    BusyCause, Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs,
+};
 use tonic::{Request, Response, Status};
 
 use crate::convert::Convert;
@@ -33,7 +35,7 @@ pub const MAX_CHECKS: usize = 384;
 const CHECKS_PER_OWNER: usize = 64;
 /// How long an order may wait for a place.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-const BUSY: Decline = Decline::Busy { retry_after_ms: 1000 };
+const BUSY: Decline = Decline::busy(BusyCause::Other, 1000);
 
 /// A server, as its port sees it.
 pub trait OrderTaker: Send + Sync {

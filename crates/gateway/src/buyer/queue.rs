@@ -1,0 +1,88 @@
+//! Where purchases wait while their servers are full with other orders.
+//!
+//! The queue is the buyer's and not a server's, so that a purchase goes to whichever server has room first.
+//! Each user has a line of its own, first come first served. Only the few at its front send orders, so a long
+//! line costs the servers no more than a short one.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::{BusyCause, Decline, PartyKey};
+
+/// How many of one user's waiting purchases may be ordering at once. Each keeps its place until its first token.
+const FRONT: usize = 16;
+/// How often a purchase that waits looks whether its client is still there.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+/// A user who is capped for longer has left runs unpaid, and is not just waiting for its own sales to end.
+const BRIEF_CAP_MS: u32 = 1000;
+
+/// A place at the front of a user's line.
+pub type Place = OwnedSemaphorePermit;
+
+/// By default nothing waits in it.
+#[derive(Default)]
+pub struct Queue {
+    longest_wait: Duration,
+    lines: Mutex<BTreeMap<PartyKey, Arc<Semaphore>>>,
+}
+
+impl Queue {
+    pub fn new(longest_wait: Duration) -> Self {
+        Self { longest_wait, lines: Mutex::default() }
+    }
+
+    /// Whether a purchase that began `since` should wait after this `decline`.
+    pub fn is_worth_waiting(&self, decline: &Decline, since: Instant) -> bool {
+        let ends_with_other_sales = matches!(
+            decline,
+            Decline::Busy { cause: BusyCause::Sales, .. }
+                | Decline::Capped { retry_after_ms: 1..=BRIEF_CAP_MS }
+        );
+        ends_with_other_sales && since.elapsed() < self.longest_wait
+    }
+
+    /// Waits for a place. None if a purchase that began `since` has waited too long, or is not awaited any more.
+    pub async fn front(
+        &self,
+        user: PartyKey,
+        since: Instant,
+        is_awaited: impl Fn() -> bool,
+    ) -> Option<Place> {
+        let line =
+            self.lines.lock().entry(user).or_insert_with(|| Semaphore::new(FRONT).into()).clone();
+        let mut place = pin!(line.acquire_owned());
+        while since.elapsed() < self.longest_wait && is_awaited() {
+            if let Ok(place) = timeout(BETWEEN_LOOKS, &mut place).await {
+                return place.ok().filter(|_| is_awaited());
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_is_fair_and_holds_up_no_other_user_and_nobody_for_ever() {
+        let (queue, start) = (Queue::new(Duration::from_secs(60)), Instant::now());
+        let front = |user| queue.front(PartyKey([user; 32]), start, || true);
+        let mut places = join_all((0..FRONT).map(|_| front(1))).await;
+        assert!(front(2).await.is_some());
+        assert!(queue.front(PartyKey([1; 32]), start, || false).await.is_none());
+        assert_eq!(start.elapsed(), Duration::ZERO);
+
+        let leave = async { places.pop().map(drop) };
+        let (first, second, _) = tokio::join!(biased; front(1), front(1), leave);
+        assert!(first.is_some() && second.is_none());
+        assert_eq!(start.elapsed(), Duration::from_secs(60));
+    }
+}

@@ -1,0 +1,87 @@
+//! Calls with no length limit, from a crowd and from a user with few credits.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+use tollgate_protocol::{Credits, Economics, Lengths};
+use tollgate_server::{Provider, Server};
+
+use crate::api::{gateway, post};
+use crate::selling::Runs;
+use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_waits_for_a_server_that_is_full_with_its_other_orders() {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    let server = square.server("server", |config| {
+        config.limits.unclaimed_tokens = 2 * (PROMPT.len() as u64 + u64::from(OUTPUT_LEN));
+        runs = Some(Runs::hold(config));
+    });
+    server.await;
+    let (gateway, mut runs) = (gateway(&square, &user).await, runs.unwrap());
+    let (done, mut statuses) = mpsc::unbounded_channel();
+    for seed in 0..24 {
+        let (reply, done) = (post(gateway.clone(), None, json!({"seed": seed})), done.clone());
+        tokio::spawn(async move { done.send(reply.await.status) });
+    }
+
+    // The first two runs outlast the second for which any other refusal is retried.
+    let first = [runs.next().await, runs.next().await];
+    let early = tokio::time::timeout(std::time::Duration::from_secs(2), statuses.recv()).await;
+    assert!(early.is_err(), "{early:?}");
+    first.into_iter().for_each(|job| runs.release(job));
+    tokio::spawn(async move {
+        loop {
+            let job = runs.next().await;
+            runs.release(job);
+        }
+    });
+    for _ in 0..24 {
+        assert_eq!(statuses.recv().await, Some(200));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_503_says_that_the_server_is_short_of_stake() {
+    let square = Square::open().await;
+    let stake = Economics::default().min_stake;
+    let provider = Provider { stake, ..square.provider("server").await };
+    let server = Server::open(square.config(&provider), vec![provider.clone()]).await.unwrap();
+    square.list("server", &provider.identity, server);
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let reply = post(gateway, None, json!({"max_tokens": 1000})).await;
+    let message = reply.parts[0]["error"]["message"].as_str().unwrap();
+    assert!(reply.status == 503 && message.contains("too little free stake"), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_default_limit_gives_way_to_the_balance_and_a_stated_one_does_not() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let price = TARIFF.price(Lengths::plain(PROMPT.len() as u32, 5));
+    let user = square.party(price + Credits(1)).await;
+    let gateway = gateway(&square, &user).await;
+    assert_eq!(post(gateway.clone(), None, json!({"max_tokens": 6})).await.status, 402);
+
+    let ask = |key| post(gateway.clone(), Some(key), json!({"max_tokens": Value::Null}));
+    for _retry in 0..2 {
+        let body = ask("key").await.parts.remove(0);
+        assert_eq!(body["receipt"]["tokens"], json!(square.truth()[..5]), "{body}");
+        assert_eq!(body["choices"][0]["finish_reason"], "length");
+    }
+    assert_eq!(square.funds(&user).await.balance, Credits(1));
+    assert_eq!(ask("another").await.status, 402);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_each_could_take_the_whole_balance_are_served_in_turn() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let gateway = gateway(&square, &square.party(PRICE).await).await;
+    let first_letter = Value::from_iter([(b'a'.to_string(), 100)]);
+    let extra = json!({"max_tokens": Value::Null, "logit_bias": first_letter, "stop": "aa"});
+    for reply in join_all([(); 3].map(|()| post(gateway.clone(), None, extra.clone()))).await {
+        assert_eq!(reply.parts[0]["choices"][0]["finish_reason"], "stop", "{reply:?}");
+    }
+}
