@@ -1,4 +1,4 @@
-//! The body of a request to either endpoint, on through the tokenizer and the stop strings.
+//! The body of a request to any endpoint, on through the tokenizer and the stop strings.
 
 #![no_main]
 #![expect(dead_code, reason = "only the reading half of these modules is used")]
@@ -18,19 +18,27 @@ use openai::stop::Stops;
 use tollgate_gateway::{buyer, directory};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 
-const SEEDS: [&str; 3] = [
+const SEEDS: [&str; 6] = [
     r#"{"model":"m","messages":[{"role":"system","content":"aé"},{"role":"user","content":
         [{"type":"text","text":"hi"}]}],"max_completion_tokens":4,"temperature":0.5,"top_p":1,
         "seed":-1,"stream":true,"stream_options":{"include_usage":true},"provider":{"only":["a"]}}"#,
     r#"{"model":"m","prompt":"aé€aé€b","stop":["é€b","€€"],"max_tokens":4,"n":1,"tools":[]}"#,
     r#"{"model":"m","prompt":[[1,200,3]],"stop":"a","response_format":{"type":"text"}}"#,
+    r#"{"model":"m","tools":[{"type":"function","function":{"name":"f","strict":true}}],"messages":[
+        {"role":"assistant","tool_calls":[{"id":"c","function":{"name":"f","arguments":"{}"}}]},
+        {"role":"tool","tool_call_id":"c","content":"\ud83d"}],"tool_choice":"required"}"#,
+    r#"{"model":"m","instructions":"a","text":{"format":{"type":"json_schema","schema":{}}},"input":[
+        {"type":"function_call","call_id":"c","name":"f","arguments":"{}"},
+        {"type":"function_call_output","call_id":"c","output":"b"}]}"#,
+    r#"{"model":"m","system":"a","tools":[{"name":"f","input_schema":{}}],"tool_choice":{"type":"any"},
+        "messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","content":"b"}]}]}"#,
 ];
 
 static TOKENIZER: LazyLock<Tokenizer> =
     LazyLock::new(|| Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap());
 
 fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
-    for request in [Endpoint::Chat, Endpoint::Text].into_iter().flat_map(|at| Request::parse(at, body)) {
+    for request in [Endpoint::Chat, Endpoint::Text, Endpoint::Responses, Endpoint::Messages].into_iter().flat_map(|at| Request::parse(at, body)) {
         let tokens = match request.prompt {
             Prompt::Messages(chat) => TOKENIZER.encode_conversation(&chat),
             Prompt::Text(text) => TOKENIZER.encode(&text),

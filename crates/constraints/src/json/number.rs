@@ -48,7 +48,13 @@ impl Range<'_> {
     }
 
     /// The numbers of the range with at most `places` decimals. With none, they are written as integers.
-    pub fn write(&self, nfa: &mut Nfa, places: u32, next: State) -> Result<State, Error> {
+    pub fn write(
+        &self,
+        nfa: &mut Nfa,
+        places: u32,
+        has_exponent: bool,
+        next: State,
+    ) -> Result<State, Error> {
         let (low, high) = self.scaled(places).into_inner();
         let sides = [
             ("", 1.0, low.max(0)..=high, &self.lower, &self.upper),
@@ -61,7 +67,7 @@ impl Range<'_> {
             }
             // An exponent can move a number anywhere on its side of zero.
             let is_open = outer.is_empty() && inner.iter().all(|it| sign * float(it.value) <= 0.0);
-            let next = if places > 0 && is_open { exponent(nfa, next)? } else { next };
+            let next = if has_exponent && is_open { exponent(nfa, next)? } else { next };
             let mut digits = Digits { nfa, places, next, known: HashMap::new() };
             let (low, high) = magnitudes.into_inner();
             let start = digits.magnitude(low.unsigned_abs()..=high.unsigned_abs())?;

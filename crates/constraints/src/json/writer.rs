@@ -167,11 +167,16 @@ impl<'a> Writer<'_, 'a> {
         let is_integer = shape.types & types::FRACTION == 0;
         let steps = Vec::from_iter(shape.values("multipleOf").map(|it| it.as_f64().unwrap_or(0.0)));
         if steps.is_empty() {
-            return range.write(self.nfa, if is_integer { 0 } else { self.limits.places }, next);
+            let places = if is_integer { 0 } else { self.limits.places };
+            return range.write(self.nfa, places, !is_integer, next);
+        }
+        let is_step =
+            |places: &u32| steps.iter().all(|&it| it == 1.0 / 10_f64.powi(*places as i32));
+        if let Some(places) = (0..=self.limits.places).find(is_step) {
+            return range.write(self.nfa, if is_integer { 0 } else { places }, false, next);
         }
         let (low, high) = range.scaled(0).into_inner();
         match steps[..] {
-            _ if steps.iter().all(|&step| step == 1.0) => range.write(self.nfa, 0, next),
             [step]
                 if step > 1.0
                     && step.fract() == 0.0
@@ -185,7 +190,7 @@ impl<'a> Writer<'_, 'a> {
                 self.nfa.either(options)
             }
             _ => Err(Error::schema(format!(
-                "a \"multipleOf\" that is a fraction, or that leaves over {MAX_MULTIPLES} values"
+                "a \"multipleOf\" that is no power of a tenth, and leaves over {MAX_MULTIPLES} values"
             ))),
         }
     }

@@ -66,6 +66,8 @@ fn schemas_as_pydantic_writes_them_are_enforced() {
     assert_takes(&union, &[r#"{"kind": "cat"}"#, r#"{"kind": "dog", "age": 3}"#]);
     let decimal = json!({"type": "string", "pattern": r"^(?!^[-+.]*$)[+-]?0*\d*\.?\d*$"});
     assert_takes(&decimal, &[r#""-1.50""#]);
+    let cents = json!({"type": "number", "multipleOf": 0.01, "minimum": 0});
+    assert_takes(&cents, &["0", "19.99", "0.5"]);
     let set = json!({"type": "array", "uniqueItems": true, "items": {"enum": ["r", "g", "b"]}});
     assert_takes(&set, &["[]", r#"["b", "r", "g"]"#]);
     let tree = json!({"$ref": "#/$defs/Node", "$defs": {"Node": {"type": "object",

@@ -346,9 +346,7 @@ fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
     let own = match request.prompt {
         _ if request.ignore_eos => Vec::new(),
         // A chat's may be text, such as the end of a line, which a constraint does not allow for.
-        Prompt::Messages(_) if request.preferences.constraint.is_none() => {
-            tokenizer.chat_stop_tokens()
-        }
+        Prompt::Messages(_) if !request.is_constrained => tokenizer.chat_stop_tokens(),
         _ => tokenizer.stop_tokens().to_vec(),
     };
     own.into_iter().chain(request.stop.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()

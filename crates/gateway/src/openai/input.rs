@@ -1,7 +1,7 @@
 //! From a request to what its order carries: the prompt's tokens and the steering.
 
 use tollgate_model_import::{Conversation, TextError, Tokenizer};
-use tollgate_protocol::{Lengths, Manifest, Token};
+use tollgate_protocol::{Lengths, Token};
 
 use super::error::ApiError;
 use super::request::{Endpoint, Prompt, Request};
@@ -19,6 +19,7 @@ pub struct Input {
 }
 
 /// A request that has been checked whole, so that none of its choices is ordered if any is wrong.
+/// Each choice gets a copy, so it keeps only what a purchase needs.
 pub struct Prepared {
     request: Request,
     prompts: Vec<(Prompt, Vec<Token>, Lengths)>,
@@ -30,17 +31,24 @@ impl Prepared {
     pub fn new(
         mut request: Request,
         tokenizer: &Tokenizer,
-        manifest: &Manifest,
+        context: u32,
+        vocabulary: u32,
     ) -> Result<Self, ApiError> {
         let mut prompts = Vec::new();
         let first = std::mem::replace(&mut request.prompt, Prompt::Tokens(Vec::new()));
         for prompt in [first].into_iter().chain(std::mem::take(&mut request.later_prompts)) {
             let tokens = prompt_tokens(&prompt, &mut request, tokenizer)?;
-            let lengths =
-                lengths(manifest.context, request.endpoint, tokens.len(), request.max_tokens)?;
+            let lengths = lengths(context, request.endpoint, tokens.len(), request.max_tokens)?;
+            // Only a text is needed again, for its echo.
+            let prompt = match prompt {
+                Prompt::Messages(_) => Prompt::Messages(Conversation::new(Vec::new())),
+                other => other,
+            };
             prompts.push((prompt, tokens, lengths));
         }
-        Ok(Self { steering: request.steering(manifest.vocabulary)?, request, prompts })
+        let steering = request.steering(vocabulary)?;
+        request.shed_schemas();
+        Ok(Self { request, prompts, steering })
     }
 
     pub fn is_stream(&self) -> bool {
@@ -123,4 +131,24 @@ fn lengths(
         return Err(ApiError::bad(param, "context_length_exceeded", message));
     }
     Ok(Lengths::plain(prompt as u32, output))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tollgate_model_import::{Catalog, ModelName};
+
+    use super::*;
+
+    #[test]
+    fn a_choice_has_no_copy_of_what_the_prompt_and_the_steering_left_out() {
+        let bulk = vec!["unused"; 10_000];
+        let schema = json!({"type": "json_schema", "json_schema": {"schema": {"const": 1, "examples": bulk}}});
+        let body = json!({"model": "tiny", "n": 128, "messages": [{"role": "user", "content": "hi"}],
+            "chat_template_kwargs": {"unused": bulk}, "response_format": schema});
+        let request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
+        let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
+        let (request, _) = Prepared::new(request, &tokenizer, 99, 288).unwrap().choice(127);
+        assert!(request.is_constrained && !format!("{request:?}").contains("unused"));
+    }
 }

@@ -252,7 +252,8 @@ async fn complete(
     let read = gateway.read(owner, move |gateway| {
         let request = Request::parse(endpoint, &text)?;
         gateway.describe(&request.model)?;
-        Prepared::new(request, &gateway.tokenizer, gateway.buyer.manifest())
+        let manifest = gateway.buyer.manifest();
+        Prepared::new(request, &gateway.tokenizer, manifest.context, manifest.vocabulary)
     });
     let prepared = read.await?;
     if prepared.choices() > 1 {

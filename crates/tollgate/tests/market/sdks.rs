@@ -1,4 +1,4 @@
-//! OpenAI's own clients, and LangChain's, unchanged against a running cluster.
+//! OpenAI's and Anthropic's own clients, and LangChain's, unchanged against a running cluster.
 
 use std::process::Command;
 

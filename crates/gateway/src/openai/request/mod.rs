@@ -9,6 +9,8 @@ mod responses;
 mod steering;
 mod tools;
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_constraints::{Constraint, Preferences};
@@ -68,6 +70,8 @@ pub struct Request {
     pub preferences: Preferences,
     /// The field to blame if the constraint cannot be compiled.
     pub constraint_param: &'static str,
+    /// Whether there was a constraint. It is known once [`shed_schemas`](Self::shed_schemas) has been called.
+    pub is_constrained: bool,
     pub stop: Vec<String>,
     /// Whether the output goes on past the model's own stop tokens.
     pub ignore_eos: bool,
@@ -83,7 +87,7 @@ pub struct Request {
     /// Whether the response ends only once an audit has passed.
     pub audit: bool,
     /// The names or keys of the servers that may be used; any server if none.
-    pub only: Option<Vec<String>>,
+    pub only: Option<Arc<[String]>>,
     /// The settings that a response of [`Endpoint::Responses`] repeats.
     pub repeated: Value,
 }
@@ -172,6 +176,7 @@ impl Request {
             seed: seed(&mut fields)?,
             preferences: Preferences { constraint, ..steering::preferences(&mut fields)? },
             constraint_param: constraint_param.unwrap_or("tools"),
+            is_constrained: false,
             stop: stop(&mut fields)?,
             ignore_eos: fields.flag("ignore_eos")?,
             logprobs: rivals(&mut fields, endpoint)?
@@ -180,7 +185,7 @@ impl Request {
             stream: fields.flag("stream")?,
             include_usage: include_usage(&mut fields)?,
             audit: fields.flag("audit")?,
-            only: servers(&mut fields)?,
+            only: servers(&mut fields)?.map(Arc::from),
             repeated,
         };
         request.check_constraint(&fields)?;
@@ -219,6 +224,13 @@ impl Request {
         };
         self.preferences.constraint = tools.constraint(&format, schema);
         self.call_format = Some(format);
+    }
+
+    /// Drops the schemas, which may take megabytes, once the steering has been made from them.
+    pub fn shed_schemas(&mut self) {
+        self.is_constrained = self.preferences.constraint.take().is_some();
+        let tools = self.tools.iter_mut().flat_map(|tools| &mut tools.callable);
+        tools.for_each(|tool| tool.parameters = Value::Null);
     }
 
     /// The words of its order's steering. Blocks for as long as a large automaton takes.
@@ -315,6 +327,9 @@ fn fraction_q16(fields: &mut Fields, name: &str, most: f64) -> Result<u32, ApiEr
 
 /// How many of the likeliest tokens to give with each token's log-probability, if that is wanted.
 fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiError> {
+    if matches!(endpoint, Endpoint::Responses | Endpoint::Messages) {
+        return Ok(None);
+    }
     let expected = format!("a whole number from 0 to {}", WantedLogprobs::MAX_RIVALS);
     let name = if endpoint == Endpoint::Text { "logprobs" } else { "top_logprobs" };
     let count = match fields.take::<Value>(name, &expected)? {

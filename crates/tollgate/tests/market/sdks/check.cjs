@@ -68,3 +68,16 @@ test("a stream that its claim contradicts throws", async () => {
   await assert.rejects(buyUntilCaught(), { code: "overturned" });
   assert.equal(await status(id), "overturned");
 });
+
+test("a forced call arrives whole through the stream helpers of both APIs", async () => {
+  const parameters = { type: "object", properties: { stars: { enum: [5] } }, required: ["stars"] };
+  const tool = { name: "rate", parameters };
+  const forced = { model: "tiny", tool_choice: "required", parallel_tool_calls: false, ...only("server-0") };
+  const tools = [{ type: "function", function: tool }];
+  const chatted = await client.chat.completions.stream({ ...forced, messages, tools, max_tokens: 200 }).finalMessage();
+  const responding = { ...forced, input: "hello", tools: [{ type: "function", ...tool }], max_output_tokens: 200 };
+  const response = await client.responses.stream(responding).finalResponse();
+  for (const call of [chatted.tool_calls[0].function, response.output[0]]) {
+    assert.deepEqual([call.name, JSON.parse(call.arguments)], ["rate", { stars: 5 }]);
+  }
+});

@@ -1,18 +1,21 @@
-"""The gateway, through the `openai` and `langchain-openai` packages.
+"""The gateway, through the `openai`, `anthropic` and `langchain-openai` packages.
 
 The cluster has `server-0`, a dead `server-1`, and a `cheater-0` that streams other tokens than it
 runs. The key `sk-poor` has no credits.
 """
 
+import datetime
 import json
 import os
 import unittest
 import urllib.request
 import uuid
 
+import anthropic
 import httpx2
 import langchain_openai
 import openai
+import pydantic
 
 client = openai.OpenAI(max_retries=0)
 HELLO = [{"role": "user", "content": "hello"}]
@@ -117,7 +120,7 @@ class OpenAI(unittest.TestCase):
             (401, "invalid_api_key", {"client": client.with_options(api_key="sk-wrong")}),
             (402, "insufficient_quota", {"client": client.with_options(api_key="sk-poor")}),
             (400, "context_length_exceeded", {"messages": long}),
-            (400, "unsupported_parameter", {"best_of": 2}),
+            (400, "unsupported_parameter", {"extra_body": {"best_of": 2}}),
             (404, "model_not_found", {"model": "gpt-4"}),
             (413, "request_too_large", {"user": "a" * (2 << 20)}),
             (503, "unserved", {"extra_body": only("server-1"), "stream": True}),
@@ -137,6 +140,93 @@ class OpenAI(unittest.TestCase):
         self.assertEqual((caught.exception.code, status(answer_id)), ("overturned", "overturned"))
 
 
+class Rating(pydantic.BaseModel):
+    stars: int = pydantic.Field(ge=1, le=5)
+    day: datetime.date
+
+
+RATE = {"name": "rate", "description": "Rates a day", "parameters": Rating.model_json_schema()}
+SETTINGS = {"model": "tiny", "extra_body": {"seed": 1, **only("server-0")}}
+
+
+class Tools(unittest.TestCase):
+    def test_parse_and_a_second_turn(self):
+        parse = client.chat.completions.parse
+        first = parse(messages=HELLO, response_format=Rating, max_tokens=200, **SETTINGS).choices[0].message
+        self.assertIsInstance(first.parsed, Rating)
+        self.assertTrue(text(chat(messages=[*HELLO, first.model_dump(mode="json", warnings=False), *HELLO])))
+
+    def test_a_forced_call_whole_and_streamed_and_then_its_result(self):
+        tools = [openai.pydantic_function_tool(Rating)]
+        forced = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}
+        whole = chat(max_tokens=200, **forced)
+        openai.types.chat.ChatCompletion.model_validate(whole.to_dict())
+        [call] = whole.choices[0].message.tool_calls
+        with client.chat.completions.stream(messages=HELLO, max_tokens=200, **forced, **SETTINGS) as stream:
+            [streamed] = stream.get_final_completion().choices[0].message.tool_calls
+        self.assertEqual(streamed.function.parsed_arguments, Rating.model_validate_json(call.function.arguments))
+        result = {"role": "tool", "tool_call_id": call.id, "content": "noted"}
+        self.assertTrue(text(chat(messages=[*HELLO, whole.choices[0].message, result], tools=tools)))
+
+    def test_several_choices(self):
+        expected = [text(chat(seed=seed)) for seed in (1, 2)]
+        whole = chat(n=2)
+        self.assertEqual([choice.message.content for choice in whole.choices], expected)
+        self.assertEqual([status(choice.id) for choice in whole.choices], ["pending"] * 2)
+        chunks = [chunk.choices[0] for chunk in chat(n=2, stream=True)]
+        streamed = ["".join(it.delta.content for it in chunks if it.index == index) for index in (0, 1)]
+        self.assertEqual(streamed, expected)
+
+
+class Responses(unittest.TestCase):
+    def test_text_whole_and_streamed(self):
+        request = {"input": "hello", "max_output_tokens": 24, **SETTINGS}
+        whole = client.responses.create(**request)
+        openai.types.responses.Response.model_validate(whole.to_dict())
+        self.assertEqual((whole.output_text, whole.status, status(whole.id)), (text(chat()), "incomplete", "pending"))
+        events = list(client.responses.create(**request, stream=True))
+        for event in events:
+            pydantic.TypeAdapter(openai.types.responses.ResponseStreamEvent).validate_python(event.to_dict())
+        self.assertEqual("".join(getattr(event, "delta", "") for event in events), whole.output_text)
+
+    def test_a_forced_call_and_then_its_result(self):
+        request = {"tools": [{"type": "function", "strict": False, **RATE}], "max_output_tokens": 200, **SETTINGS}
+        forced = {"type": "function", "name": "rate"}
+        with client.responses.stream(input=HELLO, tool_choice=forced, **request) as stream:
+            [call] = stream.get_final_response().output
+        Rating.model_validate_json(call.arguments)
+        result = {"type": "function_call_output", "call_id": call.call_id, "output": "noted"}
+        self.assertTrue(client.responses.create(input=[*HELLO, call, result], **request).output_text)
+
+
+class Anthropic(unittest.TestCase):
+    root = os.environ["OPENAI_BASE_URL"].removesuffix("/v1")
+    messages = anthropic.Anthropic(base_url=root, api_key=client.api_key, max_retries=0).messages
+
+    def test_text_whole_and_streamed(self):
+        whole = self.messages.create(messages=HELLO, max_tokens=24, **SETTINGS)
+        anthropic.types.Message.model_validate(whole.to_dict())
+        self.assertEqual((whole.content[0].text, whole.stop_reason), (text(chat()), "max_tokens"))
+        with self.messages.stream(messages=HELLO, max_tokens=24, **SETTINGS) as stream:
+            self.assertEqual(stream.get_final_text(), text(chat()))
+
+    def test_a_forced_call_and_then_its_result(self):
+        request = {"tools": [{"name": "rate", "input_schema": RATE["parameters"]}], "max_tokens": 200, **SETTINGS}
+        with self.messages.stream(messages=HELLO, tool_choice={"type": "tool", "name": "rate"}, **request) as stream:
+            message = stream.get_final_message()
+        [call] = message.content
+        self.assertEqual((message.stop_reason, call.name), ("tool_use", "rate"))
+        Rating.model_validate(call.input)
+        result = {"type": "tool_result", "tool_use_id": call.id, "content": "noted"}
+        history = [*HELLO, {"role": "assistant", "content": message.content}, {"role": "user", "content": [result]}]
+        self.assertTrue(self.messages.create(messages=history, **request).content)
+
+    def test_errors(self):
+        with self.assertRaises(anthropic.NotFoundError) as caught:
+            self.messages.create(model="claude", messages=HELLO, max_tokens=1)
+        self.assertEqual(caught.exception.body["type"], "error")
+
+
 class LangChain(unittest.TestCase):
     settings = {"model": "tiny", "max_tokens": 24, "seed": 1, "extra_body": only("server-0")}
 
@@ -146,6 +236,10 @@ class LangChain(unittest.TestCase):
         self.assertEqual((reply.content, reply.usage_metadata["output_tokens"]), (text(chat()), 24))
         self.assertEqual(status(reply.response_metadata["id"]), "pending")
         self.assertEqual("".join(chunk.content for chunk in model.stream("hello")), reply.content)
+
+    def test_structured_output_through_a_tool(self):
+        model = langchain_openai.ChatOpenAI(**{**self.settings, "max_tokens": 200})
+        self.assertIsInstance(model.with_structured_output(Rating, method="function_calling").invoke("hello"), Rating)
 
     def test_text(self):
         model = langchain_openai.OpenAI(**self.settings)
