@@ -41,6 +41,11 @@ impl Pattern {
         Ok(patterns)
     }
 
+    /// The strings in which the ECMAScript expression `source` has no match.
+    pub fn excluding(source: &str) -> Result<Self, Error> {
+        Self::new(&to_rust_syntax(source), true)
+    }
+
     /// `source` is in Rust's syntax, and may match any part of a string.
     pub fn new(source: &str, is_negated: bool) -> Result<Self, Error> {
         let parsed = regex::parse(source).map_err(|error| match error {

@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 
+use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 
 use super::number::{Bound, Range, compare, float};
@@ -209,10 +210,11 @@ impl<'a> Document<'a> {
         let base = id_of(self.root).unwrap_or_default().trim_end_matches('#');
         let local = reference.strip_prefix(base).unwrap_or(reference);
         let fragment = local.strip_prefix('#').ok_or_else(nowhere)?;
-        if self.rebased.contains(&std::ptr::from_ref(part)) || fragment.contains('%') {
-            return Err(Error::schema("a $ref with a %, or under an $id that is not the root's"));
+        if self.rebased.contains(&std::ptr::from_ref(part)) {
+            return Err(Error::schema("a $ref under an $id that is not the root's"));
         }
         self.spend(fragment.len() / 64)?;
+        let fragment = &*percent_decode_str(fragment).decode_utf8_lossy();
         let anchor = || self.anchors.get(fragment).copied();
         self.root.pointer(fragment).or_else(anchor).ok_or_else(nowhere)
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use serde_json::Value;
 
-use super::pattern::Pattern;
+use super::pattern::{MAX_PATTERNS, Pattern};
 use super::shape::{self, Document, KEYWORDS, Part, Shape, types};
 use super::{exclusion, string};
 use crate::error::{Deadline, Error};
@@ -53,6 +53,9 @@ pub fn write(
     let open = vec![schema];
     Writer { nfa, document: &document, limits, open, depth: 0, free_depth: 0 }.any_of(shapes, next)
 }
+
+/// A part, and one of its `patternProperties`.
+type Patterned<'a> = (&'a Part, (&'a String, &'a Value));
 
 struct Writer<'w, 'a> {
     nfa: &'w mut Nfa,
@@ -377,34 +380,58 @@ impl<'a> Writer<'_, 'a> {
             patterned
                 .extend(shape::members(part, "patternProperties")?.map(|member| (*part, member)));
         }
-        // The model may write one name twice, and a name may match several patterns.
-        if counts.0 > 1 || patterned.len() > 1 {
-            return Err(Error::schema(
-                "a \"minProperties\" above 1, or several \"patternProperties\"",
-            ));
+        // The model may write one name twice.
+        if counts.0 > 1 {
+            return Err(Error::schema("a \"minProperties\" above 1 with no named properties"));
         }
+        if patterned.len() > MAX_PATTERNS / 2 {
+            return Err(Error::TooLarge);
+        }
+        let mut names = self.document.shapes(&Vec::from_iter(shape.values("propertyNames")))?;
+        names.retain(|name| name.types & types::STRING != 0);
+        let mut kinds = Vec::new();
+        for chosen in 0..patterned.len().max(1) {
+            kinds.push(self.kind_of_member(shape, &patterned, chosen)?);
+        }
+        self.sequence(counts, 0, close, |writer, _, next| {
+            let mut options = Vec::new();
+            for (patterns, schemas) in &kinds {
+                let value = writer.value(schemas, next)?;
+                let colon = writer.nfa.punctuation(":", value)?;
+                options.push(writer.names(&names, patterns, colon)?);
+            }
+            writer.nfa.either(options)
+        })
+    }
+
+    /// The patterns for a name that matches only the `chosen` one of `patterned`, and its value's schemas.
+    fn kind_of_member(
+        &self,
+        shape: &Shape<'a>,
+        patterned: &[Patterned<'a>],
+        chosen: usize,
+    ) -> Result<(Vec<Rc<Pattern>>, Vec<&'a Value>), Error> {
         let mut patterns = Vec::new();
-        let mut values = Vec::new();
-        if let Some((_, (source, schema))) = patterned.first() {
-            patterns = self.document.patterns(&source.as_str().into())?;
-            values.push(*schema);
+        let mut schemas = Vec::new();
+        for (index, &(_, (source, schema))) in patterned.iter().enumerate() {
+            self.document.deadline.check()?;
+            if index == chosen {
+                patterns.extend(self.document.patterns(&source.as_str().into())?);
+                schemas.push(schema);
+            } else {
+                patterns.push(Rc::new(Pattern::excluding(source)?));
+            }
         }
-        let is_unpatterned =
-            |part: &&&Part| patterned.iter().all(|(it, _)| !std::ptr::eq(*it, **part));
-        values.extend(
-            shape.parts.iter().filter(is_unpatterned).filter_map(|it| shape::other_properties(it)),
+        let is_other =
+            |part: &&&Part| patterned.get(chosen).is_none_or(|(it, _)| !std::ptr::eq(*it, **part));
+        schemas.extend(
+            shape.parts.iter().filter(is_other).filter_map(|it| shape::other_properties(it)),
         );
         if !shape.omitted.is_empty() {
             let names = Vec::from_iter(shape.omitted.iter().map(|name| regex_syntax::escape(name)));
             patterns.push(Rc::new(Pattern::new(&format!("^(?:{})$", names.join("|")), true)?));
         }
-        let mut names = self.document.shapes(&Vec::from_iter(shape.values("propertyNames")))?;
-        names.retain(|name| name.types & types::STRING != 0);
-        self.sequence(counts, 0, close, |writer, _, next| {
-            let value = writer.value(&values, next)?;
-            let colon = writer.nfa.punctuation(":", value)?;
-            writer.names(&names, &patterns, colon)
-        })
+        Ok((patterns, schemas))
     }
 
     fn names(

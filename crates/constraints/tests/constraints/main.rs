@@ -165,13 +165,17 @@ fn a_schema_that_would_be_misread_is_refused() {
     for text in [
         r#"{"enum": [123456789012345678901234567890]}"#,
         r#"{"const": {"a": [-9223372036854775809]}}"#,
-        r##"{"$defs": {"a b": {"const": 1}, "a%20b": {"const": 2}}, "$ref": "#/$defs/a%20b"}"##,
         &bundle("#/$defs/inner"),
         &bundle("#/$defs/inner/$defs/w"),
     ] {
         assert!(matches!(read(text), Err(Error::Schema(_))), "{text}");
     }
     assert!(matches(&read(&bundle("#/$defs/inner/$defs/v")).unwrap(), b"1"));
+    let encoded = read(
+        r##"{"$defs": {"a b": {"const": 1}, "a%20b": {"const": 2}}, "$ref": "#/$defs/a%20b"}"##,
+    )
+    .unwrap();
+    assert!(matches(&encoded, b"1") && !matches(&encoded, b"2"));
     let named = r##"{"$id": "root", "$defs": {"v": {"const": 1}}, "items": {"$id": "#a", "$ref": "#/$defs/v"}}"##;
     assert!(matches(&read(named).unwrap(), b"[1]"));
 }

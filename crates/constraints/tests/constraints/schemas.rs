@@ -114,6 +114,13 @@ fn alternatives_that_differ_in_their_properties_are_kept_apart() {
     }
 }
 
+#[test]
+fn each_pattern_of_names_has_its_own_values() {
+    let schema =
+        json!({"patternProperties": {"^is_": {"type": "boolean"}, "_count$": {"type": "integer"}}});
+    assert_takes(&schema, &[r#"{"is_a": true, "b_count": 2}"#]);
+}
+
 /// An object with some of `members`.
 fn some_of(members: Vec<(&'static str, BoxedStrategy<Value>)>) -> BoxedStrategy<Value> {
     let (names, values): (Vec<_>, Vec<_>) = members.into_iter().unzip();
@@ -168,7 +175,7 @@ fn schemas() -> impl Strategy<Value = Value> {
                 ("properties", keyed(&["b", "a", "é"])),
                 ("required", names()),
                 ("additionalProperties", inner.clone()),
-                ("patternProperties", keyed(&["^a"])),
+                ("patternProperties", keyed(&["^a", "b$"])),
                 ("dependentRequired", some_of(vec![("a", names())])),
             ]),
             some_of(vec![
@@ -177,6 +184,7 @@ fn schemas() -> impl Strategy<Value = Value> {
                 ("maxProperties", count()),
                 ("properties", keyed(&["a", "b"])),
             ]),
+            some_of(vec![("patternProperties", keyed(&["^a", "b$"])), ("allOf", list())]),
             some_of(vec![("anyOf", list()), ("allOf", list())]),
             some_of(vec![("oneOf", list()), ("not", inner.clone())]),
             some_of(vec![("properties", keyed(&["a", "b"])), ("oneOf", records)]),
