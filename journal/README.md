@@ -16,6 +16,7 @@ and [rejoining](rejoining.md).
 | [fitting](fitting.md) | Rescaling each model to suit those formats, and weights that survive outlying columns |
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
 | [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |
+| [json-grammar](json-grammar.md) | Every escape and bounded numbers, and schemas as zod and pydantic write them, within 64 KiB |
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [tokenizers](tokenizers.md) | Our own merging in place of two libraries, and chat templates with tools and a date |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
@@ -97,6 +98,7 @@ and [rejoining](rejoining.md).
 | [claiming-what-was-accepted](claiming-what-was-accepted.md) | Speed, stake and model changes under open sales, and settings that cannot work |
 | [no-length-limit](no-length-limit.md) | Chats with no `max_tokens`: a queue at the gateway, small balances, and why stake is not reserved as the output grows |
 | [paying-once](paying-once.md) | Failing over between servers |
+| [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
 | [explorer](explorer.md) | Drawing a game, hostile text, and the budget of queries that the archive replaced |

@@ -1,0 +1,45 @@
+# Tools, three APIs and several choices
+
+## The problem
+
+Of 60 jobs with real clients, 23 passed. Every agent framework failed on its first tool, three failed on their first default call, which goes to `/v1/responses`, and harmless fields such as `parsed` got a 400.
+After this change 52 passed and 4 were skipped for want of their clients. Of the 4 that failed, one was an answer that ran to its length limit, and three were outside this change: a crowd with no `max_tokens`, the list of answers, and CORS.
+
+## Which format a model calls tools in
+
+| Option | Verdict |
+|---|---|
+| A parser for each family, chosen by a flag or a table | Not built. The table is never complete, and a wrong entry fails in silence |
+| One format for all models | Kept as the fallback. A model calls best in the format that it was trained on |
+| Learn the format from the model's template | Chosen |
+
+The template is given a conversation in which the assistant has called a made-up tool, once and then twice. What it writes around the name and the arguments is the format: four strings. The same four strings drive the parser and the automaton, so the two cannot disagree.
+That finds a format in 20 of the 82 templates that llama.cpp ships, among them Qwen 2.5 and 3, Llama 3, Hermes and Granite 4. The rest have no tools, write arguments as XML, or write each call's id, and get the fallback.
+
+A control token has no bytes, so an automaton cannot ask for one and an answer's text does not show one. They are taken out of the format. If what is left begins with an ordinary word, the fallback is used, or any sentence with that word would be forced into a call.
+
+Tools and their arguments are a stranger's text, and only a message's content had its control tokens escaped. Now every string of a conversation has.
+
+## When a call is held
+
+A forced or strict call is in the order's automaton. With `auto` and a strict tool, the automaton allows any text until the format's first word, and only calls after it. A call that is neither is not held: the automaton is paid for, and an agent's twenty tools would not fit.
+A forced call whose schema cannot be enforced gets a 400. Holding it only to "any object" would have worked more often, and promised less than the buyer had asked for.
+
+On `tiny`, a cheater that changed a forced call's amount from 21711 to 15941 was overturned by a watcher. No agent loop has run on a model that is large enough to choose its tools well.
+
+## Three APIs, one purchase
+
+`/v1/responses` and `/v1/messages` are rewritten to a chat's fields before anything else reads them. A test checks that the three give equal requests. On the way out, the text is cut into blocks once, and each API only spells those.
+Translating a chat's finished stream was the other option. It would have parsed every event again, and lost which stop string had fired.
+
+## Several choices
+
+Each choice is a whole purchase, under a key or a fingerprint of its own. Three things were wrong in the first draft.
+
+- When one choice failed, the others' responses were dropped, which marked them delivered. The retry would have paid for them again.
+- A connection keeps one callback for a response that is lost, so only the last choice would have been opened again.
+- Each choice copied the request, schemas and all: 128 times up to 20 MB.
+
+## `max_tokens: 0`
+
+An order is for at least one token. Scoring a prompt buys that token and hides it, and `usage` counts it, since it is paid for.
