@@ -21,7 +21,6 @@ const CRATES: &[(&str, &[&str])] = &[
         "client player player-runtime party server watcher gateway",
         &[ROLES, THE_REPLICA, "adversary"],
     ),
-    ("gateway", &["player-runtime"]),
     ("explorer", &["client", THE_REPLICA]),
     ("adversary load", &[THE_REPLICA]),
     ("load", &["history-check"]),
@@ -35,6 +34,11 @@ const FOLDERS: &[(&str, &str, &str)] = &[
     ("protocol", "", "std::fs std::net std::thread std::time::Instant std::time::SystemTime"),
     ("player", "strategy", "std::net std::thread std::time"),
     ("player", "tracker", "std::net std::thread std::time"),
+    (
+        "gateway",
+        "",
+        "tollgate_player tollgate_player_runtime tollgate_party::device tollgate_model::Engine",
+    ),
     ("judge-state", "", "std::net tokio::net tonic"),
     (
         "judge",
