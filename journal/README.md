@@ -60,6 +60,7 @@ and [rejoining](rejoining.md).
 | [mirrors](mirrors.md) | Checking the judge, what evidence needs, and one hash that lets a watcher use a mirror that it does not trust |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |
+| [upgrades](upgrades.md) | One backup by the old binary with its clock stopped, a new hash chain, kills, and every stored file |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |

@@ -13,12 +13,14 @@
 mod checkpoints;
 mod checksums;
 mod columns;
+mod conversion;
 mod pages;
 mod read;
 mod records;
 mod schema;
 mod write;
 
+pub use crate::conversion::convert;
 pub use crate::read::{Answers, Archive, Found, Parties};
 pub use crate::records::{
     Account, Answer, Audit, Deviation, Game, GameHistory, Gap, Head, Party, Pick, Round, Seats,
@@ -46,8 +48,8 @@ pub enum Error {
     Absent,
     /// It was written for another cluster, or in another format.
     #[error(
-        "the archive belongs to another cluster or version; use the cluster file and the release \
-         that wrote it, or else move the directory aside and keep it, since it may hold the last \
+        "the archive belongs to another cluster or version; use its cluster file, and run \
+         `tollgate upgrade` if an earlier release wrote it. Or else move the directory aside and keep it, since it may hold the last \
          copy of games that the judge has pruned"
     )]
     Foreign,

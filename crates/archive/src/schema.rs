@@ -12,7 +12,7 @@ use crate::checksums::{self, SCHEMA};
 pub use crate::columns::{decoded, maybe_decoded, single};
 use crate::{Error, Head, Result, pages};
 
-const FILE: &str = "archive.sqlite";
+pub const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
 const FORMAT: u32 = 5;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
@@ -72,7 +72,7 @@ pub fn open_to_read(directory: &Path) -> Result<Connection> {
     }
 }
 
-fn format(db: &Connection) -> Result<u32> {
+pub fn format(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 

@@ -65,7 +65,7 @@ impl Status {
     }
 
     /// As it was at the last deviation, which a restart must not forget.
-    pub(crate) fn read(folder: &dyn Folder) -> io::Result<Self> {
+    pub fn read(folder: &dyn Folder) -> io::Result<Self> {
         let Some(bytes) = folder.read(FILE)? else { return Ok(Self::default()) };
         let saved = serde_json::from_slice::<Saved>(&bytes).ok();
         let whole = saved.filter(|it| it.checksum == checksum(&it.status));
@@ -73,7 +73,8 @@ impl Status {
         Ok(Self { signed: 0, signed_log_time_ms: 0, ..status })
     }
 
-    pub(crate) fn save(&self, folder: &dyn Folder) -> io::Result<()> {
+    /// Keeps it for the next start.
+    pub fn save(&self, folder: &dyn Folder) -> io::Result<()> {
         let status = serde_json::to_value(self)?;
         let saved = Saved { checksum: checksum(&status), status };
         folder.write(FILE, &serde_json::to_vec_pretty(&saved)?)

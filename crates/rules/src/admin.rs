@@ -130,7 +130,13 @@ impl State {
     pub fn register(&mut self, signer: PartyKey, manifest: &Manifest) -> Result<(), Refusal> {
         self.require_operator(signer)?;
         if let Ok(model) = self.find_model(manifest.root()) {
-            return Err(if self.manifest(model) == manifest {
+            // A model that a release before tokenizers were recorded has registered gets one, once.
+            let known = self.manifest(model);
+            if known != manifest && *known == (Manifest { tokenizer: None, ..manifest.clone() }) {
+                self.set_tokenizer(model, manifest.tokenizer);
+                return Ok(());
+            }
+            return Err(if known == manifest {
                 Refusal::Repeated
             } else {
                 Refusal::malformed("this model has another manifest, and games may rest on it")

@@ -89,6 +89,10 @@ impl State {
         &self.head.models[model.0 as usize]
     }
 
+    pub fn set_tokenizer(&mut self, model: ModelNo, tokenizer: Option<Root>) {
+        self.head.models[model.0 as usize].tokenizer = tokenizer;
+    }
+
     pub fn stretch(&self, model: ModelNo) -> Work {
         self.head.stretches[model.0 as usize]
     }

@@ -16,8 +16,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use tollgate_judge_state::store::{FORMAT as DIRECTORY_FORMAT, FileLog};
+use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 
+const OLDEST_FORMAT: u32 = 2;
 const MARK: &str = "format-";
 const SEAL: &str = "-upgrading-from-";
 const DRAFT: &str = "upgrade-draft";
@@ -55,10 +56,21 @@ impl DataDirectory {
         let format = format.with_context(|| format!("no release writes `{mark}`"))?;
         Ok(match backup {
             Some(backup) => Stage::Sealed { format, backup: backup.to_owned() },
+            None if format < OLDEST_FORMAT => {
+                bail!("nothing converts `{mark}`; run the release that wrote it")
+            }
             None if format < DIRECTORY_FORMAT => Stage::Old { format },
             None if format == DIRECTORY_FORMAT => Stage::Current,
             None => bail!("a later release wrote it; run that release"),
         })
+    }
+
+    /// The format of its old files.
+    pub fn old_format(&self) -> anyhow::Result<u32> {
+        match self.stage()? {
+            Stage::Old { format } | Stage::Sealed { format, .. } => Ok(format),
+            Stage::Unused | Stage::Current => bail!("it has no old files"),
+        }
     }
 
     /// Takes the lock that a running replica or mirror holds. There is none once the old files have moved.
@@ -98,7 +110,7 @@ impl DataDirectory {
     /// Puts what `write` makes in the place of the files that are `old`. It must have been sealed.
     pub fn replace(
         &self,
-        is_old: fn(&str) -> bool,
+        is_old: impl Fn(&str) -> bool,
         write: impl FnOnce(&Path) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let [draft, whole, moving] = [DRAFT, WHOLE, MOVING].map(|name| self.path.join(name));
@@ -116,7 +128,7 @@ impl DataDirectory {
                 let kept = self.old_files();
                 fs::create_dir_all(&kept)?;
                 File::create(kept.join(mark(format)))?;
-                self.move_all(&self.path, &kept, is_old)?;
+                self.move_all(&self.path, &kept, &is_old)?;
                 self.rename(WHOLE, MOVING)?;
             }
             self.move_all(&moving, &self.path, |_| true)?;
@@ -132,7 +144,7 @@ impl DataDirectory {
         Ok(unless_missing(fs::remove_dir(self.path.join(MOVING)))?)
     }
 
-    fn move_all(&self, from: &Path, to: &Path, is_moved: fn(&str) -> bool) -> io::Result<()> {
+    fn move_all(&self, from: &Path, to: &Path, is_moved: impl Fn(&str) -> bool) -> io::Result<()> {
         flush(&self.path)?;
         for name in self.names_in(from, is_moved)? {
             fs::rename(from.join(&name), to.join(&name))?;
@@ -152,11 +164,11 @@ impl DataDirectory {
         flush(&self.path)
     }
 
-    fn names(&self, is_wanted: fn(&str) -> bool) -> io::Result<Vec<String>> {
+    fn names(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
         self.names_in(&self.path, is_wanted)
     }
 
-    fn names_in(&self, folder: &Path, is_wanted: fn(&str) -> bool) -> io::Result<Vec<String>> {
+    fn names_in(&self, folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
         let mut names = vec![];
         if folder.try_exists()? {
             for entry in fs::read_dir(folder)? {
@@ -165,12 +177,6 @@ impl DataDirectory {
         }
         Ok(names)
     }
-}
-
-/// The log of the stopped replica or mirror in `data`. Every release has stored its entries alike.
-pub fn open_log(data: &Path) -> anyhow::Result<FileLog> {
-    let log = FileLog::open(&data.join("log"));
-    log.context("cannot read its log; if the disk is damaged, empty the directory, but keep a copy")
 }
 
 /// Locks `file` until it is closed.

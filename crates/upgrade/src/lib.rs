@@ -11,6 +11,7 @@
 //! | `backup` | reads that file |
 //! | `steps` | converts its rows, one version of the rules at a time |
 //! | `conversion` | begins the new hash chain, and gives the grace |
+//! | `old_log` | reads the log of a stopped replica or mirror |
 //! | `replica`, `mirror` | refuse a disk that holds more than the backup, and write the new files |
 //! | `directory` | puts those in the place of the old, such that a kill loses nothing |
 //! | `restore` | converts an old backup for `tollgate operator restore` |
@@ -22,6 +23,7 @@ mod conversion;
 mod directory;
 mod mirror;
 mod old_judge;
+mod old_log;
 mod procedure;
 mod replica;
 mod restore;

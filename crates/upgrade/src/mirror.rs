@@ -1,4 +1,4 @@
-//! A mirror's folder. The archive, the findings and the evidence stay where they are.
+//! A mirror's folder. It keeps its archive, its findings and its evidence.
 //!
 //! The new state is the backup's. So the entries between the mirror's last and the backup's are a gap in
 //! its archive, which it fills from the state as it does after any snapshot.
@@ -9,12 +9,15 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
-use serde_json::Value;
-use tollgate_judge_state::host::LogDisk;
-use tollgate_protocol::{Head, Signed, Snapshot};
+use tollgate_mirror::{Directory, Status};
+use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 
 use crate::conversion::Conversion;
-use crate::directory::open_log;
+use crate::old_log::OldLog;
+
+const FINDINGS: &str = "deviation.json";
+/// The data directory's format since which the archive and the findings have had checksums.
+const CHECKSUMS_FORMAT: u32 = 5;
 
 /// A frozen copy of how the old file `base` begins.
 #[derive(Default, BorshDeserialize)]
@@ -30,62 +33,88 @@ struct EntryHeader {
     signatures: Vec<Signed<Head>>,
 }
 
-/// Whether this file or folder is one that the new state replaces.
-pub fn is_replaced(name: &str) -> bool {
-    ["state", "log"].contains(&name) || name.starts_with("base") || name.starts_with("stretch")
+/// An old mirror's data directory.
+pub struct OldMirror<'a> {
+    pub data: &'a Path,
+    pub format: u32,
 }
 
-/// Fails unless `data` is a mirror's, and that has not stopped. A stopped one has a log that the judge has left.
-pub fn check_kind(data: &Path) -> anyhow::Result<()> {
-    let has_voted = data.join("log").exists() && open_log(data)?.state().vote.is_some();
-    ensure!(!has_voted, "it is a replica's; name that replica's key file with --secrets");
-    let Some(saved) = read(data, "deviation.json")? else { return Ok(()) };
-    let saved: Value = serde_json::from_slice(&saved).context("deviation.json is damaged")?;
-    ensure!(
-        saved["status"]["stopped"] != true,
-        "this mirror has stopped, at a deviation or a restore. Move its directory aside, and keep it \
-         with the old binary, which reads its archive and checks its evidence"
-    );
-    Ok(())
-}
-
-/// Why the backup does not continue the log that the mirror in `data` has verified, if it does not.
-pub fn find_loss(data: &Path, conversion: &Conversion) -> anyhow::Result<Option<String>> {
-    let Some(last) = last_signed_head(data)? else { return Ok(None) };
-    let backup = conversion.head();
-    if last.index > backup.index {
-        return Ok(Some(format!("it has followed the judge on to entry {}", last.index)));
+impl OldMirror<'_> {
+    /// Whether this file or folder is one that the upgrade replaces.
+    pub fn is_replaced(&self, name: &str) -> bool {
+        ["state", "log", FINDINGS].contains(&name)
+            || ["base", "stretch"].iter().any(|start| name.starts_with(start))
+            || (self.format < CHECKSUMS_FORMAT && name.starts_with("archive.sqlite"))
     }
-    let is_continued = match conversion.old_head(last.number) {
-        Some(head) => head == last,
-        None => last.epoch() == backup.epoch(),
-    };
-    Ok((!is_continued).then(|| format!("it has verified another log, up to entry {}", last.index)))
-}
 
-/// Writes the new base in `draft`. The mirror makes its state from that when it starts.
-pub fn write(data: &Path, draft: &Path, conversion: &Conversion) -> anyhow::Result<()> {
-    let head = conversion.head();
-    let last_index = last_signed_head(data)?.map_or(0, |it| it.index);
-    let skipped = read_base(data)?.skipped + (head.index - last_index);
-    let folder = tollgate_mirror::Directory(draft.to_owned());
-    Ok(tollgate_mirror::install_upgrade(&folder, head, skipped, conversion.rows()?)?)
-}
+    /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let has_log = self.data.join("log").exists();
+        let is_replicas = has_log && OldLog::open(self.data, self.format)?.has_vote;
+        ensure!(!is_replicas, "it is a replica's; name that replica's key file with --secrets");
+        ensure!(
+            self.findings()?.is_none_or(|status| !status.stopped),
+            "this mirror has stopped, at a deviation or a restore. Move its directory aside, and keep \
+             it with the old binary, which reads its archive and checks its evidence"
+        );
+        Ok(())
+    }
 
-fn last_signed_head(data: &Path) -> anyhow::Result<Option<Head>> {
-    let of_base = read_base(data)?.signatures.first().map(|it| it.body.head);
-    let log = open_log(data)?;
-    let state = log.state();
-    let first = state.purged.index.max(of_base.map_or(0, |it| it.index)) + 1;
-    for index in (first..=state.last.index).rev() {
-        for entry in log.read(index..index + 1, usize::MAX)? {
-            let header = EntryHeader::deserialize(&mut &entry.commands[..])?;
+    /// Why the backup does not continue the log that the mirror has verified, if it does not.
+    pub fn find_loss(&self, conversion: &Conversion) -> anyhow::Result<Option<String>> {
+        let Some(last) = self.last_signed_head()? else { return Ok(None) };
+        let backup = conversion.head();
+        if last.index > backup.index {
+            return Ok(Some(format!("it has followed the judge on to entry {}", last.index)));
+        }
+        let is_continued = match conversion.old_head(last.number) {
+            Some(head) => head == last,
+            None => last.epoch() == backup.epoch(),
+        };
+        let loss = || format!("it has verified another log, up to entry {}", last.index);
+        Ok((!is_continued).then(loss))
+    }
+
+    /// Writes the new files in `draft`. The mirror makes its state from the `conversion` when it starts.
+    /// With none, it takes a signed snapshot from the judge.
+    pub fn write(
+        &self,
+        draft: &Path,
+        genesis: &Genesis,
+        conversion: Option<&Conversion>,
+    ) -> anyhow::Result<()> {
+        let folder = Directory(draft.to_owned());
+        if let Some(status) = self.findings()? {
+            status.save(&folder)?;
+        }
+        if self.format < CHECKSUMS_FORMAT {
+            tollgate_archive::convert(self.data, draft, genesis)?;
+        }
+        let Some(conversion) = conversion else { return Ok(()) };
+        let head = conversion.head();
+        let last_index = self.last_signed_head()?.map_or(0, |it| it.index);
+        let skipped = read_base(self.data)?.skipped + (head.index - last_index);
+        Ok(tollgate_mirror::install_upgrade(&folder, head, skipped, conversion.rows()?)?)
+    }
+
+    fn findings(&self) -> anyhow::Result<Option<Status>> {
+        let Some(saved) = read(self.data, FINDINGS)? else { return Ok(None) };
+        let plain = serde_json::from_slice(&saved).ok().filter(|_| self.format < CHECKSUMS_FORMAT);
+        Ok(Some(plain.map_or_else(|| Status::read(&Directory(self.data.to_owned())), Ok)?))
+    }
+
+    fn last_signed_head(&self) -> anyhow::Result<Option<Head>> {
+        let of_base = read_base(self.data)?.signatures.first().map(|it| it.body.head);
+        let log = OldLog::open(self.data, self.format)?;
+        let first = log.purged.index.max(of_base.map_or(0, |it| it.index)) + 1;
+        for index in (first..=log.last.index).rev() {
+            let header = EntryHeader::deserialize(&mut &log.entry(index)?.commands[..])?;
             if let Some(signed) = header.signatures.first() {
                 return Ok(Some(signed.body));
             }
         }
+        Ok(of_base)
     }
-    Ok(of_base)
 }
 
 fn read_base(data: &Path) -> anyhow::Result<Base> {

@@ -16,8 +16,10 @@ use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
 use crate::conversion::Conversion;
 use crate::directory::{DataDirectory, Stage, lock};
+use crate::mirror::OldMirror;
 use crate::old_judge::{OldJudge, Replica};
-use crate::{mirror, replica};
+use crate::old_log::OldLog;
+use crate::replica;
 
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
 const TAKER: ReplicaId = 0;
@@ -128,13 +130,12 @@ impl Upgrade {
             return Ok(None);
         }
         for data in &due {
-            let check_kind =
-                if self.is_replica(data) { replica::check_kind } else { mirror::check_kind };
-            about(data, data.lock_old_state().and_then(|_lock| check_kind(&data.path)))?;
+            about(data, self.check(data))?;
         }
 
         if let ([mirror], [], None) = (&due[..], &self.replicas[..], backup) {
-            about(mirror, keep_only_history(mirror))?;
+            let _lock = about(mirror, mirror.lock_old_state())?;
+            about(mirror, mirror.seal("no-backup").and_then(|()| self.convert(mirror, None)))?;
             return Ok(Some(Report { backup: None, old_files: vec![mirror.old_files()] }));
         }
 
@@ -155,7 +156,7 @@ impl Upgrade {
         }
         let chain = conversion.head().log.to_string();
         due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
-        due.iter().try_for_each(|data| about(data, self.convert(data, &conversion)))?;
+        due.iter().try_for_each(|data| about(data, self.convert(data, Some(&conversion))))?;
         let converted = Converted {
             file: backup,
             index: conversion.position().index,
@@ -190,10 +191,12 @@ impl Upgrade {
         conversion: &Conversion,
     ) -> anyhow::Result<Option<String>> {
         for data in due {
-            let loss = match about(data, data.stage())? {
-                Stage::Unused | Stage::Current | Stage::Sealed { .. } => continue,
-                _ if self.is_replica(data) => replica::find_loss(&data.path, conversion.position()),
-                _ => mirror::find_loss(&data.path, conversion),
+            let Stage::Old { format } = about(data, data.stage())? else { continue };
+            let loss = if self.is_replica(data) {
+                let log = OldLog::open(&data.path, format);
+                log.and_then(|log| replica::find_loss(&log, conversion.position()))
+            } else {
+                OldMirror { data: &data.path, format }.find_loss(conversion)
             };
             if let Some(loss) = about(data, loss)? {
                 return Ok(Some(format!("cannot upgrade {}: {loss}", data.path.display())));
@@ -202,13 +205,27 @@ impl Upgrade {
         Ok(None)
     }
 
-    fn convert(&self, data: &DataDirectory, conversion: &Conversion) -> anyhow::Result<()> {
-        eprintln!("converting {}", data.path.display());
+    /// Fails if a process is running on `data`, or it is not what it was said to be.
+    fn check(&self, data: &DataDirectory) -> anyhow::Result<()> {
+        let _lock = data.lock_old_state()?;
         if self.is_replica(data) {
-            data.replace(replica::is_replaced, |draft| replica::write(draft, conversion))
+            replica::check(&data.path)
         } else {
-            data.replace(mirror::is_replaced, |draft| mirror::write(&data.path, draft, conversion))
+            OldMirror { data: &data.path, format: data.old_format()? }.check()
         }
+    }
+
+    /// Only a mirror can do without a `conversion`.
+    fn convert(&self, data: &DataDirectory, conversion: Option<&Conversion>) -> anyhow::Result<()> {
+        eprintln!("converting {}", data.path.display());
+        if let Some(conversion) = conversion.filter(|_| self.is_replica(data)) {
+            return data.replace(replica::is_replaced, |draft| replica::write(draft, conversion));
+        }
+        let mirror = OldMirror { data: &data.path, format: data.old_format()? };
+        data.replace(
+            |name| mirror.is_replaced(name),
+            |draft| mirror.write(draft, &self.cluster.genesis, conversion),
+        )
     }
 
     /// Reads the backup at `path`. With an `old_binary`, it first takes one or waits for one, if need be.
@@ -264,13 +281,6 @@ impl Upgrade {
         })?;
         Ok(conversion.expect("the wait has ended"))
     }
-}
-
-/// Leaves a mirror its archive and its findings. With no state, it takes a signed snapshot when it starts.
-fn keep_only_history(data: &DataDirectory) -> anyhow::Result<()> {
-    let _lock = data.lock_old_state()?;
-    data.seal("no-backup")?;
-    data.replace(mirror::is_replaced, |_| Ok(()))
 }
 
 fn work_folder(dir: &Path) -> PathBuf {

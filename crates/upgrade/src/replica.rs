@@ -5,10 +5,9 @@ use std::path::Path;
 use anyhow::ensure;
 use borsh::BorshDeserialize;
 use tollgate_judge_state::Position;
-use tollgate_judge_state::host::LogDisk;
 
 use crate::conversion::Conversion;
-use crate::directory::open_log;
+use crate::old_log::OldLog;
 
 /// A new leader may commit a few ticks before it finds that parties are shut out, and stops its clock.
 const STRAY_TICKS_MS: u64 = 250;
@@ -38,28 +37,27 @@ pub fn is_replaced(name: &str) -> bool {
 }
 
 /// Fails if `data` is a mirror's.
-pub fn check_kind(data: &Path) -> anyhow::Result<()> {
+pub fn check(data: &Path) -> anyhow::Result<()> {
     let is_mirrors = ["archive.sqlite", "base"].iter().any(|name| data.join(name).exists());
     ensure!(!is_mirrors, "it is a mirror's; leave --secrets out");
     Ok(())
 }
 
-/// Why the backup would lose something that the replica in `data` holds, if it would.
-pub fn find_loss(data: &Path, backup: Position) -> anyhow::Result<Option<String>> {
-    let log = open_log(data)?;
-    let state = log.state();
-    if state.purged.index > backup.index {
-        return Ok(Some(format!("its log has gone on to {}", state.last)));
+/// Why the backup would lose something that a replica's `log` holds, if it would.
+pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String>> {
+    if log.purged.index > backup.index {
+        return Ok(Some(format!("its log has gone on to {}", log.last)));
     }
-    if state.last.term > backup.term && state.last.index <= backup.index {
-        return Ok(Some(format!("its log ends in a later term, at {}", state.last)));
+    if log.last.term > backup.term && log.last.index <= backup.index {
+        return Ok(Some(format!("its log ends in a later term, at {}", log.last)));
     }
     let mut ticked_ms = 0;
-    for index in backup.index + 1..=state.last.index {
-        let entry = log.read(index..index + 1, usize::MAX)?.pop();
-        ensure!(entry.is_some(), "its log lacks entry {index}");
+    for index in backup.index + 1..=log.last.index {
+        let entry = log.entry(index)?;
         // An entry of an earlier term cannot follow the backup's last, so it was never committed.
-        let Some(entry) = entry.filter(|it| it.position.term >= backup.term) else { continue };
+        if entry.position.term < backup.term {
+            continue;
+        }
         let mut commands = &entry.commands[..];
         while !commands.is_empty() {
             match Command::deserialize(&mut commands) {
@@ -82,7 +80,8 @@ pub fn write(draft: &Path, conversion: &Conversion) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_judge_state::host::LogEntry;
+    use tollgate_judge_state::host::{LogDisk, LogEntry};
+    use tollgate_judge_state::store::FileLog;
     use tollgate_protocol::encode;
 
     use super::*;
@@ -97,7 +96,7 @@ mod tests {
     /// What is found in a log with these terms and commands, from index 1.
     fn loss(entries: &[(u64, &[u8])]) -> Option<String> {
         let data = tempfile::tempdir().unwrap();
-        let log = open_log(data.path()).unwrap();
+        let log = FileLog::open(&data.path().join("log")).unwrap();
         for (index, &(term, commands)) in (1..).zip(entries) {
             let commands = commands.to_vec().into();
             log.append(LogEntry { position: Position { term, index }, commands }).unwrap();
@@ -106,7 +105,7 @@ mod tests {
         log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
         wait.recv().unwrap().unwrap();
         drop(log);
-        find_loss(data.path(), BACKUP).unwrap()
+        find_loss(&OldLog::open(data.path(), 5).unwrap(), BACKUP).unwrap()
     }
 
     #[test]

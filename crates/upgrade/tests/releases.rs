@@ -15,7 +15,7 @@ use tollgate_wire::{Cluster, Founding};
 
 use self::fixtures::Fixture;
 
-const RELEASES: [&str; 1] = ["4071d756"];
+const RELEASES: [&str; 2] = ["4071d756", "b373414"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
 

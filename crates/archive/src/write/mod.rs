@@ -220,7 +220,7 @@ impl Recorder {
         self.head.now = overview.now;
         self.head.seats = state::seats(state);
         let models = state::models(state);
-        if models.len() > self.models.len() {
+        if models != self.models {
             changes.models.clone_from(&models);
             self.models = models;
         }

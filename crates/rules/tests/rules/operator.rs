@@ -30,6 +30,24 @@ fn a_second_model_cannot_take_a_name_that_is_in_use() {
 }
 
 #[test]
+fn a_model_that_has_no_tokenizer_can_be_given_one_once_and_nothing_else() {
+    let mut room = Harness::new();
+    let register = |tokenizer: Option<u8>, context| {
+        let tokenizer = tokenizer.map(|byte| Root::from([byte; 32]));
+        Transaction::Register(Box::new(Manifest { tokenizer, context, ..*another_model() }))
+    };
+    let context = TOY.manifest.context;
+    room.must(OPERATOR, register(None, context));
+    let refusal = room.refusal(OPERATOR, &register(Some(1), context - 1));
+    assert!(matches!(refusal, Refusal::Malformed(_)));
+    room.must(OPERATOR, register(Some(1), context));
+    assert_eq!(room.refusal(OPERATOR, &register(Some(1), context)), Refusal::Repeated);
+    for other in [None, Some(2)] {
+        assert!(matches!(room.refusal(OPERATOR, &register(other, context)), Refusal::Malformed(_)));
+    }
+}
+
+#[test]
 fn only_the_operator_issues_credits_registers_models_and_amends_the_terms() {
     let mut room = Harness::new();
     for transaction in [

@@ -25,10 +25,10 @@ fn upgrade(fixture: &Fixture) -> Command {
 }
 
 /// Kills one upgrade after another, each a little later than the last, until one ends by itself.
-fn upgrade_despite_kills(fixture: &Fixture) {
-    let timed = Fixture::unpack("4071d756");
+/// The steps are measured on `timed`, which is a copy.
+fn upgrade_despite_kills(fixture: &Fixture, timed: &Fixture) {
     let started = Instant::now();
-    assert!(upgrade(&timed).status().unwrap().success());
+    assert!(upgrade(timed).status().unwrap().success());
     let step = started.elapsed() / 200;
     for attempt in 1.. {
         let mut running = upgrade(fixture).spawn().unwrap();
@@ -82,6 +82,7 @@ fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
 
 fn goes_on(fixture: &Fixture) {
     let dir = fixture.path("market");
+    let gateway_kept_files = fs::read_dir(fixture.path("cache/gateways")).unwrap().count() > 0;
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
     up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
     let mut local = Local::start(&dir, &mut up);
@@ -94,12 +95,12 @@ fn goes_on(fixture: &Fixture) {
     }
     // The server had yet to claim this one, and the gateway to finish its response.
     let [id, body] = ["id", "body"].map(|it| fixture.facts["unclaimed"][it].as_str().unwrap());
-    let events = complete(&local, body, None);
-    assert!(events.contains(id) && events.contains("[DONE]"), "{events}");
-    let mut spent = local.settled(id)["price"].as_u64().unwrap();
-    for saved in ["receipt.json", "proof.json"] {
-        verify(&dir, &fixture.path(saved)).unwrap();
+    if gateway_kept_files {
+        let events = complete(&local, body, None);
+        assert!(events.contains(id) && events.contains("[DONE]"), "{events}");
     }
+    let mut spent = local.settled(id)["price"].as_u64().unwrap();
+    verify(&dir, &fixture.path("proof.json")).unwrap();
 
     for (name, old) in fixture.answers() {
         let id = old["id"].as_str().unwrap();
@@ -122,8 +123,6 @@ fn goes_on(fixture: &Fixture) {
 
     let mirror = json(format!("{}/v1/status", local.node("mirror-0").http));
     assert_eq!((&mirror["deviation"], &mirror["stopped"]), (&Value::Null, &false.into()));
-    let watcher_log = fs::read_to_string(dir.join("logs/watcher-0.log")).unwrap();
-    assert!(!watcher_log.contains("checking every open answer again"), "{watcher_log}");
     for name in ["judge-3", "mirror-0"] {
         local.wipe(name);
         local.restart(name, &[]);
@@ -131,14 +130,30 @@ fn goes_on(fixture: &Fixture) {
     local.json("operator hashes");
 }
 
-#[test]
-fn a_market_of_the_last_release_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
-    let fixture = Fixture::unpack("4071d756");
+fn goes_on_despite_kills(release: &str) -> Fixture {
+    let fixture = Fixture::unpack(release);
     let refused = tollgate(&fixture.path("market"), "up --port 0").output().unwrap();
     let refusal = String::from_utf8(refused.stderr).unwrap();
     assert!(refusal.contains("run `tollgate upgrade` first"), "{refusal}");
-    upgrade_despite_kills(&fixture);
+    upgrade_despite_kills(&fixture, &Fixture::unpack(release));
     goes_on(&fixture);
+    fixture
+}
+
+#[test]
+fn a_market_of_4071d756_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    let fixture = goes_on_despite_kills("4071d756");
+    verify(&fixture.path("market"), &fixture.path("receipt.json")).unwrap();
+    let watcher_log = fs::read_to_string(fixture.path("market/logs/watcher-0.log")).unwrap();
+    assert!(!watcher_log.contains("checking every open answer again"), "{watcher_log}");
+}
+
+#[test]
+fn a_market_of_b373414_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    let fixture = goes_on_despite_kills("b373414");
+    // That release saved one signature, which a stolen key could have made.
+    let refusal = verify(&fixture.path("market"), &fixture.path("receipt.json")).unwrap_err();
+    assert!(refusal.contains("only one replica has signed it"), "{refusal}");
 }
 
 #[test]

@@ -5,6 +5,8 @@
 //! It must be deterministic, since every replica and mirror runs it and must get the same rows. It must
 //! also stream, since a state may be far larger than memory.
 
+mod rewriter;
+mod rules_30;
 mod rules_35;
 
 use std::collections::BTreeMap;
@@ -27,7 +29,10 @@ struct Step {
 }
 
 /// In order. The last leads to [`FORMAT`].
-const STEPS: [Step; 1] = [Step { from: 35, to: 36, convert: rules_35::convert }];
+const STEPS: [Step; 2] = [
+    Step { from: 30, to: 35, convert: rules_30::convert },
+    Step { from: 35, to: 36, convert: rules_35::convert },
+];
 
 const _: () = assert!(STEPS[STEPS.len() - 1].to == FORMAT, "new rules need a step from the last");
 
@@ -65,7 +70,9 @@ impl State {
     pub fn migrate(self, version: u32) -> io::Result<Self> {
         let Some(first) = STEPS.iter().position(|step| step.from == version) else {
             let advice = match version.cmp(&FORMAT) {
-                std::cmp::Ordering::Less => "no release had that version, so nothing converts it",
+                std::cmp::Ordering::Less => {
+                    "nothing converts that version, so run the release that wrote it"
+                }
                 std::cmp::Ordering::Equal => "it needs no upgrade",
                 std::cmp::Ordering::Greater => "use the later release that wrote it",
             };

@@ -1,0 +1,86 @@
+# Upgrades
+
+## The problem
+
+Every release refused the data of the one before it, and nothing converted it. An outside trial stopped a market of `4071d756` with answers pending, and found no way to go on under other rules.
+The rules had changed their version 25 times in four days, so this would have stranded every user at every release.
+
+Three things make it harder than rewriting rows:
+
+- Five stopped disks have five different checkpoints, and only the old rules can apply the log since.
+- The rules' version is in every link of the log's hash, so no chain can cross an upgrade.
+- Deadlines run in log time. Any tick while parties are locked out is taken from an honest party.
+
+## One backup, by the old binary
+
+| Way to one agreed state | Why not |
+|---|---|
+| Keep the old rules in the new binary, and apply each log's tail | A second copy of the rules for every release, for good |
+| Dress the longest log up as a mirror's, and have the old `mirror` apply it | No ticks and no network. But somebody must first choose among five logs, which is all of recovery again, and it rests on a mirror not checking its own disk |
+| **Start the old replicas once more, and run the old `operator backup`** | Chosen. The old code decides what is committed, and three replicas confirm the file's hash |
+
+Only the last was built. Its difficulty is that the old binary has no switch to shut parties out or to stop its clock.
+A private port on loopback would shut them out, but the leader would tick: on five hosts, for as long as the operator takes to reach the last one.
+
+The old leader dials its own port for parties, and stops the clock while that fails. Linux lets a TCP socket bind to a multicast address, and refuses every connection to it.
+So each replica gets `239.255.0.N` for that port. Log time then stood at 29,079 ms through a whole run. The addresses differ because peers know each other by them, and five replicas on one machine may share a port number.
+
+The probe takes up to 500 ms to stop the clock, and a new leader waits 500 ms before its first tick, so a tick could slip through. The backup therefore waits a second, and a disk may have 250 ms of ticks after it.
+Any act after it, or any more time, refuses the upgrade. **A later release must keep that probe's effect, or offer a switch.**
+
+## The new chain
+
+It begins with a hash of the converted rows, and one of those holds the old chain's end. Entries, heads and terms go on counting, and the epoch stays. So a watcher's bookmark still holds.
+
+A mirror proves a wrong result from a state that three replicas have signed. Nobody has signed the converted one. The first idea was to let mirrors join by a snapshot, as new ones do, but they would skip the first seconds, in which the open games end.
+Since every signed head covers the hash of those rows, they need no signature, and evidence can start from them. That costs a second pass over the backup, since the chain's row comes before the rows that it hashes.
+A mirror whose owner is not given the backup still joins by a snapshot, and keeps its archive.
+
+## The grace
+
+To add it to each deadline would rewrite every dispute, and a receipt has its window signed. So the rules count a grace down, and ticks use it up before they move log time: one row and three lines.
+Heads are cut for each second of it, or no mirror would be ready until it was over. The default allowance is 4 hours, in which no answer would become final, so the grace is at most 10 minutes.
+
+## Kills
+
+A directory is sealed by renaming its mark, which no release then opens. The seal names the backup, so a second run cannot mix two.
+
+`testing/kill-upgrades.py` ran 25 upgrades of the `4071d756` fixture, and killed them 254 times: the command 216 times, one old child 16 times, and all at once 22 times. 54 kills fell during the backup, 11 after it, and 189 while converting.
+All 25 judges came up with every answer, equal hashes, and the same log time, 56,543 ms. A unit test stops after every pair of the 14 changes to a directory. Power cuts were not tried.
+
+## Two million answers
+
+Each had 100 + 28 tokens, and the backup 1.2 GB. Five replicas were upgraded as on five hosts, all on 8 shared cores, by the test profile's binary. Replica 0 was on a disk, and the others in memory.
+
+| | Time | The command's peak memory |
+|---|--:|--:|
+| Replica 0: start the old judge, back up, check | 16 s | |
+| Replica 0: convert | 7 s | 178 MiB |
+| All five, with the copies | 35 s | |
+| A mirror; its first start | 6 s; 7 s | 118 MiB |
+| Until the new judge serves | 3 s more | |
+
+## Older releases
+
+`b373414` (rules 30) differs from 35 by added fields, so its step walks each row and inserts them. Its log and its archive have frozen readers of their own.
+Its manifests name no tokenizer, and no gateway sells such a model. So the operator may register one again, once, to add that.
+Besides its fixture, a judge of that release with 34,000 open games on one answer was upgraded, and a mirror then read every game from the new rows.
+
+`81b9cd0` (rules 10) is not converted, and is refused by name. Its weights have another format, its orders no steering, and its cluster file no key for each replica, so its pending answers could not be disputed under these rules.
+
+## Every stored file
+
+| Who | File | Its version | If it cannot be read |
+|---|---|---|---|
+| Replica, mirror | `state/`, `log/`; a mirror's `base*` and `deviation.json` | The directory's `format-N`, and the rules' in the rows | It stops, and says why |
+| Replica | `attendance` | The directory's | A warning. It is only a hint |
+| Mirror | `archive.sqlite` | `user_version` | It stops, and says why |
+| Mirror | `evidence-N` | The rules', after its first line | Refused. A fork verifies under any rules |
+| Operator | A backup | Its first line, and the rules' in its rows | Refused, with nothing changed |
+| Anyone | `cluster.toml`, keys | `version` | Refused by name |
+| Anyone | `relocations/` | `version` | A warning |
+| Watcher | `checked-*` | Its first line | A warning, and every open answer is checked again |
+| Buyer | A saved proof or receipt | `format`; the signing string | Refused |
+| `up` | `plan.json` | `format` | Refused by name |
+| Anyone | Cached weights | In the name and the header | Imported again |
+| Server, gateway | The outbox; `gateways/` | A record's or a name's first byte; `ADDRESS.format` | A warning by name |
