@@ -30,6 +30,8 @@ const SETTLED_AFTER_S: u64 = 2;
 
 /// Keys are looked up by their hash, so that the time of a lookup tells nothing about them.
 type KeyHash = [u8; 32];
+/// A file's inode and length, and the seconds and nanoseconds of its last change.
+type Stamp = (u64, u64, i64, i64);
 
 /// What one API key may do.
 #[derive(Debug)]
@@ -81,8 +83,8 @@ struct Source {
 
 #[derive(Default)]
 struct LastRead {
-    /// The file's inode, length and time of change, once those can be trusted.
-    stamp: Option<(u64, u64, i64, i64)>,
+    /// None while the file could change and keep its stamp.
+    stamp: Option<Stamp>,
     /// Of its text, or of why it had none.
     digest: Option<blake3::Hash>,
     identities: BTreeMap<PathBuf, Identity>,
@@ -109,6 +111,14 @@ impl ApiKeys {
     /// Waits until the keys are those of the file as it is now.
     pub async fn refresh(&self) {
         let Some(source) = &self.0.source else { return };
+        // This `stat` may block, but on one thread at most. It spares nearly every request a change of thread.
+        if source.last_read.try_lock().is_some_and(|it| it.is_current(&source.path)) {
+            return;
+        }
+        self.look(source).await;
+    }
+
+    async fn look(&self, source: &Source) {
         let begun = source.looks_begun.load(SeqCst);
         let wake = source.wake.get_or_init(|| {
             let (wake, woken) = mpsc::channel(1);
@@ -123,8 +133,9 @@ impl ApiKeys {
 
     /// Reads the file and every key file again, changed or not.
     pub async fn reload(&self) {
-        self.0.source.iter().for_each(|source| source.is_reload_due.store(true, SeqCst));
-        self.refresh().await;
+        let Some(source) = &self.0.source else { return };
+        source.is_reload_due.store(true, SeqCst);
+        self.look(source).await;
     }
 
     /// What `api_key` may do, as of the last [refresh](Self::refresh).
@@ -234,11 +245,14 @@ impl Source {
 }
 
 impl LastRead {
+    fn is_current(&self, path: &Path) -> bool {
+        self.stamp.is_some() && self.stamp == stamp(path)
+    }
+
     /// The file's text or why it has none, unless that is as before or cannot be known just now.
     fn read_if_changed(&mut self, path: &Path) -> Option<Result<String, String>> {
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-        let stamp =
-            fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+        let stamp = stamp(path);
         if stamp.is_some() && stamp == self.stamp {
             return None;
         }
@@ -282,6 +296,10 @@ impl KeySet {
         let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
         Self { valid, suspended: BTreeSet::new(), users, first_user: None }
     }
+}
+
+fn stamp(path: &Path) -> Option<Stamp> {
+    fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
 }
 
 fn hash(api_key: &str) -> KeyHash {

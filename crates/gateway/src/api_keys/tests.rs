@@ -59,6 +59,18 @@ async fn a_key_stops_working_with_the_write_that_deletes_it() {
 }
 
 #[tokio::test]
+async fn a_key_stops_working_at_once_though_its_file_had_long_been_left_alone() {
+    let folder = Folder::new(BOTH);
+    let keys = ApiKeys::open(&folder.path()).unwrap();
+    while keys.0.source.as_ref().unwrap().last_read.lock().stamp.is_none() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        keys.refresh().await;
+    }
+    folder.write(BOTH.replace("sk-bob", "sk-cat"));
+    assert_eq!(denials(&keys).await, [None, Some(Denial::Unknown)]);
+}
+
+#[tokio::test]
 async fn a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other() {
     let cases = [
         (format!(r#"{{"{ANN}": "ann.key",}}"#), Denial::Suspended),

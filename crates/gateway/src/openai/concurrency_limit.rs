@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use tokio::time::Instant;
 use tollgate_protocol::PartyKey;
 
 /// The most requests under way, unless there are over half as many users.
@@ -12,10 +14,17 @@ const PLACES: usize = 1024;
 /// A request's lock is an open file. Connections take half of the process's files, and locks half of the rest.
 const FILES_PER_PLACE: u64 = 4;
 
+/// An overload has ended once nobody has been refused for this long.
+const CALM: Duration = Duration::from_secs(2);
+/// OpenAI's SDKs ignore a `Retry-After` of over a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
 pub struct ConcurrencyLimit {
     /// The places that there are files for. They run out first only if there are more users than that.
     with_files: usize,
     taken: Arc<Mutex<Taken>>,
+    /// The first and the last refusal of the latest overload.
+    overload: Mutex<Option<(Instant, Instant)>>,
 }
 
 #[derive(Default)]
@@ -37,7 +46,11 @@ impl ConcurrencyLimit {
     pub fn new() -> Self {
         // The listener raises the limit to this.
         let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-        Self { with_files: (files / FILES_PER_PLACE) as usize, taken: Arc::default() }
+        Self {
+            with_files: (files / FILES_PER_PLACE) as usize,
+            taken: Arc::default(),
+            overload: None.into(),
+        }
     }
 
     /// A place for `user`, who is one of so many `users` just now.
@@ -54,6 +67,18 @@ impl ConcurrencyLimit {
         taken.all += 1;
         *if is_own { taken.own.entry(user).or_default() } else { &mut taken.shared } += 1;
         Some(Place { taken: self.taken.clone(), owner: is_own.then_some(user) })
+    }
+
+    /// Notes a refusal, and says how long its client should wait: about as long as the overload has
+    /// lasted. Retries at a fixed pace would treble the requests, and their refusals take the time of purchases.
+    pub fn refuse(&self) -> Duration {
+        let now = Instant::now();
+        let mut overload = self.overload.lock();
+        let began_at =
+            overload.filter(|&(_, last)| now - last < CALM).map_or(now, |(first, _)| first);
+        *overload = Some((began_at, now));
+        let [spread] = tollgate_wire::random();
+        (now - began_at).min(LONGEST_WAIT) * (128 + u32::from(spread)) / 256
     }
 
     pub fn taken(&self) -> usize {
@@ -76,6 +101,18 @@ impl Drop for Place {
 mod tests {
     use super::*;
     use crate::disk::few_files;
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_are_told_to_wait_for_about_as_long_as_the_overload_has_lasted() {
+        let places = ConcurrencyLimit::new();
+        for second in 0..100 {
+            let lasted = Duration::from_secs(second).min(LONGEST_WAIT);
+            assert!((lasted / 2..=lasted * 3 / 2).contains(&places.refuse()));
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        tokio::time::advance(CALM).await;
+        assert_eq!(places.refuse(), Duration::ZERO);
+    }
 
     #[test]
     fn requests_and_connections_leave_a_quarter_of_the_files() {

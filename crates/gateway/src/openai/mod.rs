@@ -184,7 +184,10 @@ impl Gateway {
 
     /// A place among the requests under way.
     fn admit(&self, user: PartyKey) -> Result<Place, ApiError> {
-        let full = || ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
+        let full = || ApiError {
+            retry_after: Some(self.places.refuse()),
+            ..ApiError::unavailable("overloaded", "the gateway is full; try again later")
+        };
         self.places.take(user, self.api_keys.user_count()).ok_or_else(full)
     }
 
@@ -240,14 +243,18 @@ async fn complete(
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
     let mut arrival = gateway.idempotency.arrive(&user, &headers);
-    let permit = gateway.admit(user.key());
-    // The retry of a try that went unnoted could be taken for another call's.
-    if let (Err(full), false) = (&permit, arrival.is_counted()) {
-        return Err(full.clone());
-    }
+    let permit = match gateway.admit(user.key()) {
+        Ok(permit) => permit,
+        Err(full) => {
+            // The retry of a try that went unnoted could be taken for another call's.
+            if arrival.is_counted() {
+                arrival.note_refusal(&read_body(body).await?).await;
+            }
+            return Err(full);
+        }
+    };
     let body = read_body(body).await?;
     arrival.note_body(&body).await;
-    let permit = permit?;
     let text = body.clone();
     let read = gateway.read(owner, move |gateway| {
         let request = Request::parse(endpoint, &text)?;
@@ -280,7 +287,7 @@ async fn purchase_each(
     let mut arrivals = vec![first.0];
     for (headers, body) in &identities {
         let mut arrival = gateway.idempotency.arrive(user, headers);
-        arrival.note_body(body).await;
+        arrival.note_choice(&arrivals[0], body);
         arrivals.push(arrival);
     }
     let places = identities.iter().map(|_| gateway.admit(user.key()));

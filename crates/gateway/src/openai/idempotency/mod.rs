@@ -33,7 +33,7 @@ use tollgate_protocol::Identity;
 
 use self::locks::Outcome;
 use self::store::{Handle, Store};
-use self::table::{Fingerprint, Match, Nonce, Try, Waiter};
+use self::table::{Fingerprint, Match, Nonce, Table, Try, Waiter};
 use self::ticket::secret_hash;
 pub use self::ticket::{Ticket, UnderWay};
 pub use self::turns::Turn;
@@ -114,23 +114,42 @@ impl Arrival<'_> {
         self.key.is_some()
     }
 
-    /// Whether the table must [be told the body](Self::note_body) even if the request is refused.
+    /// Whether the table must [be told the body](Self::note_refusal) even if the request is refused.
     pub fn is_counted(&self) -> bool {
         self.key.is_none() && self.retry_count.is_some()
     }
 
-    /// Must be called once, before the methods below.
+    /// This or one of the next two must be called once, before the methods below them.
     pub async fn note_body(&mut self, body: &[u8]) {
-        if self.key.is_some() {
-            return;
+        if self.is_counted() && self.retry_count > Some(0) {
+            self.idempotency.store.read_calls().await;
         }
-        let store = &self.idempotency.store;
-        if self.retry_count > Some(0) {
-            store.read_calls().await;
+        self.begin_try(body, true);
+    }
+
+    /// For a request that finds the gateway full. In an overload most do, so a lone gateway waits for no disk.
+    pub async fn note_refusal(mut self, body: &[u8]) {
+        match self.idempotency.store.had_peers() {
+            true => self.note_body(body).await,
+            false => self.begin_try(body, true),
         }
-        let (user, fingerprint) = (self.user.key(), fingerprint(self.user, body));
-        self.keyless =
-            Some(store.with_table(|it| it.begin_try(user, fingerprint, self.retry_count)));
+    }
+
+    /// For a later choice of a request. A refused try is noted only under its `first` choice, so
+    /// only that can tell whose retry this is.
+    pub fn note_choice(&mut self, first: &Self, body: &[u8]) {
+        self.begin_try(body, first.keyless.is_some_and(|it| it.continues_a_call()));
+    }
+
+    fn begin_try(&mut self, body: &[u8], may_continue: bool) {
+        if self.key.is_none() {
+            let user = self.user.key();
+            let fingerprint = fingerprint(self.user, body);
+            let begin = if may_continue { Table::begin_try } else { Table::begin_call };
+            let store = &self.idempotency.store;
+            self.keyless =
+                Some(store.with_table(|it| begin(it, user, fingerprint, self.retry_count)));
+        }
     }
 
     /// Waits for the like requests whose clients have hung up. Fails if this one's has.
@@ -236,7 +255,6 @@ impl Drop for Arrival<'_> {
         let Some(waiter) = self.waiter else { return };
         let store = &self.idempotency.store;
         store.with_table(|table| table.end_wait(waiter, false));
-        drop(store.write_calls());
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Store {
     table: Mutex<Table<Arc<Handle>>>,
     disk: OnceLock<Disk>,
     is_stopping: AtomicBool,
+    /// Whether other gateways' folders were beside this one's at the last look.
+    has_peers: AtomicBool,
     /// The locks on the files that requests here have saved.
     under_way: Mutex<Vec<Weak<Hold>>>,
 }
@@ -51,6 +53,7 @@ impl Store {
             table: Table::new(seed).into(),
             disk: OnceLock::new(),
             is_stopping: AtomicBool::new(false),
+            has_peers: AtomicBool::new(true),
             under_way: Mutex::default(),
         }
     }
@@ -96,6 +99,10 @@ impl Store {
         self.is_stopping.load(SeqCst)
     }
 
+    pub fn had_peers(&self) -> bool {
+        self.has_peers.load(SeqCst)
+    }
+
     /// Keeps the date of a file recent for as long as it is held.
     pub fn keep_dated(&self, hold: Weak<Hold>) {
         self.under_way.lock().push(hold);
@@ -110,6 +117,10 @@ impl Store {
             let Some(store) = store.upgrade() else { return };
             if disk::has_a_file_to_spare() {
                 store.with_table(Table::tick);
+            }
+            // Refused tries wait for this, or for the next purchase. One write at a time is enough for a disk that hangs.
+            if store.disk.get().is_some_and(|disk| !disk.writer.is_locked()) {
+                drop(store.write_calls());
             }
             let mut under_way = store.under_way.lock();
             under_way.retain(|hold| hold.strong_count() > 0);
@@ -130,6 +141,7 @@ impl Store {
         self.learn_calls();
         let peers = self.disk.get().map_or(Ok(vec![]), |disk| locks::peer_folders(&disk.folder));
         if let Ok(peers) = peers {
+            self.has_peers.store(!peers.is_empty(), SeqCst);
             self.with_table(|table| table.expire(!peers.is_empty()));
         }
     }

@@ -46,32 +46,42 @@ pub struct Calls {
 }
 
 impl Calls {
-    /// The call that a try belongs to. It is a new one, with `unused_id`, unless that is certain.
-    pub fn note_try(
+    /// Notes a retry under its call, if it is certain which that is.
+    pub fn continue_call(
         &mut self,
+        fingerprint: Fingerprint,
+        retry_count: u32,
+        now_s: u64,
+    ) -> Option<CallId> {
+        let id = self.only_candidate(fingerprint, retry_count)?;
+        let (call, _) = self.remove(id)?;
+        self.changed.insert(id);
+        self.insert(
+            CallRecord { retry_count, revision: call.revision + 1, ..call },
+            now_s + CALLS_KEPT_FOR_S,
+        );
+        Some(id)
+    }
+
+    pub fn begin_call(
+        &mut self,
+        id: CallId,
         user: PartyKey,
         fingerprint: Fingerprint,
         retry_count: u32,
-        unused_id: CallId,
         now_s: u64,
-    ) -> CallId {
-        let earlier = self.only_candidate(fingerprint, retry_count).and_then(|id| self.remove(id));
-        let record = match earlier {
-            Some((call, _)) => CallRecord { retry_count, revision: call.revision + 1, ..call },
-            None => CallRecord {
-                id: unused_id,
-                revision: 0,
-                user,
-                fingerprint,
-                retry_count,
-                nonce: None,
-                is_repeated: false,
-            },
+    ) {
+        let record = CallRecord {
+            id,
+            revision: 0,
+            user,
+            fingerprint,
+            retry_count,
+            nonce: None,
+            is_repeated: false,
         };
-        let id = record.id;
         self.changed.insert(id);
         self.insert(record, now_s + CALLS_KEPT_FOR_S);
-        id
     }
 
     fn only_candidate(&self, fingerprint: Fingerprint, retry_count: u32) -> Option<CallId> {

@@ -47,12 +47,18 @@ pub struct Try {
     /// Only a client that counts its retries has one.
     call: Option<CallId>,
     is_first: bool,
+    continues_a_call: bool,
 }
 
 impl Try {
     /// Whether its client has said that this is no retry.
     pub fn is_first(&self) -> bool {
         self.is_first
+    }
+
+    /// Whether it is the retry of a call that the table knows.
+    pub fn continues_a_call(&self) -> bool {
+        self.continues_a_call
     }
 
     /// Who sent it.
@@ -134,11 +140,27 @@ impl<F: Clone + Default> Table<F> {
         fingerprint: Fingerprint,
         retry_count: Option<u32>,
     ) -> Try {
+        let call =
+            retry_count.and_then(|count| self.calls.continue_call(fingerprint, count, self.now_s));
+        match call {
+            Some(_) => Try { user, fingerprint, call, is_first: false, continues_a_call: true },
+            None => self.begin_call(user, fingerprint, retry_count),
+        }
+    }
+
+    /// The same, for a try that must not be taken for any earlier call's.
+    pub fn begin_call(
+        &mut self,
+        user: PartyKey,
+        fingerprint: Fingerprint,
+        retry_count: Option<u32>,
+    ) -> Try {
         let call = retry_count.map(|count| {
-            let unused_id = self.draw();
-            self.calls.note_try(user, fingerprint, count, unused_id, self.now_s)
+            let id = self.draw();
+            self.calls.begin_call(id, user, fingerprint, count, self.now_s);
+            id
         });
-        Try { user, fingerprint, call, is_first: retry_count == Some(0) }
+        Try { user, fingerprint, call, is_first: retry_count == Some(0), continues_a_call: false }
     }
 
     /// The unfinished purchases among which [`choose`](Self::choose) would pick.

@@ -1,0 +1,238 @@
+#!/usr/bin/env python3
+"""Offers a gateway twice what it can serve, from clients that keep their connections and retry as OpenAI's SDKs do.
+
+    cargo build --release
+    testing/bench/overload.py
+
+It first finds the best goodput with few clients, and then offers twice that for 30 s. It prints one JSON object.
+It fails if goodput falls under 90% of the best, or if the judge has claims that no client was given.
+TOLLGATE names another binary. The gateway is held to one core, so that it is what runs out.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+BINARY = os.environ.get("TOLLGATE", str(Path(__file__).resolve().parents[2] / "target/release/tollgate"))
+CLIENT_PROCESSES = 2
+# In the overload. A gateway's port holds 2,730 connections.
+USERS = 4000
+# The SDKs' defaults.
+MAX_RETRIES = 2
+FIRST_PAUSE_S = 0.5
+GOAL = 0.9
+
+Market = dict[str, Any]
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+@dataclass
+class Tally:
+    """What the clients saw."""
+
+    delivered_at: list[float] = field(default_factory=list)
+    ids: set[str] = field(default_factory=set)
+    events: Counter[str] = field(default_factory=Counter)
+
+
+class Client:
+    """Many users. Each opens a connection when its own are busy, and closes none."""
+
+    def __init__(self, market: Market, users: int = 1) -> None:
+        self.market = market
+        self.address = urlsplit(market["gateway"])
+        self.pools: list[list[Connection]] = [[] for _ in range(users)]
+        self.tally = Tally()
+
+    async def connection(self, pool: list[Connection]) -> Connection:
+        while pool:
+            reader, writer = pool.pop()
+            if not reader.at_eof():
+                return reader, writer
+            writer.close()
+        self.tally.events["connections"] += 1
+        return await asyncio.open_connection(self.address.hostname, self.address.port)
+
+    async def post(self, pool: list[Connection], body: str, retry_count: int) -> tuple[int, dict[str, str], bytes]:
+        reader, writer = await self.connection(pool)
+        head = f"authorization: Bearer {self.market['api_key']}\r\nx-stainless-retry-count: {retry_count}"
+        try:
+            writer.write(f"POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {len(body)}\r\n\r\n{body}".encode())
+            status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+            headers = {name.lower(): value for name, _, value in (line.partition(": ") for line in lines)}
+            reply = await reader.readexactly(int(headers["content-length"]))
+        except (OSError, asyncio.IncompleteReadError):
+            writer.close()
+            raise
+        pool.append((reader, writer))
+        return int(status.split()[1]), headers, reply
+
+    async def call(self) -> None:
+        body = json.dumps({"model": self.market["model"], "prompt": random.randbytes(4).hex(), "max_tokens": 1})
+        self.tally.events["calls"] += 1
+        pool = random.choice(self.pools)
+        for retry_count in range(MAX_RETRIES + 1):
+            pause = FIRST_PAUSE_S * 2**retry_count * random.uniform(0.75, 1)
+            try:
+                status, headers, reply = await self.post(pool, body, retry_count)
+            except (OSError, asyncio.IncompleteReadError):
+                self.tally.events["broken"] += 1
+            else:
+                if status == 200:
+                    self.tally.delivered_at.append(time.monotonic())
+                    self.tally.ids.add(json.loads(reply)["id"])
+                    return
+                self.tally.events[f"status {status}"] += 1
+                pause = float(headers.get("retry-after", pause))
+            if retry_count < MAX_RETRIES:
+                await asyncio.sleep(pause)
+
+    async def keep_busy(self, callers: int, end: float) -> None:
+        async def caller() -> None:
+            while time.monotonic() < end:
+                await self.call()
+
+        await asyncio.gather(*(caller() for _ in range(callers)))
+
+    async def offer(self, rate: float, end: float) -> None:
+        due = time.monotonic()
+        async with asyncio.TaskGroup() as calls:
+            while (due := due + random.expovariate(rate)) < end:
+                if (wait := due - time.monotonic()) > 0:
+                    await asyncio.sleep(wait)
+                calls.create_task(self.call())
+
+
+def run_client(market: Market, callers: int, rate: float, end: float) -> Tally:
+    client = Client(market, USERS // CLIENT_PROCESSES if rate else 1)
+    asyncio.run(client.offer(rate, end) if rate else client.keep_busy(callers, end))
+    return client.tally
+
+
+def phase(market: Market, seconds: float, total: Tally, callers: int = 0, rate: float = 0) -> tuple[float, Counter[str]]:
+    """The answers delivered a second, and what else happened. Calls that end later count only in `total`."""
+    end = time.monotonic() + seconds
+    share = (market, callers // CLIENT_PROCESSES, rate / CLIENT_PROCESSES, end)
+    with ProcessPoolExecutor(CLIENT_PROCESSES) as pool:
+        tallies = [job.result() for job in [pool.submit(run_client, *share) for _ in range(CLIENT_PROCESSES)]]
+    for tally in tallies:
+        total.delivered_at += tally.delivered_at
+        total.ids |= tally.ids
+    in_time = sum(at <= end for tally in tallies for at in tally.delivered_at)
+    return in_time / seconds, sum((tally.events for tally in tallies), Counter())
+
+
+def claims(market: Market) -> int:
+    """The judge numbers claims from 0, so the number of one more answer is the count of those before it."""
+    client = Client(market)
+    asyncio.run(client.call())
+    judge = next(node for node in market["nodes"] if node["role"] == "judge")
+    with urllib.request.urlopen(f"{judge['http']}/v1/answers/{client.tally.ids.pop()}") as response:
+        return int(json.load(response)["number"])
+
+
+def requests_under_way(gateway: dict[str, Any]) -> float:
+    with urllib.request.urlopen(gateway["http"] + "/metrics") as response:
+        lines = response.read().decode().splitlines()
+    return next(float(line.split()[1]) for line in lines if line.startswith("tollgate_requests "))
+
+
+@contextmanager
+def gateway_on_one_core(market: Market, gateway: dict[str, Any]) -> Iterator[None]:
+    """Starts the gateway again on the last core. The other nodes and the clients share the rest."""
+    *rest, last = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, rest)
+    for node in market["nodes"]:
+        pin = ["taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, rest)), str(node["pid"])]
+        subprocess.run(pin, stdout=subprocess.DEVNULL, check=True)
+    os.kill(gateway["pid"], signal.SIGKILL)
+    while is_ready(gateway):
+        time.sleep(0.1)
+    with subprocess.Popen(["taskset", "--cpu-list", str(last), *gateway["argv"]], stderr=subprocess.DEVNULL) as process:
+        try:
+            while not is_ready(gateway):
+                assert process.poll() is None, "the gateway does not start"
+                time.sleep(0.1)
+            yield
+        finally:
+            process.kill()
+
+
+def is_ready(node: dict[str, Any]) -> bool:
+    try:
+        urllib.request.urlopen(node["http"] + "/readyz").close()
+    except OSError:
+        return False
+    return True
+
+
+@contextmanager
+def running_market(servers: int) -> Iterator[Market]:
+    with tempfile.TemporaryDirectory() as folder:
+        flags = ["--dir", f"{folder}/market", "--port", "0", "--servers", str(servers), "--watchers", "0"]
+        flags += ["--challenge-window", "10s", "--horizon", "1h"]
+        os.environ["TOLLGATE_CACHE"] = f"{folder}/cache"
+        with subprocess.Popen([BINARY, "up", "--json", *flags], stdout=subprocess.PIPE) as up:
+            assert up.stdout
+            try:
+                yield json.loads(up.stdout.readline())
+            finally:
+                up.terminate()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--seconds", type=float, default=30, help="how long the overload lasts")
+    parser.add_argument("--factor", type=float, default=2, help="how many times the best goodput is offered")
+    parser.add_argument("--servers", type=int, default=3)
+    args = parser.parse_args()
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    with running_market(args.servers) as market, ExitStack() as stack:
+        gateway = next(node for node in market["nodes"] if node["role"] == "gateway")
+        stack.enter_context(gateway_on_one_core(market, gateway))
+        total = Tally()
+        phase(market, 3, total, callers=64)
+        steady = {callers: phase(market, 8, total, callers=callers)[0] for callers in (64, 256, 768)}
+        best = max(steady.values())
+        goodput, events = phase(market, args.seconds, total, rate=args.factor * best)
+        while requests_under_way(gateway) > 0:
+            time.sleep(0.2)
+        # An order that failed at the gateway can still be claimed.
+        time.sleep(5)
+        claimed = claims(market)
+
+    result = {
+        "goodput_by_callers": {callers: round(rate) for callers, rate in steady.items()},
+        "offered_per_s": round(events["calls"] / args.seconds),
+        "goodput_per_s": round(goodput),
+        "share_of_best": round(goodput / best, 3),
+        "overload": dict(events),
+        "delivered": len(total.delivered_at),
+        "distinct": len(total.ids),
+        "claimed": claimed,
+    }
+    print(json.dumps(result))
+    return 0 if goodput >= GOAL * best and claimed == len(total.delivered_at) == len(total.ids) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
