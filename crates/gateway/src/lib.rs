@@ -9,4 +9,7 @@ pub mod buyer;
 pub mod directory;
 mod disk;
 pub mod openai;
+mod purchase_log;
 pub mod role;
+
+pub use purchase_log::Webhook;

@@ -1,4 +1,4 @@
-//! Serving plain HTTP.
+//! Serving HTTP.
 //!
 //! Only HTTP/1.1 is spoken, so a connection has one request at a time. It is charged for that
 //! request's body until the response has ended, and for the response until that has been sent.
@@ -15,6 +15,8 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use crate::listener::Stopping;
@@ -31,17 +33,47 @@ const COPIES: usize = 3;
 ///
 /// Each request has its connection's [`Usage`] among its extensions.
 pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output = ()>) {
-    let mut server = http1::Builder::new();
-    // The listener times idle connections itself, in a way that allows for a pause of the process.
-    server.max_buf_size(BUFFER_BYTES).header_read_timeout(None);
-    let serve_one = move |connection: Connection, stopping: Stopping| {
-        let (router, usage) = (router.clone(), connection.tab().clone());
-        let service = service_fn(move |request| answer(router.clone(), usage.clone(), request));
-        let connection = server.serve_connection(TokioIo::new(connection), service);
-        stopping.drive(connection, http1::Connection::graceful_shutdown)
+    let serve_one = move |connection: Connection, stopping| {
+        converse(connection.tab().clone(), connection, router.clone(), stopping)
     };
     listener.serve(serve_one, stop).await;
     crate::unreceived::until_none_lingers().await;
+}
+
+/// The same, under TLS.
+pub async fn serve_tls(
+    listener: Listener,
+    tls: TlsAcceptor,
+    router: Router,
+    stop: impl Future<Output = ()>,
+) {
+    let serve_one = move |connection: Connection, mut stopping: Stopping| {
+        let usage = connection.tab().clone();
+        let router = router.clone();
+        let handshake = tls.accept(connection);
+        async move {
+            if let Some(Ok(socket)) = stopping.unless_due(handshake).await {
+                converse(usage, socket, router, stopping).await;
+            }
+        }
+    };
+    listener.serve(serve_one, stop).await;
+    crate::unreceived::until_none_lingers().await;
+}
+
+async fn converse(
+    usage: Usage,
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    stopping: Stopping,
+) {
+    let service = service_fn(move |request| answer(router.clone(), usage.clone(), request));
+    let connection = http1::Builder::new()
+        .max_buf_size(BUFFER_BYTES)
+        // The listener times idle connections itself, in a way that allows for a pause of the process.
+        .header_read_timeout(None)
+        .serve_connection(TokioIo::new(socket), service);
+    stopping.drive(connection, http1::Connection::graceful_shutdown).await;
 }
 
 fn answer(

@@ -39,14 +39,21 @@ pub(crate) struct Stopping {
 }
 
 impl Stopping {
+    /// Runs `work`, unless the connection is to end first.
+    pub async fn unless_due<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = work => Some(result),
+            _ = self.listener.changed() => None,
+            () = self.usage.until_idle_for(IDLE_TIMEOUT) => None,
+        }
+    }
+
     /// Runs `connection` to its end, and tells it when to `wind_down`.
     pub async fn drive<F: Future>(mut self, connection: F, wind_down: fn(Pin<&mut F>)) {
         let mut connection = pin!(connection);
-        tokio::select! {
-            biased;
-            _ = &mut connection => return,
-            _ = self.listener.changed() => {}
-            () = self.usage.until_idle_for(IDLE_TIMEOUT) => {}
+        if self.unless_due(&mut connection).await.is_some() {
+            return;
         }
         wind_down(connection.as_mut());
         tokio::select! {

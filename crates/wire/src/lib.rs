@@ -51,6 +51,7 @@ pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, REQUESTS, http2_server, server, service};
 pub use socket::{OTHER_RELEASE, mistakes_tickets, peer_channel};
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
+pub use tls::provider as tls_provider;
 pub use tollgate_protocol::REPLICAS;
 
 #[expect(clippy::too_many_lines, reason = "generated")]

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use tollgate_protocol::{Delivery, Order, PlacedOrder, Signed, Token};
 
-pub use self::connections::Connections;
+pub use self::connections::{Connections, Dialler};
 pub use self::orders::{MAX_CHECKS, OrderTaker, TakenOrder, serve};
 pub use self::reach::{Network, Reach};
 

@@ -32,8 +32,8 @@ impl TimeProvider for FixedTime {
     }
 }
 
-/// By default a client begins with P-384, which costs a replica many times as much as X25519.
-fn provider() -> CryptoProvider {
+/// The ciphers of every port. By default a client begins with P-384, which costs a replica many times as much as X25519.
+pub fn provider() -> CryptoProvider {
     #[expect(deprecated, reason = "it has no post-quantum key exchange, and is what tonic uses")]
     let provider = ring::default_provider();
     CryptoProvider { kx_groups: vec![kx_group::X25519, kx_group::SECP256R1], ..provider }

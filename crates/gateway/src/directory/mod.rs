@@ -288,9 +288,15 @@ impl Lottery {
         state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).min()
     }
 
+    /// What its dearest server asks, if it has any.
+    pub fn highest_price(&self) -> Option<Credits> {
+        let state = self.directory.state.lock();
+        state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).max()
+    }
+
     /// The same route, without the servers that ask more than `budget`.
     pub fn within(self, budget: Credits) -> Self {
-        Self { budget: Some(budget), ..self }
+        Self { budget: Some(self.budget.map_or(budget, |it| it.min(budget))), ..self }
     }
 }
 

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerRef, AuditStatus, Funds, PartyKey};
+use tollgate_protocol::{AnswerRef, AnswerView, AuditStatus, Funds, PartyKey};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -21,15 +21,9 @@ pub async fn answer(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     let user = gateway.user(&headers)?.key();
-    let unknown = || {
-        let message = "this API key has bought no such answer; use the `id` of a completion";
-        ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
-    };
-    let id = id.parse().map_err(|_| unknown())?;
-    let view = ask(&gateway, user, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
-    let view = view.filter(|view| view.user == user).ok_or_else(unknown)?;
+    let view = own_answer(&gateway, user, &id).await?;
     Ok(Json(json!({
-        "id": id,
+        "id": view.receipt.id,
         "object": "answer",
         "status": view.status.to_string(),
         "refunded": view.is_refunded(),
@@ -37,6 +31,42 @@ pub async fn answer(
         "audit": view.audit.map(|audit| audit.status.to_string()),
         "price": view.receipt.price,
     })))
+}
+
+/// The output that was paid for, from the judge.
+pub async fn content(
+    State(gateway): State<Arc<Gateway>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, ApiError> {
+    let user = gateway.user(&headers)?.key();
+    let view = own_answer(&gateway, user, &id).await?;
+    let transcript =
+        ask(&gateway, user, gateway.client.agreed_transcript(view.receipt.answer)).await?;
+    let gone = || {
+        ApiError::new(
+            StatusCode::GONE,
+            "answer_pruned",
+            "the judge no longer keeps this answer's tokens",
+        )
+    };
+    let tokens = transcript.ok_or_else(gone)?.output;
+    let is_this_model = view.model == gateway.buyer.manifest().root();
+    let text = gateway.tokenizer.decode(&tokens).ok().filter(|_| is_this_model);
+    Ok(Json(
+        json!({"id": view.receipt.id, "object": "answer.content", "status": view.status.to_string(),
+        "text": text, "tokens": tokens}),
+    ))
+}
+
+async fn own_answer(gateway: &Gateway, user: PartyKey, id: &str) -> Result<AnswerView, ApiError> {
+    let unknown = || {
+        let message = "this API key has bought no such answer; use the `id` of a completion";
+        ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
+    };
+    let id = id.parse().map_err(|_| unknown())?;
+    let view = ask(gateway, user, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
+    view.filter(|view| view.user == user).ok_or_else(unknown)
 }
 
 pub async fn credits(

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollgate_model_import::Decoder;
-use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
+use tollgate_protocol::{AnswerId, Credits, Decline, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::concurrency_limit::Place;
@@ -23,6 +23,7 @@ use super::hang_up::HangUp;
 use super::idempotency::UnderWay;
 use super::input::Input;
 use super::logprobs::Echo;
+use super::payer::Payer;
 use super::reply::{self, Ending, Reply};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
@@ -78,13 +79,14 @@ impl Completion {
         gateway: Arc<Gateway>,
         request: Request,
         Input { prompt, steering, lengths }: Input,
-        user: Identity,
+        mut payer: Payer,
         dispatch: Arc<Dispatch>,
         permit: Place,
     ) -> Result<Self, ApiError> {
         let ticket = &dispatch.ticket;
+        let user = payer.user().clone();
         let mut shortage = None;
-        let routed = route(&gateway, &request, user.key(), lengths, &mut shortage).await;
+        let routed = route(&gateway, &request, &mut payer, lengths, &mut shortage).await;
         let (servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
@@ -145,6 +147,7 @@ impl Completion {
             purchase: tokio::spawn(buy(
                 gateway.clone(),
                 purchase,
+                payer,
                 ticket.is_retry,
                 Arc::downgrade(&waiting),
                 ticket.begin(),
@@ -279,7 +282,7 @@ impl Completion {
 async fn route(
     gateway: &Gateway,
     request: &Request,
-    user: PartyKey,
+    payer: &mut Payer,
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
@@ -294,7 +297,9 @@ async fn route(
     if request.audit {
         terms = timeout(budget::TIMEOUT, client.overview()).await.ok().map(|it| it.terms);
     }
-    let (mut needed, mut audit, mut servers) = quote(lengths, terms)?;
+    let (mut needed, mut audit, servers) = quote(lengths, terms)?;
+    let mut servers = payer.reserve(&gateway.purchase_log, servers, audit).await?;
+    let user = payer.user().key();
     let balance = async { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) };
     let most = directory.highest_price(lengths) + audit;
     let Some(available) = budgets.limit(user, needed, most, balance).await else {
@@ -314,12 +319,15 @@ async fn route(
 async fn buy(
     gateway: Arc<Gateway>,
     purchase: Purchase<Lottery>,
+    payer: Payer,
     is_retry: bool,
     waiting: Weak<()>,
     buying: UnderWay,
     _permit: Place,
 ) -> (AnswerId, Result<Bought, Failure>) {
     let (buyer, user) = (&gateway.buyer, purchase.user.key());
+    let prompt_tokens = purchase.prompt.len() as u32;
+    payer.note_order(&gateway.purchase_log, buyer.id(&purchase));
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.doubt(user);
@@ -327,6 +335,11 @@ async fn buy(
     match result {
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
         _ => buying.end(result.is_ok()),
+    }
+    match &result {
+        Ok(bought) => payer.note_answer(&gateway.purchase_log, bought, prompt_tokens),
+        // An audited purchase may have gone on to another answer.
+        Err(_) => payer.note_order(&gateway.purchase_log, id),
     }
     (gateway.on_purchase)(&result);
     (id, result)

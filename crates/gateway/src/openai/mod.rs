@@ -13,9 +13,11 @@ mod headers;
 mod idempotency;
 mod input;
 mod logprobs;
+mod payer;
 mod reply;
 mod request;
 mod stop;
+mod usage;
 mod utility;
 
 use std::io;
@@ -45,11 +47,13 @@ use self::error::{ApiError, KEY_REUSED};
 use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{keyed_nonce, table as retry_table};
 use self::input::{Input, Prepared};
+use self::payer::Payer;
 use self::request::{Endpoint, Request};
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
 use crate::disk;
+use crate::purchase_log::{PurchaseLog, Webhook};
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -88,6 +92,7 @@ pub struct Gateway {
     api_keys: ApiKeys,
     directory: Directory,
     idempotency: Idempotency,
+    purchase_log: PurchaseLog,
     budgets: Budgets,
     audit_timeout: Duration,
     places: ConcurrencyLimit,
@@ -110,6 +115,7 @@ impl Gateway {
             places: ConcurrencyLimit::new(),
             api_keys: users,
             idempotency,
+            purchase_log: PurchaseLog::open(client.clone()),
             budgets: Budgets::default(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
@@ -129,6 +135,22 @@ impl Gateway {
         disk::check_format(&folder)?;
         self.buyer.remember_in(folder.clone(), self.api_keys.users())?;
         self.idempotency.remember_in(folder)
+    }
+
+    /// Keeps what each API key has bought and spent in a file beside that `folder`, and not in memory.
+    /// It must be called before anything is bought.
+    pub fn log_purchases_beside(&self, folder: &std::path::Path) -> anyhow::Result<()> {
+        self.purchase_log.keep_beside(folder)
+    }
+
+    /// From now on, posts to `webhook` for each of its answers that is overturned.
+    pub fn notify(&self, webhook: Webhook) {
+        self.purchase_log.notify(webhook);
+    }
+
+    /// How many of its answers it has seen overturned since it started.
+    pub fn overturned(&self) -> u64 {
+        self.purchase_log.overturned()
     }
 
     /// Begins no more purchases that have no key. It must be told before another gateway can take its folder.
@@ -151,6 +173,10 @@ impl Gateway {
             .route("/v1/models", get(models))
             .route("/v1/models/{*name}", get(model))
             .route("/v1/answers/{id}", get(account::answer))
+            .route("/v1/answers/{id}/content", get(account::content))
+            .route("/v1/answers", get(usage::answers))
+            .route("/v1/usage", get(usage::totals))
+            .route("/v1/usage.csv", get(usage::export))
             .route("/v1/credits", get(account::credits))
             .method_not_allowed_fallback(async |method, uri| {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
@@ -238,11 +264,12 @@ async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let user = gateway.user(&headers)?;
+    let payer = Payer::new(auth::api_key(&gateway.api_keys, &headers)?, &headers);
+    let user = payer.user();
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let mut arrival = gateway.idempotency.arrive(&user, &headers);
+    let mut arrival = gateway.idempotency.arrive(user, &headers);
     let permit = match gateway.admit(user.key()) {
         Ok(permit) => permit,
         Err(full) => {
@@ -265,22 +292,23 @@ async fn complete(
     let prepared = read.await?;
     if prepared.choices() > 1 {
         let first = (arrival, permit);
-        return purchase_each(&gateway, &user, first, (&headers, &body), tab, prepared).await;
+        return purchase_each(&gateway, &payer, first, (&headers, &body), tab, prepared).await;
     }
     let (request, input) = prepared.choice(0);
     drop(prepared);
-    purchase(&gateway, &user, arrival, tab, permit, request, input).await
+    purchase(&gateway, &payer, arrival, tab, permit, request, input).await
 }
 
 /// Makes a purchase for each choice. The `first` has the request's own arrival and place.
 async fn purchase_each(
     gateway: &Arc<Gateway>,
-    user: &Identity,
+    payer: &Payer,
     first: (Arrival<'_>, Place),
     (headers, body): (&HeaderMap, &[u8]),
     connection: Option<Usage>,
     prepared: Prepared,
 ) -> Result<Response, ApiError> {
+    let user = payer.user();
     let body = blake3::hash(body);
     let later = 1..prepared.choices();
     let identities = Vec::from_iter(later.map(|index| choices::identity(headers, &body, index)));
@@ -294,7 +322,7 @@ async fn purchase_each(
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
     let buy = |(index, (arrival, place))| {
         let (request, input) = prepared.choice(index);
-        purchase(gateway, user, arrival, connection.clone(), place, request, input)
+        purchase(gateway, payer, arrival, connection.clone(), place, request, input)
     };
     let purchases = Vec::from_iter(arrivals.into_iter().zip(places).enumerate().map(buy));
     Ok(choices::merge(purchases, prepared.is_stream()).await)
@@ -303,19 +331,20 @@ async fn purchase_each(
 /// Finds the request's purchase, and makes or resumes it.
 async fn purchase(
     gateway: &Arc<Gateway>,
-    user: &Identity,
+    payer: &Payer,
     mut arrival: Arrival<'_>,
     connection: Option<Usage>,
     mut permit: Place,
     request: Request,
     input: Input,
 ) -> Result<Response, ApiError> {
+    let user = payer.user();
     let turn = arrival.wait_turn(connection.as_ref()).await?;
     arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
     // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
     let mut dispatch = Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection);
     let start = |request, input, dispatch, permit| {
-        Completion::start(gateway.clone(), request, input, user.clone(), dispatch, permit)
+        Completion::start(gateway.clone(), request, input, payer.again(), dispatch, permit)
     };
     // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
     while !arrival.has_key() && dispatch.ticket.is_retry {

@@ -28,6 +28,12 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
         "1 while some of the API keys file cannot be used",
         move || u8::from(api_keys.has_problems()).into(),
     );
+    let counted = gateway.clone();
+    probes.counter(
+        "answers_overturned",
+        "Answers bought here that have been overturned",
+        move || counted.overturned(),
+    );
     let gateway = gateway.clone();
     probes.ready_when(move || {
         account::readiness(&client)?;

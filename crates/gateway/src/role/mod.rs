@@ -1,6 +1,7 @@
 //! `tollgate gateway`: the OpenAI API, on behalf of some users.
 
 mod metrics;
+mod tls;
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,18 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use axum::http::Uri;
 use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_client::Client;
+use tollgate_listener::http;
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_party::link;
 use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff};
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
+use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::buyer::Buyer;
 use crate::openai::{Config, Gateway};
+use crate::purchase_log::{LaterFormat, Webhook};
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -62,6 +67,18 @@ pub struct Args {
     /// Where to serve the API, under /v1
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: SocketAddr,
+    /// Serve the API under TLS, with this chain of certificates in PEM. SIGHUP reads it again
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Where to post each answer that is overturned. A private address needs --allow-network
+    #[arg(long, value_name = "URL", requires = "webhook_secret")]
+    webhook: Option<Uri>,
+    /// The secret that signs those posts: whsec_ and then 24 bytes or more in Base64
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    webhook_secret: Option<PathBuf>,
     /// Where to serve /livez, /readyz and /metrics
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
@@ -82,8 +99,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A user's account is enough to keep it out of the line in which addresses wait.
     let owner = args.key.as_deref().map(read_key).transpose()?.or_else(|| api_keys.first_user());
     let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
+    let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
+    let webhook = args.webhook.clone().zip(args.webhook_secret.as_deref());
+    let webhook =
+        webhook.map(|(url, secret)| Webhook::new(url, secret, reach.clone())).transpose()?;
+    let tls_files = args.tls_cert.clone().zip(args.tls_key.clone());
+    let certificate =
+        tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
     tollgate_service::run_probed(args.http, async |probes, stop| {
-        reload_at_sighup(api_keys.clone())?;
+        reload_at_sighup(api_keys.clone(), certificate.clone())?;
         let model = args.model.clone();
         let tokenizer = move || Catalog::from_env().tokenizer(&model);
         let tokenizer = tokio::task::spawn_blocking(tokenizer).await??;
@@ -93,7 +117,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let api = tollgate_service::listen(args.listen)?;
         let manifest = registered_model(&client, &args, &tokenizer).await?;
         let title = manifest.name.clone();
-        let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
         let config = Config {
             ceiling: ceiling(args.max_price, client.overview().await.terms, &manifest)?,
             buyer: Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest),
@@ -104,20 +127,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             on_purchase: metrics::count_purchases(probes),
         };
         let gateway = Gateway::open(client.clone(), config).await;
+        webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
         use_cache(&gateway, args.listen)?;
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
-        Ok(tollgate_service::serve(api, router, stop.map(move |()| gateway.wind_down())).map(Ok))
+        let stop = stop.map(move |()| gateway.wind_down());
+        let serving = match certificate {
+            Some(certificate) => {
+                http::serve_tls(api, certificate.acceptor(), router, stop).left_future()
+            }
+            None => http::serve(api, router, stop).right_future(),
+        };
+        Ok(serving.map(Ok))
     })
 }
 
 /// From this call on, the signal no longer kills the process.
-fn reload_at_sighup(api_keys: ApiKeys) -> io::Result<()> {
+fn reload_at_sighup(api_keys: ApiKeys, certificate: Option<Arc<Certificate>>) -> io::Result<()> {
     let mut signals = signal(SignalKind::hangup())?;
     tokio::spawn(async move {
         while signals.recv().await.is_some() {
             api_keys.reload().await;
+            if let Some(certificate) = certificate.clone() {
+                _ = tokio::task::spawn_blocking(move || certificate.reload()).await;
+            }
         }
     });
     Ok(())
@@ -162,14 +196,14 @@ fn ceiling(
 fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
     let remember = || {
         let folder = Catalog::from_env().cache()?.join("gateways").join(address.to_string());
-        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())
+        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())?;
+        gateway.log_purchases_beside(&folder)
     };
     let Err(error) = remember() else { return Ok(()) };
-    if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::InvalidData) {
+    let is_later_folder = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+    if error.downcast_ref().is_some_and(is_later_folder) || error.is::<LaterFormat>() {
         return Err(error);
     }
-    tracing::warn!(
-        "a restart will forget unfinished purchases, and their signed tokens: {error:#}"
-    );
+    tracing::warn!("a restart will forget purchases, signed tokens or spending: {error:#}");
     Ok(())
 }

@@ -1,10 +1,15 @@
 //! A gateway's API keys and settings, as its operator changes them.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tollgate_devnet::Ports;
 
 use crate::local::{Local, agent, eventually, signal};
@@ -48,6 +53,8 @@ fn a_setting_that_cannot_work_is_refused_by_name() {
         (format!("--http {api}"), "--listen and --http"),
         (format!("--http {http} --audit-timeout 0s"), "--audit-timeout"),
         (format!("--http {http} --max-price 0"), "--max-price"),
+        (format!("--http {http} --tls-cert cluster.toml --tls-key api-keys.json"), "--tls-cert"),
+        (format!("--http {http} --webhook http://10.0.0.1 --webhook-secret x"), "--allow-network"),
         (format!("--http {http}"), ".format says format 2"),
     ];
     for (flags, name) in cases {
@@ -64,4 +71,55 @@ fn a_setting_that_cannot_work_is_refused_by_name() {
         let said = String::from_utf8(gateway.wait_with_output().unwrap().stderr).unwrap();
         assert!(said.contains(name), "{said}");
     }
+}
+
+/// The response to a purchase, unless the gateway's certificate is not `trusted`.
+fn buy_under_tls(local: &Local, trusted: &CertificateDer) -> Option<String> {
+    let mut roots = RootCertStore::empty();
+    roots.add(trusted.clone()).unwrap();
+    let config = ClientConfig::builder_with_provider(tollgate_wire::tls_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let client = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
+    let address = local.roster.gateway.trim_start_matches("http://").trim_end_matches("/v1");
+    let mut stream = StreamOwned::new(client, TcpStream::connect(address).unwrap());
+    let body = json!({"model": local.roster.model, "prompt": "Hello", "stream": true}).to_string();
+    let head = format!("authorization: Bearer {}\r\nconnection: close", local.roster.api_key);
+    let length = body.len();
+    write!(
+        stream,
+        "POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}"
+    )
+    .ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).ok().map(|_| response)
+}
+
+#[test]
+fn the_api_is_served_under_tls_and_sighup_renews_the_certificate() {
+    let dir = tempfile::tempdir().unwrap();
+    let [chain, key] = ["tls.crt", "tls.key"].map(|name| dir.path().join(name));
+    let issue = || {
+        let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        fs::write(&chain, issued.cert.pem()).unwrap();
+        crate::write_secret(&key, &issued.signing_key.serialize_pem());
+        issued.cert.der().clone()
+    };
+    let first = issue();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let gateway = local.roster.nodes.iter().find(|node| node.name.starts_with("gateway"));
+    let name = gateway.unwrap().name.clone();
+    local.kill(&name);
+    local.restart(
+        &name,
+        &["--tls-cert", chain.to_str().unwrap(), "--tls-key", key.to_str().unwrap()],
+    );
+    assert!(buy_under_tls(&local, &first).unwrap().contains("data: [DONE]"));
+
+    let renewed = issue();
+    assert_eq!(buy_under_tls(&local, &renewed), None);
+    signal(local.restarted.nodes().next().unwrap().pid, Signal::HUP);
+    eventually("the new certificate is served", || buy_under_tls(&local, &renewed));
 }

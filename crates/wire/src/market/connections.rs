@@ -40,8 +40,7 @@ pub struct Connections {
 impl Connections {
     /// Connections to whatever is within `reach`. Any other endpoint is like one where nobody answers.
     pub fn new(reach: Reach) -> Self {
-        let lookups = Arc::new(Semaphore::new(MAX_LOOKUPS));
-        Self { dialler: Arc::new(Dialler { reach, lookups }), remotes: Mutex::default() }
+        Self { dialler: Dialler::new(reach), remotes: Mutex::default() }
     }
 }
 
@@ -59,15 +58,21 @@ impl Sellers for Connections {
     }
 }
 
-struct Dialler {
+/// Opens connections to addresses that are within reach, and to no others.
+pub struct Dialler {
     reach: Reach,
     lookups: Arc<Semaphore>,
 }
 
 impl Dialler {
+    /// One that dials whatever is within `reach`.
+    pub fn new(reach: Reach) -> Arc<Self> {
+        Arc::new(Self { reach, lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)) })
+    }
+
     /// The address that is checked is the one that is dialled. So a name gains nothing by resolving
     /// to a public address at one time, and to a private one at another.
-    async fn dial(self: Arc<Self>, uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+    pub async fn dial(self: Arc<Self>, uri: Uri) -> io::Result<TokioIo<TcpStream>> {
         let mut addresses = self.resolve(&uri).await?;
         addresses.retain(|address| self.reach.allows(address.ip()));
         if addresses.is_empty() {
@@ -81,7 +86,8 @@ impl Dialler {
 
     async fn resolve(&self, uri: &Uri) -> io::Result<Vec<SocketAddr>> {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-        let port = uri.port_u16().unwrap_or(80);
+        let port =
+            uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
         if let Ok(ip) = host.parse() {
             return Ok(vec![SocketAddr::new(ip, port)]);
         }

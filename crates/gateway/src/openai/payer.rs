@@ -1,0 +1,100 @@
+//! Holding a purchase to its API key's limit, and logging it under that key.
+
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, StatusCode};
+use tollgate_protocol::{AnswerId, Credits, Identity};
+
+use super::error::ApiError;
+use super::headers::REQUEST_ID;
+use crate::api_keys::ApiKey;
+use crate::buyer::Bought;
+use crate::directory::Lottery;
+use crate::purchase_log::{
+    Claim, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, audit_price, unix_s,
+};
+
+/// The API key that one purchase is charged to.
+pub struct Payer {
+    key: Arc<ApiKey>,
+    origin: Origin,
+    reservation: Option<Reservation>,
+}
+
+impl Payer {
+    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap) -> Self {
+        let request_id =
+            headers.get(REQUEST_ID).and_then(|id| id.to_str().ok()).unwrap_or_default();
+        let origin =
+            Origin { spender: spender(&key), request_id: request_id.to_owned(), created: unix_s() };
+        Self { key, origin, reservation: None }
+    }
+
+    /// For another purchase of the same request.
+    pub fn again(&self) -> Self {
+        Self { key: self.key.clone(), origin: self.origin.clone(), reservation: None }
+    }
+
+    pub fn user(&self) -> &Identity {
+        &self.key.user
+    }
+
+    /// The `servers` that the key's limit allows for, with an `audit` of this price.
+    pub async fn reserve(
+        &mut self,
+        log: &PurchaseLog,
+        servers: Lottery,
+        audit: Credits,
+    ) -> Result<Lottery, ApiError> {
+        let Some(limit) = self.key.limit else { return Ok(servers) };
+        let [least, most] = [servers.lowest_price(), servers.highest_price()]
+            .map(|it| it.unwrap_or_default() + audit);
+        match log.reserve(self.origin.spender.clone(), limit, least, most).await? {
+            Ok(reservation) => {
+                Ok(servers.within(self.reservation.insert(reservation).credits - audit))
+            }
+            Err(OverLimit::Spent(left)) => {
+                let message = format!(
+                    "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \
+                     lower max_tokens, or have the limit raised"
+                );
+                Err(ApiError::new(StatusCode::PAYMENT_REQUIRED, "insufficient_quota", message))
+            }
+            Err(OverLimit::Reserved) => {
+                let message =
+                    "this API key's other requests may use the rest of its limit; try again";
+                let error = ApiError::unavailable("rate_limit_exceeded", message);
+                Err(ApiError { status: StatusCode::TOO_MANY_REQUESTS, ..error })
+            }
+        }
+    }
+
+    pub fn note_order(&self, log: &PurchaseLog, id: AnswerId) {
+        log.note_order(id, self.origin.clone());
+    }
+
+    pub fn note_answer(self, log: &PurchaseLog, bought: &Bought, prompt_tokens: u32) {
+        let Bought { receipt, server, audit, .. } = bought;
+        let claim = Claim {
+            id: receipt.id,
+            number: receipt.answer,
+            server: *server,
+            prompt_tokens,
+            completion_tokens: receipt.output_len,
+            price: receipt.price + audit_price(*audit),
+            refunded: false,
+            overturned: false,
+        };
+        log.note_claim(self.origin, claim, self.reservation);
+    }
+}
+
+pub fn spender(key: &ApiKey) -> Spender {
+    Spender { user: key.user.key(), key_name: key.name.clone() }
+}
+
+impl From<Unavailable> for ApiError {
+    fn from(_: Unavailable) -> Self {
+        Self::unavailable("no_usage", "the gateway cannot read its log of purchases; try again")
+    }
+}
