@@ -74,7 +74,9 @@ class Client:
         reader, writer = await self.connection(pool)
         head = f"authorization: Bearer {self.market['api_key']}\r\nx-stainless-retry-count: {retry_count}"
         try:
-            writer.write(f"POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {len(body)}\r\n\r\n{body}".encode())
+            writer.write(
+                f"POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {len(body)}\r\n\r\n{body}".encode()
+            )
             status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
             headers = {name.lower(): value for name, _, value in (line.partition(": ") for line in lines)}
             reply = await reader.readexactly(int(headers["content-length"]))
@@ -126,7 +128,9 @@ def run_client(market: Market, callers: int, rate: float, end: float) -> Tally:
     return client.tally
 
 
-def phase(market: Market, seconds: float, total: Tally, callers: int = 0, rate: float = 0) -> tuple[float, Counter[str]]:
+def phase(
+    market: Market, seconds: float, total: Tally, callers: int = 0, rate: float = 0
+) -> tuple[float, Counter[str]]:
     """The answers delivered a second, and what else happened. Calls that end later count only in `total`."""
     end = time.monotonic() + seconds
     share = (market, callers // CLIENT_PROCESSES, rate / CLIENT_PROCESSES, end)
