@@ -19,6 +19,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections import Counter
@@ -174,9 +175,15 @@ def gateway_on_one_core(market: Market, gateway: dict[str, Any]) -> Iterator[Non
             while not is_ready(gateway):
                 assert process.poll() is None, "the gateway does not start"
                 time.sleep(0.1)
+            gateway["pid"] = process.pid
             yield
         finally:
             process.kill()
+
+
+def processor_s(node: dict[str, Any]) -> float:
+    user, system = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def is_ready(node: dict[str, Any]) -> bool:
@@ -215,8 +222,12 @@ def main() -> int:
         stack.enter_context(gateway_on_one_core(market, gateway))
         total = Tally()
         phase(market, 3, total, callers=64)
+        began_at_s = processor_s(gateway)
         steady = {callers: phase(market, 8, total, callers=callers)[0] for callers in (64, 256, 768)}
+        steady_s = processor_s(gateway) - began_at_s
         best = max(steady.values())
+        overload_s = [-processor_s(gateway)]
+        threading.Timer(args.seconds, lambda: overload_s.append(processor_s(gateway))).start()
         goodput, events = phase(market, args.seconds, total, rate=args.factor * best)
         while requests_under_way(gateway) > 0:
             time.sleep(0.2)
@@ -229,6 +240,8 @@ def main() -> int:
         "offered_per_s": round(events["calls"] / args.seconds),
         "goodput_per_s": round(goodput),
         "share_of_best": round(goodput / best, 3),
+        # Under 1 if the core was shared, or something else ran out first.
+        "gateway_core_share": {"steady": round(steady_s / 24, 2), "overload": round(sum(overload_s) / args.seconds, 2)},
         "overload": dict(events),
         "delivered": len(total.delivered_at),
         "distinct": len(total.ids),

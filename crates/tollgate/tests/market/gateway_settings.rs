@@ -53,7 +53,7 @@ fn a_setting_that_cannot_work_is_refused_by_name() {
         (format!("--http {api}"), "--listen and --http"),
         (format!("--http {http} --audit-timeout 0s"), "--audit-timeout"),
         (format!("--http {http} --max-price 0"), "--max-price"),
-        (format!("--http {http} --tls-cert cluster.toml --tls-key api-keys.json"), "--tls-cert"),
+        (format!("--http {http} --tls-cert api-keys.json --tls-key api-keys.json"), "--tls-cert"),
         (format!("--http {http} --webhook http://10.0.0.1 --webhook-secret x"), "--allow-network"),
         (format!("--http {http}"), ".format says format 2"),
     ];
@@ -104,6 +104,7 @@ fn the_api_is_served_under_tls_and_sighup_renews_the_certificate() {
     let issue = || {
         let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         fs::write(&chain, issued.cert.pem()).unwrap();
+        _ = fs::remove_file(&key);
         crate::write_secret(&key, &issued.signing_key.serialize_pem());
         issued.cert.der().clone()
     };
