@@ -33,8 +33,6 @@ from urllib.parse import urlsplit
 
 BINARY = os.environ.get("TOLLGATE", str(Path(__file__).resolve().parents[2] / "target/release/tollgate"))
 CLIENT_PROCESSES = 2
-# In the overload. A gateway's port holds 2,730 connections.
-USERS = 4000
 # The SDKs' defaults.
 MAX_RETRIES = 2
 FIRST_PAUSE_S = 0.5
@@ -123,18 +121,18 @@ class Client:
                 calls.create_task(self.call())
 
 
-def run_client(market: Market, callers: int, rate: float, end: float) -> Tally:
-    client = Client(market, USERS // CLIENT_PROCESSES if rate else 1)
+def run_client(market: Market, callers: int, rate: float, users: int, end: float) -> Tally:
+    client = Client(market, max(1, users // CLIENT_PROCESSES))
     asyncio.run(client.offer(rate, end) if rate else client.keep_busy(callers, end))
     return client.tally
 
 
 def phase(
-    market: Market, seconds: float, total: Tally, callers: int = 0, rate: float = 0
+    market: Market, seconds: float, total: Tally, callers: int = 0, rate: float = 0, users: int = 0
 ) -> tuple[float, Counter[str]]:
     """The answers delivered a second, and what else happened. Calls that end later count only in `total`."""
     end = time.monotonic() + seconds
-    share = (market, callers // CLIENT_PROCESSES, rate / CLIENT_PROCESSES, end)
+    share = (market, callers // CLIENT_PROCESSES, rate / CLIENT_PROCESSES, users, end)
     with ProcessPoolExecutor(CLIENT_PROCESSES) as pool:
         tallies = [job.result() for job in [pool.submit(run_client, *share) for _ in range(CLIENT_PROCESSES)]]
     for tally in tallies:
@@ -212,6 +210,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seconds", type=float, default=30, help="how long the overload lasts")
     parser.add_argument("--factor", type=float, default=2, help="how many times the best goodput is offered")
+    parser.add_argument("--users", type=int, default=4000, help="each keeps its connections; the port holds 2,730")
     parser.add_argument("--servers", type=int, default=3)
     args = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -228,7 +227,7 @@ def main() -> int:
         best = max(steady.values())
         overload_s = [-processor_s(gateway)]
         threading.Timer(args.seconds, lambda: overload_s.append(processor_s(gateway))).start()
-        goodput, events = phase(market, args.seconds, total, rate=args.factor * best)
+        goodput, events = phase(market, args.seconds, total, rate=args.factor * best, users=args.users)
         while requests_under_way(gateway) > 0:
             time.sleep(0.2)
         # An order that failed at the gateway can still be claimed.

@@ -89,6 +89,8 @@ struct Pool {
 struct Holding {
     bytes: usize,
     connections: BTreeMap<Since, Held>,
+    /// How many of those hold a step or more.
+    large: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -157,9 +159,11 @@ impl<T> UsageTable<T> {
             let pool = self.pool_mut(owner, calls);
             let holding = pool.holdings.get_mut(&owner).expect("every owner has a holding");
             let held = holding.connections.get_mut(&since).expect("it is in its owner's holding");
+            holding.large -= usize::from(held.is_large());
             for bytes in [&mut held.bytes, &mut holding.bytes, &mut pool.bytes] {
                 *bytes = *bytes + to - from;
             }
+            holding.large += usize::from(held.is_large());
         }
         self.make_room(None)
     }
@@ -252,6 +256,7 @@ impl<T> UsageTable<T> {
         let pool = self.pool_mut(entry.owner, entry.calls);
         let holding = pool.holdings.entry(entry.owner).or_default();
         holding.connections.insert(entry.since, held);
+        holding.large += usize::from(held.is_large());
         holding.bytes += held.bytes;
         pool.bytes += held.bytes;
         self.connections.insert(held.number, entry);
@@ -262,12 +267,19 @@ impl<T> UsageTable<T> {
         let pool = self.pool_mut(entry.owner, entry.calls);
         let holding = pool.holdings.get_mut(&entry.owner)?;
         let held = holding.connections.remove(&entry.since)?;
+        holding.large -= usize::from(held.is_large());
         holding.bytes -= held.bytes;
         pool.bytes -= held.bytes;
         if holding.connections.is_empty() {
             pool.holdings.remove(&entry.owner);
         }
         Some((entry, held))
+    }
+}
+
+impl Held {
+    fn is_large(&self) -> bool {
+        self.bytes >= STEP_BYTES
     }
 }
 
@@ -291,6 +303,13 @@ impl Holding {
     /// address may be many people, of whom one must not keep the rest out with requests that never end.
     fn victim(&self, owner: Owner, is_work: bool) -> UsageNo {
         let is_party = !owner.is_stranger();
+        // A full port evicts for every new connection, so the usual case needs no search.
+        if let Some(oldest) = self.connections.values().next()
+            && self.large == 0
+            && !(is_party && (is_work || oldest.is_uploading))
+        {
+            return oldest.number;
+        }
         let rank = |&(since, held): &(&Since, &Held)| {
             let newness = (is_party && is_work).then_some(*since);
             (!(is_party && held.is_uploading), held.bytes / STEP_BYTES, newness, Reverse(*since))
