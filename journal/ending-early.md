@@ -53,7 +53,7 @@ servers forget. One signs 50 tokens and restarts. Its user sends the order again
 now run past the claim, under the server's signature, and would take its collateral.
 
 So tokens past the end are no evidence against a claim that ended at a shortened limit. Tokens that differ before the end still are, and so
-are tokens past the end of any other claim. The simulator's kind `shortened` has such users, and `shortening-takes-collateral.patch` plants the old rule.
+are tokens past the end of any other claim. The simulator's kind `shortened` has such users, and `shortening-takes-collateral.patch` plants the old rule, which the second run catches.
 
 ## A cut answer is not a whole one
 

@@ -18,7 +18,7 @@ use crate::listing::{Confinement, Listing};
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
 pub struct Provider {
-    /// Signs its excerpts and claims.
+    /// Signs its streamed tokens and claims.
     pub identity: Identity,
     /// What its offer calls it.
     pub name: String,

@@ -34,8 +34,8 @@ const NO_STAKE: Decline = Decline::busy(BusyCause::Stake, 5000);
 const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
 /// The log time that an order must leave for its claim to reach the judge.
 const FILING_MS: u64 = 10_000;
-/// How long an order waits for the player runtime to catch up.
-const PLAYER_RUNTIME_PATIENCE: Duration = Duration::from_secs(1);
+/// How long an order waits for the moves that the server owes to be made.
+const DEFENCE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an order waits for each thing that it asks the judge.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// How much of its output a run has room for from the start. A chat's length limit is the whole
@@ -102,7 +102,7 @@ impl Sale {
         cost: &mut Cost,
     ) -> Result<Signed<Receipt>, Decline> {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
-        timeout(PLAYER_RUNTIME_PATIENCE, self.shared.config.player_runtime.idle())
+        timeout(DEFENCE_PATIENCE, self.shared.config.player_runtime.idle())
             .await
             .map_err(|_| DEFENDING)?;
         let purchase = match purchase {
@@ -322,8 +322,8 @@ impl Sale {
     async fn pause_for_defence(&self, is_paused: &AtomicBool) -> Infallible {
         let player_runtime = &self.shared.config.player_runtime;
         loop {
-            sleep(PLAYER_RUNTIME_PATIENCE / 2).await;
-            if timeout(PLAYER_RUNTIME_PATIENCE / 2, player_runtime.idle()).await.is_err() {
+            sleep(DEFENCE_PATIENCE / 2).await;
+            if timeout(DEFENCE_PATIENCE / 2, player_runtime.idle()).await.is_err() {
                 is_paused.store(true, Ordering::Relaxed);
                 player_runtime.idle().await;
                 is_paused.store(false, Ordering::Relaxed);

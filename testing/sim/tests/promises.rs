@@ -162,11 +162,12 @@ fn steered_orders_keep_every_promise() {
 #[test]
 fn shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral() {
     let events = [
+        "orders that found a server full",
         "purchases ended at a stop string",
         "purchases ended by a hang-up",
         "tokens signed past a shortened claim",
     ];
-    assert_holds_through(&conduct(Kind::Shortened, 48, cores()), &events);
+    assert_holds_through(&conduct(Kind::Shortened, 160, cores()), &events);
 }
 
 #[test]

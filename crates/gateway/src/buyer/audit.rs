@@ -94,7 +94,7 @@ impl Buyer {
             let may_end = !has_servers
                 && !this_try.is_shared()
                 && !self.unclaimed.may_stand(self.id(&purchase)).await
-                && !self.may_stand_at_a_twin(self.id(&purchase)).await;
+                && !self.may_stand_at_a_peer(self.id(&purchase)).await;
             let lie = match Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
@@ -126,7 +126,7 @@ impl Buyer {
                 Err(failure) => return Err(failure),
             };
             // Tokens that have been streamed cannot be taken back. And a client that has left may have
-            // retried at a twin, which would not know that this try goes on.
+            // retried at a peer gateway, which would not know that this try goes on.
             if purchase.stream.is_some() || !is_awaited() {
                 return Err(lie);
             }
@@ -135,8 +135,8 @@ impl Buyer {
         Err(last_lie.unwrap_or(Failure::Unserved))
     }
 
-    /// A twin that has died removes no file, so only an order that has not expired counts.
-    async fn may_stand_at_a_twin(&self, id: AnswerId) -> bool {
+    /// A peer gateway that has died removes no file, so only an order that has not expired counts.
+    async fn may_stand_at_a_peer(&self, id: AnswerId) -> bool {
         for file in self.unclaimed.beside(id).await {
             let order = file.read(self.client.cluster()).await;
             if order.is_some_and(|order| self.client.now() <= order.expiry) {

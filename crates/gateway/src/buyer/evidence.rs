@@ -1,4 +1,7 @@
 //! Holding servers to the tokens that they signed.
+//!
+//! A server streams an answer as *excerpts*: runs of tokens, each under its signature. One that its claim
+//! contradicts is an equivocation, which overturns the answer with no game.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

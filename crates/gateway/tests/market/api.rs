@@ -107,7 +107,7 @@ async fn a_stream_that_fails_ends_in_an_error_event_and_never_says_that_it_finis
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
 }
 
-/// X23. The server contradicts itself on its first order, and hangs up on every other.
+/// The server contradicts itself on its first order, and hangs up on every other.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_error_names_the_order_that_stands_and_not_the_lie_before_it() {
     let square = Square::open().await;

@@ -70,7 +70,7 @@ impl Judge for Slow<Arc<dyn Judge>> {
     }
 }
 
-/// W32. The line takes 8 s, and a contradiction needs four reads in a row.
+/// The line takes 8 s, and a contradiction needs four reads in a row.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     let settings = GameParams { challenge_window_ms: 28_000, ..GameParams::default() };
@@ -139,7 +139,7 @@ async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
     assert_ne!(square.status(id).await, Some(Status::Final), "the streamed lie has become final");
 }
 
-/// W32. A purchase that gives up frees its place, and goes on reading. So places do not bound the line.
+/// A purchase that gives up frees its place, and goes on reading. So places do not bound the line.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_buyer_that_is_behind_with_its_evidence_orders_nothing_until_it_has_caught_up() {
     let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
@@ -220,7 +220,7 @@ impl Seller for Drip {
     }
 }
 
-/// W33. The line takes 12 s, so the buyer has time to wait in it only once.
+/// The line takes 12 s, so the buyer has time to wait in it only once.
 /// The line and the drip run in log time, as the window does, so a busy machine cannot help the buyer.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_gateway_proves_a_lie_that_is_dripped() {
@@ -294,13 +294,13 @@ async fn drip_to_a_full_gateway(place: u32, count: usize) -> Option<Status> {
     square.status(id).await
 }
 
-/// W33. It hangs up after 15 s, when reads that began afresh would come too late.
+/// It hangs up after 15 s, when reads that began afresh would come too late.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_hangs_up_does_not_restart_the_look_for_its_claim() {
     assert_eq!(drip_to_a_full_gateway(0, 5).await, Some(Status::Overturned(By::Contradiction)));
 }
 
-/// W33. The judge answers no read until the window has closed, and the false token comes after a look was due.
+/// The judge answers no read until the window has closed, and the false token comes after a look was due.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_token_is_streamed_while_a_look_is_overdue_and_the_user_gets_the_claim() {
     let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
@@ -328,7 +328,7 @@ async fn no_token_is_streamed_while_a_look_is_overdue_and_the_user_gets_the_clai
     assert_eq!(bought.map(|it| it.output), Ok(square.truth()));
 }
 
-/// W33. An honest server's tokens are held back only for a time.
+/// An honest server's tokens are held back only for a time.
 #[tokio::test(flavor = "multi_thread")]
 async fn tokens_that_were_held_back_are_streamed_with_the_receipt() {
     let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };

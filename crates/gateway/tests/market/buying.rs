@@ -273,7 +273,6 @@ async fn wrong_tokens_from_a_server_that_never_claims_fail_a_stream_but_not_a_wh
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
 }
 
-/// X17.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_gets_its_receipt_under_two_signatures() {
     let square = Square::open().await;

@@ -121,7 +121,7 @@ impl Seller for Drip {
     }
 }
 
-/// W33. It claims at once, and would still be streaming when the window closes.
+/// It claims at once, and would still be streaming when the window closes.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_cannot_outlast_its_claims_window_by_dripping_its_tokens() {
     let settings = GameParams { challenge_window_ms: 30_000, ..GameParams::default() };

@@ -242,7 +242,7 @@ async fn ask(address: SocketAddr, is_streamed: bool, said: &'static str) -> TcpS
     spawn_blocking(exchange).await.unwrap()
 }
 
-/// W22. The last gateway is alive, and stuck with a response that it has not sent.
+/// The last gateway is alive, and stuck with a response that it has not sent.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck_with_its_purchase() {
     let square = Square::open().await;
@@ -334,7 +334,7 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
         eventually("the gateway has let go", is_over).await;
         eventually("the purchase is unfinished", async || gateway.unfinished() == 1).await;
         eventually("it is saved", async || files(&folder) == 1).await;
-        // W42. A gateway that ended or started while the file was away would not know of the purchase.
+        // A gateway that ended or started while the file was away would not know of the purchase.
         assert_eq!(link.metadata().unwrap().nlink(), 2, "its file went, and came back");
 
         for answers in [1, 2] {
@@ -344,7 +344,7 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
     }
 }
 
-/// W42. The whole response is in the first gateway's socket, and most of it is unacknowledged, as when its
+/// The whole response is in the first gateway's socket, and most of it is unacknowledged, as when its
 /// client's close is on its way. That gateway does no more. Gives what the retry pays at the next.
 async fn retry_after_an_unacknowledged_response(is_stopping: bool) -> Credits {
     let square = Square::open().await;
@@ -463,7 +463,7 @@ async fn a_gateway_that_is_stopping_makes_no_purchase_that_the_next_would_not_kn
     assert_eq!(post(last.router(), "sk", Some("key"), json!({})).await.0, 200);
 }
 
-/// X22. Two responses are never sent, and the next gateway starts once the judge has dropped their tokens.
+/// Two responses are never sent, and the next gateway starts once the judge has dropped their tokens.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
     let settings =

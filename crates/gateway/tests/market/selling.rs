@@ -382,7 +382,6 @@ async fn an_offer_is_renewed_while_its_server_lives_and_lapses_when_it_is_gone()
     eventually("the offer lapses", async || offers().await.is_empty()).await;
 }
 
-/// X16.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_takes_its_listing_back_from_a_stand_in_that_has_gone() {
     let square = Square::open().await;
@@ -396,7 +395,7 @@ async fn a_server_takes_its_listing_back_from_a_stand_in_that_has_gone() {
     eventually("the first is listed again", is_back).await;
 }
 
-/// X16. The witness counts the times at which the first would have renewed its offer.
+/// The witness counts the times at which the first would have renewed its offer.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_does_not_undo_its_keys_change_of_model() {
     let square = Square::open().await;
@@ -425,7 +424,6 @@ async fn a_server_does_not_undo_its_keys_change_of_model() {
     .await;
 }
 
-/// X16.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_is_stopping_renews_no_offer() {
     let square = Square::open().await;

@@ -235,7 +235,7 @@ impl Dial for Restored {
     }
 }
 
-/// W52. Once the answer is challenged, the judge shows another one under its number, which has passed.
+/// Once the answer is challenged, the judge shows another one under its number, which has passed.
 /// A real restore wakes the buyer with a gap in its feed. Of all challenges, only the auditor's wakes it.
 #[tokio::test(flavor = "multi_thread")]
 async fn another_answers_pass_under_the_same_number_delivers_nothing() {

@@ -68,7 +68,7 @@ async fn echo_gives_the_prompt_as_it_came_and_offsets_count_its_characters() {
     assert_eq!(choice["logprobs"]["text_offset"], json!([0, 0, 2, 6, 6, 6, 6, 7, 9, 10]));
 }
 
-/// W36. The last byte of U+FFFD is also the last of this character.
+/// The last byte of U+FFFD is also the last of this character.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stop_string_does_not_stop_the_run_at_a_part_of_another_character() {
     let choice =
@@ -76,7 +76,6 @@ async fn a_stop_string_does_not_stop_the_run_at_a_part_of_another_character() {
     assert_eq!((&choice["text"], &choice["finish_reason"]), (&json!("½"), &json!("length")));
 }
 
-/// W38.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stop_string_may_mix_control_tokens_and_text() {
     for (stop, text, reason) in [

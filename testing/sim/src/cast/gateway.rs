@@ -1,6 +1,7 @@
 //! The users, who go on asking for what they have not been given when their gateway restarts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tollgate_client::Client;
@@ -18,6 +19,8 @@ impl Actor {
         let (client, scenario) = (self.connect().0, &self.world.scenario);
         let buyer =
             Buyer::new(client.clone(), Arc::new(self.interface()), scenario.manifest.clone());
+        let buyer =
+            buyer.with_queue(Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 }));
         for errand in 0..scenario.errands.len() {
             tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
         }

@@ -65,6 +65,10 @@ struct Dripper(Arc<World>);
 
 impl Runner for Dripper {
     fn start(&self, Job { mut order, prompt, progress, mut early_end, .. }: Job) -> bool {
+        if self.0.scenario.is_crowded() && self.0.rng.one_in(3) {
+            self.0.history.lock().story.count("orders that found a server full");
+            return false;
+        }
         let token_ms = self.0.rng.choose(&[0, 20, 100]);
         tokio::spawn(async move {
             let engine = &Engine::single_threaded(MODEL.clone());

@@ -55,7 +55,8 @@ pub enum Kind {
     /// Most orders of a run of another kind are steered. Only when asked for.
     Steered,
     /// In a market under faults, purchases end at stop strings or are abandoned, and some users shorten
-    /// their orders to cheat their server. Only when asked for.
+    /// their orders to cheat their server. Servers are often full, and purchases queue.
+    /// Only when asked for.
     Shortened,
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
     /// Only when asked for.

@@ -34,6 +34,11 @@ impl StopStrings for StopBytes {
 }
 
 impl Scenario {
+    /// Whether servers are often full, so that purchases wait in the buyer's queue.
+    pub fn is_crowded(&self) -> bool {
+        self.errands.iter().any(|errand| errand.shortening.is_some())
+    }
+
     pub(super) fn shorten_orders(&mut self, rng: &SharedRng) {
         for errand in self.errands.iter_mut().filter(|_| !rng.one_in(8)) {
             let shortening = rng.choose(&[Shortening::Stop, Shortening::HangUp, Shortening::Fraud]);
