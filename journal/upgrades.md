@@ -22,8 +22,9 @@ Three things make it harder than rewriting rows:
 Only the last was built. Its difficulty is that the old binary has no switch to shut parties out or to stop its clock.
 A private port on loopback would shut them out, but the leader would tick: on five hosts, for as long as the operator takes to reach the last one.
 
-The old leader dials its own port for parties, and stops the clock while that fails. Linux lets a TCP socket bind to a multicast address, and refuses every connection to it.
-So each replica gets `239.255.0.N` for that port. Log time then stood at 29,079 ms through a whole run. The addresses differ because peers know each other by them, and five replicas on one machine may share a port number.
+The old leader dials its own port for parties, and stops the clock while that fails. Linux lets a TCP socket bind to a multicast or a broadcast address, and refuses every connection to it.
+So each replica gets `127.255.255.255`, the loopback network's broadcast address, and a port of its own, since peers know each other by their addresses. Log time then stands still through a whole run.
+The first version used `239.255.0.N`, and the figures below are of that. The kernel refused those dials before it sent anything, but an upgrade has no business dialling an address outside its machine.
 
 The probe takes up to 500 ms to stop the clock, and a new leader waits 500 ms before its first tick, so a tick could slip through. The backup therefore waits a second, and a disk may have 250 ms of ticks after it.
 Any act after it, or any more time, refuses the upgrade. **A later release must keep that probe's effect, or offer a switch.**

@@ -2,9 +2,11 @@
 //!
 //! Stopped disks have different checkpoints, and only the old rules can apply the log since. So the old
 //! binary must make the backup, and it has no switch for either condition. But its leader keeps dialling
-//! its own port for parties, and stops the clock while that fails. So each replica is given a multicast
-//! address for that port. Linux lets a TCP socket bind to one, and refuses every connection to it.
+//! its own port for parties, and stops the clock while that fails. So each replica is given the loopback
+//! network's broadcast address for that port. Linux lets a TCP socket bind to it, and refuses every
+//! connection to it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::fs::symlink;
@@ -14,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tollgate_devnet::{Node, Role, Supervisor};
-use tollgate_wire::{Cluster, Founding, ReplicaId};
+use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
 const POLL: Duration = Duration::from_millis(50);
 /// A new leader has stopped its clock within this time.
@@ -22,6 +24,7 @@ const CLOCK_STOPS: Duration = Duration::from_secs(1);
 /// A backup fails if the leader changes meanwhile.
 const BACKUP_TRIES: u32 = 5;
 const BACKUP: &str = "backup";
+const UNREACHABLE: Ipv4Addr = Ipv4Addr::new(127, 255, 255, 255);
 
 /// One replica on this machine.
 #[derive(Clone)]
@@ -57,9 +60,7 @@ impl OldJudge {
             fs::remove_dir_all(&folder)?;
         }
         fs::create_dir_all(&folder)?;
-        for (number, at) in (1..).zip(&mut cluster.replicas) {
-            at.parties = on_host(&at.parties, Ipv4Addr::new(239, 255, 0, number).into())?;
-        }
+        close_to_parties(&mut cluster.replicas)?;
         for replica in replicas {
             // The old binary's own `--bind` would open the parties' port too.
             let (Some(host), at) = (replica.bind, &mut cluster.replicas[replica.id as usize])
@@ -143,7 +144,35 @@ impl Drop for OldJudge {
     }
 }
 
+/// Moves every parties' port to an address that nobody can dial. No two replicas may have one address,
+/// so one that shares its port's number takes the next that is free. Every host makes the same choice.
+fn close_to_parties(replicas: &mut [Addresses]) -> anyhow::Result<()> {
+    let others = replicas.iter().flat_map(|at| [&at.peers, &at.http]);
+    let mut taken = others.map(|address| port(address)).collect::<anyhow::Result<BTreeSet<_>>>()?;
+    for at in replicas {
+        let own = port(&at.parties)?;
+        let free = (own..=u16::MAX).chain((1024..own).rev()).find(|&port| taken.insert(port));
+        at.parties = SocketAddr::from((UNREACHABLE, free.context("no port is free")?)).to_string();
+    }
+    Ok(())
+}
+
 fn on_host(address: &str, host: IpAddr) -> anyhow::Result<String> {
+    Ok(SocketAddr::new(host, port(address)?).to_string())
+}
+
+fn port(address: &str) -> anyhow::Result<u16> {
     let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
-    Ok(SocketAddr::new(host, port.with_context(|| format!("{address} has no port"))?).to_string())
+    port.with_context(|| format!("{address} has no port"))
+}
+
+#[test]
+fn replicas_with_the_same_ports_get_different_closed_addresses_on_loopback() {
+    let mut replicas = Vec::from_iter((0..5).map(|host| {
+        let [parties, peers, http] = [8410, 8411, 8412].map(|port| format!("judge{host}:{port}"));
+        Addresses { parties, peers, http }
+    }));
+    close_to_parties(&mut replicas).unwrap();
+    let closed = [8410, 8413, 8414, 8415, 8416].map(|port| format!("127.255.255.255:{port}"));
+    assert_eq!(Vec::from_iter(replicas.into_iter().map(|at| at.parties)), closed);
 }
