@@ -44,6 +44,8 @@ An automaton cannot test its output against a second schema. But it writes only 
 1,584 of the refusals are for size, which counters in the steering would cure for long strings. Nine schemas that compiled before are now too large.
 One schema has outputs that the validator rejects: it reads `\<` in a pattern as the start of a word, as Rust does, where ECMAScript reads `<`.
 
+An object of four plain properties grew from 2 KiB to 4, and `json_object` from 5 KiB to 24, since it has seven numbers. That is the price of 150 more prompt tokens.
+
 The gateway's time before it orders, on a busy machine and a development build: 1.3 ms for a plain chat, 4.8 ms with four properties, 9 ms with five forced tools, 14 ms for `json_object`, and 410 ms for a `maxLength` of 255, which tries two rungs.
 
 ## What the tests found

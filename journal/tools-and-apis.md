@@ -3,7 +3,7 @@
 ## The problem
 
 Of 60 jobs with real clients, 23 passed. Every agent framework failed on its first tool, three failed on their first default call, which goes to `/v1/responses`, and harmless fields such as `parsed` got a 400.
-After this change 52 passed and 4 were skipped for want of their clients. Of the 4 that failed, one was an answer that ran to its length limit, and three were outside this change: a crowd with no `max_tokens`, the list of answers, and CORS.
+Right after this change 52 passed and 4 were skipped for want of their clients. Of the 4 that failed, one was an answer that ran to its length limit, and three were outside this change: a crowd with no `max_tokens`, the list of answers, and CORS.
 
 ## Which format a model calls tools in
 

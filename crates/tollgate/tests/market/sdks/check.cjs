@@ -53,7 +53,7 @@ test("errors", async () => {
   const as = (apiKey) => client.withOptions({ apiKey });
   await assert.rejects(chat({}, as("sk-wrong")), OpenAI.AuthenticationError);
   await assert.rejects(chat({}, as("sk-poor")), { status: 402, code: "insufficient_quota" });
-  await assert.rejects(chat({ n: 2 }), { status: 400, param: "n" });
+  await assert.rejects(chat({ n: 129 }), { status: 400, param: "n" });
   await assert.rejects(chat({ max_completion_tokens: 9999 }), { code: "context_length_exceeded" });
   await assert.rejects(chat(only("server-1")), (e) => e.status === 503 && e.headers.has("retry-after"));
 });
