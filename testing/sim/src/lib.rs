@@ -19,6 +19,7 @@
 mod campaign;
 mod cast;
 mod checks;
+mod disaster;
 mod faults;
 mod retries;
 mod rng;

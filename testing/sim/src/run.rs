@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tollgate_judge::Replica;
+use tollgate_judge::{Replica, Stopped};
 use tollgate_protocol::{AnswerNo, Batch, LogTime, Transaction, encode};
 use tollgate_wire::{Judge, Submission};
 
 use crate::cast::{Actor, Milestones};
-use crate::checks::{Promise, RunRecord, Survey, check_meters, require};
+use crate::checks::{Knowledge, Promise, RunRecord, Survey, check_meters, require};
+use crate::disaster::{Disaster, Event};
 use crate::faults::{Fault, Loss, Nemesis, Spell};
 use crate::rng::SharedRng;
 use crate::scenario::{Attack, Kind, Scenario, Standby};
@@ -44,6 +45,8 @@ struct Run {
     bereft: BTreeSet<Node>,
     /// Whether the run is to have a restore, which has yet to begin.
     awaits_restore: bool,
+    /// From when the market is open, in the runs that have one.
+    disaster: Option<Disaster>,
     survey: Survey,
 }
 
@@ -71,6 +74,7 @@ pub fn simulate(seed: u64, kind: Kind) -> RunRecord {
         in_force: vec![],
         bereft: BTreeSet::new(),
         awaits_restore: kind == Kind::Restores,
+        disaster: None,
         survey: Survey::default(),
     };
     run.introduce();
@@ -111,6 +115,7 @@ impl Run {
         let now_ms = self.world.now_ms();
         self.update_faults(now_ms);
         self.trouble_mirror(now_ms);
+        self.replace_stranded_mirror();
         Node::all().for_each(|node| self.take_turn(node));
         self.bury_stopped_replicas();
         self.restart_outlived_parties();
@@ -131,6 +136,23 @@ impl Run {
             }
             self.world.history.lock().story.count("kills of the mirror");
         }
+    }
+
+    /// A mirror that has missed both a vouch and the entries around it cannot tell that from a restore.
+    /// It stops, and its keeper starts a new one.
+    fn replace_stranded_mirror(&mut self) {
+        if self.world.scenario.kind == Kind::Vouches && self.milestones.lock().has_mirror_stopped {
+            self.replace_mirror();
+            self.world.history.lock().story.count("mirrors that a vouch stopped");
+        }
+    }
+
+    fn replace_mirror(&mut self) {
+        self.kill(Node::MIRROR, Outage::Killed);
+        self.swap_disk(Node::MIRROR, Loss::Everything);
+        let mut milestones = self.milestones.lock();
+        milestones.mirrored = 0;
+        milestones.has_mirror_stopped = false;
     }
 
     fn take_turn(&mut self, node: Node) {
@@ -183,6 +205,9 @@ impl Run {
     fn bury_stopped_replicas(&mut self) {
         let stopped = std::mem::take(&mut self.milestones.lock().stopped);
         for (node, why) in stopped {
+            if matches!(why, Stopped::Undone(_)) && self.bury_given_up_disk(node) {
+                continue;
+            }
             let has_cause = self.world.disks[node.index()].lock().has_failed;
             self.kill(node, Outage::Killed);
             self.machines[node.index()].starts_at_ms = self.world.now_ms() + RESTART_MS;
@@ -216,21 +241,78 @@ impl Run {
     /// As the operator's guide has it: one disk from the backup, four empty ones, and a new mirror.
     fn restore(&mut self) {
         let (file, known) = self.milestones.lock().backup.take().expect("a backup was taken");
-        self.kill(Node::MIRROR, Outage::Killed);
-        for node in Node::REPLICAS.into_iter().chain([Node::MIRROR]) {
+        for node in Node::REPLICAS {
             self.swap_disk(node, Loss::Everything);
         }
         self.milestones.lock().restoring = Some((self.rng.choose(&Node::REPLICAS), file));
-        self.milestones.lock().mirrored = 0;
+        self.go_back_to(known);
+    }
+
+    /// From here on the judge need only hold what was `known`. The old mirror may have got further.
+    fn go_back_to(&mut self, known: Knowledge) {
+        self.replace_mirror();
         self.world.history.lock().go_back_to(known);
         self.survey.handle_restore();
     }
 
+    fn advance_disaster(&mut self) {
+        if self.nemesis.is_none() || self.world.scenario.kind != Kind::Salvages {
+            return;
+        }
+        let disaster = self.disaster.get_or_insert_with(|| Disaster::new(&self.world));
+        if let Some(node) = disaster.returned() {
+            let is_shut_out = self
+                .world
+                .network
+                .service::<Replica>(node)
+                .is_none_or(|it| it.status().waiting_because.is_some());
+            let story = &mut self.world.history.lock().story;
+            require!(story, Durability, is_shut_out, "{node} serves on a disk that was given up");
+        }
+        let has_recovered = !self.milestones.lock().is_salvage_due
+            && Node::REPLICAS.into_iter().all(|it| self.survey.is_serving(it));
+        match disaster.poll(&self.world, has_recovered) {
+            Some(Event::Faults(spells)) => self.coming.extend(spells),
+            Some(Event::Disks(mut disks)) => {
+                for (node, disk) in &mut disks {
+                    self.kill(*node, Outage::Killed);
+                    std::mem::swap(&mut *self.world.disks[node.index()].lock(), disk);
+                }
+            }
+            Some(Event::Salvage(known)) => {
+                self.go_back_to(known);
+                self.milestones.lock().is_salvage_due = true;
+            }
+            None => {}
+        }
+    }
+
+    /// If `node` ran on a disk that a salvage gave up, does as its last words advise, and says so.
+    fn bury_given_up_disk(&mut self, node: Node) -> bool {
+        let Some(disaster) = self.disaster.as_mut().filter(|it| it.returned() == Some(node)) else {
+            return false;
+        };
+        disaster.handle_stop();
+        self.kill(node, Outage::Killed);
+        self.swap_disk(node, Loss::Everything);
+        let story = &mut self.world.history.lock().story;
+        story.tell(format_args!("{node} stops, for its disk was given up"));
+        story.count("given-up disks that stopped");
+        true
+    }
+
+    /// Whether a restore or a disaster has yet to run its course.
+    fn is_recovering(&self) -> bool {
+        self.awaits_restore || self.disaster.as_ref().is_some_and(|it| !it.is_over())
+    }
+
     fn update_faults(&mut self, now_ms: u64) {
         self.plan_restore(now_ms);
+        self.advance_disaster();
+        let is_recovering = self.is_recovering();
         let Some(nemesis) = &mut self.nemesis else { return };
         self.coming.extend(nemesis.poll(now_ms, self.survey.leader));
-        let is_quiet = self.coming.is_empty() && self.in_force.is_empty() && !self.awaits_restore;
+        let is_quiet = self.coming.is_empty() && self.in_force.is_empty() && !is_recovering;
         if nemesis.is_done() && is_quiet {
             self.milestones.lock().healed_at_ms.get_or_insert(now_ms);
         }
@@ -336,7 +418,8 @@ impl Run {
 
     fn take_stock(&mut self, now_ms: u64) {
         let (world, milestones) = (&self.world, self.milestones.lock());
-        self.survey.take(world, milestones.healed_at_ms);
+        let given_up = self.disaster.as_ref().and_then(Disaster::returned);
+        self.survey.take(world, milestones.healed_at_ms, given_up);
         let is_damaged = |node: Node| world.disks[node.index()].lock().is_damaged;
         self.bereft.retain(|&node| is_damaged(node) || !self.survey.is_serving(node));
         if now_ms.is_multiple_of(BACKUP_MS) && milestones.healed_at_ms.is_none() {
@@ -366,7 +449,7 @@ impl Run {
                     self.coming.push(spell(wiped_at_ms, WIPING_MS, wipe));
                 }
                 self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
-                if self.awaits_restore { world.scenario.settling_ms() } else { u64::MAX }
+                if self.is_recovering() { world.scenario.settling_ms() } else { u64::MAX }
             }
         };
         let (story, awaited) = (&mut world.history.lock().story, &milestones.awaited);

@@ -176,6 +176,25 @@ fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
     assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
 }
 
+#[test]
+fn an_operator_who_vouches_for_every_waiting_replica_loses_nothing() {
+    let events = ["disks wiped", "overturned by a step", "vouches", "vouches refused"];
+    assert_holds_through(&conduct(Kind::Vouches, 32, cores()), &events);
+}
+
+#[test]
+fn most_disks_are_lost_and_the_judge_gives_up_nothing_but_what_a_salvage_does() {
+    let events = [
+        "five empty disks",
+        "given-up disks that stopped",
+        "lost disks found",
+        "overturned by a step",
+        "restarts in a new epoch",
+        "salvages",
+    ];
+    assert_holds_through(&conduct(Kind::Salvages, 32, cores()), &events);
+}
+
 /// C14. Its batches waited for the quota of refused transactions.
 #[test]
 fn a_flooders_batches_are_answered_within_seconds_of_its_flood() {
@@ -196,6 +215,8 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Clock, 2),
         (Kind::Leaders, 2),
         (Kind::Crowd, 2),
+        (Kind::Vouches, 2),
+        (Kind::Salvages, 2),
     ] {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
@@ -221,6 +242,8 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Clock, 1000),
         (Kind::Leaders, 1000),
         (Kind::Crowd, 500),
+        (Kind::Vouches, 1000),
+        (Kind::Salvages, 1000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

@@ -38,6 +38,7 @@ impl Actor {
         while status.changed().await.is_ok() {
             let status = status.borrow_and_update().clone();
             self.milestones.lock().mirrored = status.verified;
+            self.milestones.lock().has_mirror_stopped = status.restored;
             let story = &mut self.world.history.lock().story;
             require!(story, Verifiability, status.deviation.is_none(), "{:?}", status.deviation);
             if std::mem::replace(&mut skipped, status.skipped) < status.skipped {

@@ -30,7 +30,7 @@ use tollgate_protocol::{Side, Speed};
 
 use self::paced::Paced;
 use crate::checks::Knowledge;
-use crate::scenario::{Attack, Kind, MODEL, PartyMachine};
+use crate::scenario::{Attack, MODEL, PartyMachine};
 use crate::world::links::Interface;
 use crate::world::{Cores, Disk, Drive, Node, Port, Processor, WeakProcessor, World};
 
@@ -51,12 +51,16 @@ pub struct Milestones {
     pub backup: Option<(Vec<u8>, Knowledge)>,
     /// The replica that is to be restored before it starts, and from what.
     pub restoring: Option<(Node, Vec<u8>)>,
+    /// Whether the operator has decided on a salvage, and has yet to get it through.
+    pub is_salvage_due: bool,
     /// The parties that have heard of a new epoch since this was last emptied. Each starts again.
     pub outlived: Vec<Node>,
     /// Whether the attacker has nothing more to begin.
     pub has_attack_ended: bool,
     /// The last entry that the mirror has verified.
     pub mirrored: u64,
+    /// Whether it has stopped, since its log may not lead to the judge's epoch.
+    pub has_mirror_stopped: bool,
     /// The entry at which all five replicas had the same state, in the end.
     pub hashed_at: u64,
     /// What the auditor is waiting for.
@@ -157,7 +161,7 @@ impl Actor {
     fn client_on(&self, interface: Interface) -> Client {
         let World { scenario, rng, .. } = &*self.world;
         let client = Client::new(scenario.genesis.clone(), interface, rng.number());
-        if scenario.kind == Kind::Restores && self.node != Node::AUDITOR {
+        if scenario.kind.has_recovery() && self.node != Node::AUDITOR {
             let (milestones, node) = (self.milestones.clone(), self.node);
             tokio::spawn(
                 client.keep_to_epoch().map(move |()| milestones.lock().outlived.push(node)),

@@ -65,9 +65,11 @@ impl Survey {
     }
 
     /// `calm_since_ms` is when the last fault ended, if it has.
-    pub fn take(&mut self, world: &World, calm_since_ms: Option<u64>) {
+    /// The replica that is `given_up` runs on a disk of an earlier history, and is no part of the judge.
+    pub fn take(&mut self, world: &World, calm_since_ms: Option<u64>, given_up: Option<Node>) {
         let status = |node| Some((node, world.network.service::<Replica>(node)?.status()));
-        let statuses = Vec::from_iter(Node::REPLICAS.into_iter().filter_map(status));
+        let members = Node::REPLICAS.into_iter().filter(|&it| Some(it) != given_up);
+        let statuses = Vec::from_iter(members.filter_map(status));
         let serving = statuses.iter().filter(|(_, status)| status.role != Role::Rejoining);
         self.serving = serving.map(|(node, _)| *node).collect();
         self.term = statuses.iter().map(|(_, status)| status.term).fold(self.term, u64::max);

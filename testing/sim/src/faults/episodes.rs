@@ -52,6 +52,15 @@ const IN_A_CROWD: [Episode; 3] = [
     },
 ];
 
+/// Those that keep replicas waiting, and roll no disk back. A vouch for an old image would be false.
+const FOR_VOUCHES: [Episode; 5] = [
+    |script| script.lose_a_quorum(),
+    |script| script.lose_a_quorum(),
+    |script| script.lose_a_quorum(),
+    |script| script.stop_all(),
+    |script| script.partition(),
+];
+
 /// Those that leave a party at floor speed as fast as that, by the judge's clock.
 const OUTAGES: [Episode; 7] = [
     HAND_OVER,
@@ -156,7 +165,8 @@ impl Nemesis {
             Kind::Crowd => (&IN_A_CROWD[..], [6000, 12_000, 24_000]),
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
-            Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
+            Kind::Restores | Kind::Salvages => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
+            Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {
                 (&EPISODES[..], [1500, 3000, 6000])
             }
@@ -343,6 +353,24 @@ impl Script<'_> {
         self.add(alone_ms, self.rng.within(20..=200), self.crash(forgetful, self.disk_loss()));
         minority.push(forgetful);
         self.add(alone_ms, self.duration_ms(), Fault::Cut(majority, minority));
+    }
+
+    /// Three replicas go on alone. Two of them are then gone for long, and the third restarts, perhaps on an
+    /// empty disk. Only a vouch lets it rejoin, and only its own disk makes that safe.
+    fn lose_a_quorum(&mut self) {
+        let alone_ms = self.rng.within(0..=3000);
+        let [gone @ .., third, _, _] = self.replicas;
+        let (majority, minority) = self.replicas.split_at(3);
+        self.add(0, alone_ms, Fault::Cut(majority.to_vec(), minority.to_vec()));
+        let loss = self.rng.choose(&[Loss::Unflushed, Loss::Unflushed, Loss::Everything]);
+        self.add(alone_ms, self.rng.within(20..=500), self.crash(third, loss));
+        for node in gone {
+            self.add(
+                alone_ms,
+                self.rng.within(3000..=LONGEST_MS),
+                self.crash(node, Loss::Unflushed),
+            );
+        }
     }
 
     fn partition(&mut self) {

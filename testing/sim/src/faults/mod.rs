@@ -68,6 +68,8 @@ pub enum Fault {
     Lose(Node),
     /// When it ends, all five disks are lost, and one is restored from the operator's backup.
     Restore,
+    /// These replicas' disks are [lost](crate::disaster), and the judge waits for the operator.
+    LoseDisks(Vec<Node>),
 }
 
 #[derive(Clone, Copy)]
@@ -135,6 +137,7 @@ impl Spell {
             Fault::ClockJump(..)
             | Fault::Restore
             | Fault::Expect(_)
+            | Fault::LoseDisks(_)
             | Fault::CorruptBlocks(_)
             | Fault::HandOver(_)
             | Fault::Lose(_) => {}
@@ -157,7 +160,7 @@ impl Fault {
             Self::OneWayCut(ref some, ref others) | Self::Cut(ref some, ref others) => {
                 has_replica(some) && has_replica(others)
             }
-            Self::Noise | Self::Unnoticed | Self::Restore => true,
+            Self::Noise | Self::Unnoticed | Self::Restore | Self::LoseDisks(_) => true,
             Self::DeafToPeers(_) | Self::JammedPort(_) | Self::SlowPort(..) => true,
             Self::StalledMove(_) | Self::StalledRules(_) | Self::Obstacle(_) => true,
             Self::NarrowForParties(_) => false,
@@ -191,6 +194,7 @@ impl Fault {
             Self::SlowReads(..) => "slow reads",
             Self::SlowTranscripts(_) => "slow transcripts",
             Self::Restore => "restores",
+            Self::LoseDisks(_) => "losses of most disks",
             Self::Unnoticed => "half-broken replicas",
             Self::ClockJump(..) | Self::ClockDrift(..) => "clock faults",
             Self::SlowCpu(..) | Self::SlowDisk(..) => "slowdowns",
@@ -236,6 +240,7 @@ impl fmt::Display for Fault {
             Self::HungDisk(node) => write!(f, "{node}'s disk hangs"),
             Self::SlowReads(node, ms) => write!(f, "{node} takes {ms} ms over each query"),
             Self::SlowTranscripts(ms) => write!(f, "transcripts take {ms} ms to fetch"),
+            Self::LoseDisks(nodes) => write!(f, "the disks of [{}] are lost", list(nodes)),
             Self::Restore => f.write_str("the judge is to be restored from its backup"),
             Self::Unnoticed => f.write_str("the judge may have yet to notice"),
             Self::ClockJump(node, ms) => write!(f, "{node}'s clock jumps by {ms} ms"),

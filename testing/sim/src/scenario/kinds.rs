@@ -67,6 +67,11 @@ pub enum Kind {
     Leaders,
     /// More bonded keys dial than the replicas have slots for. Only when asked for.
     Crowd,
+    /// Replicas are gone for a long time, and the operator vouches for any that waits. No disk is an old
+    /// image, so nothing may be lost. Only when asked for.
+    Vouches,
+    /// Three or more disks are lost at once. They come back, or the operator salvages. Only when asked for.
+    Salvages,
 }
 
 /// What the servers' standby is like.
@@ -99,7 +104,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 16] = [
+    const ALL: [Self; 18] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -116,7 +121,14 @@ impl Kind {
         Self::Clock,
         Self::Leaders,
         Self::Crowd,
+        Self::Vouches,
+        Self::Salvages,
     ];
+
+    /// Whether the operator may begin new epochs, by its recovery commands.
+    pub fn has_recovery(self) -> bool {
+        matches!(self, Self::Restores | Self::Vouches | Self::Salvages)
+    }
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
@@ -144,7 +156,8 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened, restores, clock, leaders and crowd",
+             reads, retries, steered, shortened, restores, clock, leaders, crowd, \
+             vouches and salvages",
         )
     }
 }

@@ -33,6 +33,11 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// The last entry that would survive a power cut.
+    pub fn last_flushed(&self) -> tollgate_judge::Position {
+        self.log.last_flushed()
+    }
+
     /// What is left of it when its process dies.
     pub fn crash(&mut self, rng: &SharedRng) {
         self.log.crash(rng);

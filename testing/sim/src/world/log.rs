@@ -39,6 +39,10 @@ enum Write {
 }
 
 impl Log {
+    pub fn last_flushed(&self) -> Position {
+        self.durable.last()
+    }
+
     pub fn make_durable(&mut self, writes: u64) {
         for write in self.unflushed.drain(..(writes - self.flushed) as usize) {
             self.durable.apply(write);
