@@ -79,3 +79,18 @@ The first model now runs the operator's own decision, and searches on after a re
 - A restored judge needs `operator.key` before it serves. The guide's steps are the same.
 - A disk that a salvage gave up always stops, where it used to rejoin if nothing contradicted it.
 - `undone_entries` stays, since a `vouch` and an old image undo entries within one history. The clients' `epoch` and `rollback_check` stay for the same reason.
+
+## In the simulator
+
+The kinds `vouches` and `salvages` run `recovery::operator`, the code of the commands. In the first an impatient operator vouches for any replica that waits, and nothing may be lost. In the second three to five disks are lost. They come back, or the operator salvages, and a disk that was given up then returns.
+
+**It found a bug within 58 runs: a salvage could crash its own survivor.** A follower that lags hears commit indexes far beyond its log, and `openraft` remembers the highest. After a salvage that follower led, took index 69 for committed while its log ended at 9, and stopped with "the disk has failed". Its disk may have been the last.
+The tests had missed it because their survivors were level with the leader, or cut off from it altogether. A false `vouch` could do the same.
+
+| Fix | |
+|---|---|
+| Restart Raft when a history begins | A vouch begins none, and a replica cannot restart its Raft alone |
+| Overwrite the remembered index with a refused append in a high term | It rests on a side effect, and races the election |
+| **Pass Raft a commit index only as far as the append that carries it, and only if that fits the log** (`raft::commit_limit`) | Chosen. It is the rule of the Raft paper |
+
+It also showed a cost of a true vouch. A mirror that is down through two vouches, while the log is purged, cannot tell them from a restore, and stops. The simulator then starts a new one, as the guide says: 2 times in 64 runs.

@@ -201,8 +201,14 @@ impl Replica {
         let appends = appends.then(move |append| replica.clone().compare(append));
         let appends = appends.scan((), |(), append| ready(append.ok()));
         let replica = self.clone();
-        let results =
-            self.raft.stream_append(appends.then(move |append| replica.clone().pace(append)));
+        let log = self.host.log.clone();
+        let mut limit = raft::CommitLimit::default();
+        let appends =
+            appends.then(move |append| replica.clone().pace(append)).map(move |mut append| {
+                limit.apply(&mut append, log.state());
+                append
+            });
+        let results = self.raft.stream_append(appends);
         Ok(results
             .map(|result| Ok(Answer::Appended(result.map_err(io::Error::other)?.encode())))
             .boxed())

@@ -5,6 +5,7 @@
 
 mod applier;
 mod choosing;
+mod commit_limit;
 mod compaction;
 mod convert;
 mod handle;
@@ -24,6 +25,7 @@ use openraft::SnapshotPolicy;
 
 use self::applier::Applier;
 pub(crate) use self::applier::SnapshotData;
+pub(crate) use self::commit_limit::CommitLimit;
 pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
 pub(crate) use self::convert::{Wire, log_id, members, position, vote};
 pub(crate) use self::handle::{Raft, committed, is_replicating};

@@ -1256,3 +1256,36 @@ async fn a_restored_disk_that_the_others_went_on_without_stops_if_its_entries_ar
     assert!(matches!(stopped, Ok(Stopped::Undone(_))), "{stopped:?}");
     hosts.assert_balance(&all[1..], 100).await;
 }
+
+/// Heartbeats reach a follower long before the entries that they say are committed.
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_has_heard_of_commits_beyond_its_log_leads_after_a_salvage() {
+    use tollgate_judge::host::Caller;
+    use tollgate_judge::proto::{self, request::Kind};
+
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let [leader, .., survivor] = all;
+    hosts.connect(&all[..4]);
+    hosts.connect(&[survivor]);
+    assert!(hosts.issue(&all[..4], 5000).await);
+    sleep(SECOND).await;
+    let [previous, committed] = [survivor, leader].map(|it| {
+        let last = hosts[it].log.state().last;
+        Some(proto::Position { term: last.term, index: last.index })
+    });
+    let replica = hosts[leader].id;
+    let vote =
+        Some(proto::Vote { term: hosts[leader].replica.status().term, replica, elected: true });
+    let kind = Some(Kind::Append(proto::Append { vote, previous, committed, entries: vec![] }));
+    let heartbeat = stream::iter([proto::Request { kind, ..<_>::default() }]).boxed();
+    let mut answers = hosts[survivor].replica.exchange(Caller::Replica(replica), heartbeat);
+    answers.next().await.unwrap().unwrap();
+
+    for process in &mut all[..4] {
+        *process = hosts.wipe(*process).await;
+    }
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    hosts.salvage(survivor).await.unwrap();
+    hosts.assert_balance(&all, 100).await;
+}
