@@ -473,7 +473,7 @@ mod tests {
 
     /// L21.
     #[test]
-    fn nor_does_one_that_stalls_after_its_last_look() {
+    fn a_backup_that_stalls_after_its_last_check_does_not_replace_a_later_one() {
         let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
         let [draft, file, other] = ["draft", "backup", "other"].map(|name| root.path().join(name));
         let stall = |file| {

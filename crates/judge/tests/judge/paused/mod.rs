@@ -28,23 +28,20 @@ mod comparison;
 mod counters;
 mod disks;
 mod distance;
-mod epochs;
 mod failover;
-mod founding;
 mod handover;
 mod hosts;
 mod links;
-mod losses;
 mod partitions;
 mod pipeline;
 mod readings;
+mod recovery;
 mod refusals;
 mod replacements;
 mod signed_log;
 mod slowness;
 mod snapshots;
 mod stolen_key;
-mod vouching;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.

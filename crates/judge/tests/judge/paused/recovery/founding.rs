@@ -1,8 +1,5 @@
 //! Only the operator founds a judge, and only once.
 
-use tollgate_judge::{FoundingState, HistoryStart, OperatorError, OperatorRecord};
-
-use super::hosts::{A_WHILE, Hosts, Start, random_history_id};
 use super::*;
 
 async fn five_empty_disks() -> (Hosts, [usize; 5]) {
@@ -112,4 +109,32 @@ async fn disks_of_two_foundings_do_not_go_on_together() {
     hosts.connect(&all);
     hosts.assert_silent(&all[..1]).await;
     assert!(hosts.obstacle(all[0]).contains("another history"), "{}", hosts.obstacle(all[0]));
+}
+
+/// Each disk takes its own time to flush, so the five are at different steps.
+#[tokio::test(start_paused = true)]
+async fn a_founding_can_be_run_again_whenever_the_power_is_cut_even_if_two_disks_are_lost() {
+    for (cut_ms, lost) in (0..600).step_by(20).flat_map(|ms| [(ms, 0), (ms, 2)]) {
+        let (mut hosts, mut all) = (Hosts::default(), [0, 1, 2, 3, 4]);
+        for id in all {
+            let log = Log::default();
+            *log.flush_time.lock() = Duration::from_millis(15 * id as u64);
+            hosts.start(id, Start { log, ..Start::default() }).await;
+        }
+        hosts.connect(&all);
+        let cut_at = tokio::time::Instant::now() + Duration::from_millis(cut_ms);
+        let operator = hosts.operator();
+        _ = tokio::time::timeout_at(cut_at, operator.begin_when_ready(random_history_id())).await;
+        tokio::time::sleep_until(cut_at).await;
+        for process in &mut all {
+            *process = match *process < lost {
+                true => hosts.wipe(*process).await,
+                false => hosts.restart(*process).await,
+            };
+        }
+        hosts.connect(&all);
+        hosts.operator().begin_when_ready(random_history_id()).await.unwrap();
+        assert!(hosts.issue(&all, 100).await, "cut after {cut_ms} ms, with {lost} lost");
+        all.into_iter().for_each(|process| drop(hosts.kill(process)));
+    }
 }

@@ -1,0 +1,205 @@
+//! Too few peers answer for a replica to check its disk, and the operator vouches for it.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn nobody_can_vouch_for_an_empty_disk() {
+    let (mut hosts, [away, b, c, d, e]) = Hosts::split().await;
+    hosts.connect(&[away]);
+    let [b, c] = [hosts.wipe(b).await, hosts.wipe(c).await];
+    hosts.connect(&[b, c, d, e]);
+    sleep(SECOND).await;
+    assert!(hosts.obstacle(b).contains("cannot help"));
+    assert!(hosts.vouch(b, false).await.unwrap_err().to_string().contains("empty disk"));
+    hosts.connect(&[away, b, c, d, e]);
+    hosts.assert_balance(&[away, b, c, d, e], 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is_unsure() {
+    for accepts_loss in [false, true] {
+        let began = tokio::time::Instant::now();
+        let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
+        let client = hosts.client(&Switch::default(), &[a, b]);
+        let restarted = client.keep_to_epoch();
+        let mut feed = client.feed(Topics::default());
+        client.party(identity(0)).transact(issue(8, 1)).await.unwrap();
+        feed.next().await;
+        let c = hosts.restart(c).await;
+        hosts.connect(&[a, b, c]);
+        hosts.assert_silent(&[c]).await;
+        // The hosts' clocks began at zero.
+        let epoch = if accepts_loss { began.elapsed().as_secs() + 1 } else { 1 };
+        hosts.vouch(c, accepts_loss).await.unwrap();
+        hosts.assert_balance(&[a, b, c], 5000).await;
+        let d = hosts.restart(d).await;
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.assert_balance(&[d, e], 5000).await;
+        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [epoch; 5]);
+        assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), accepts_loss);
+        let party = client.party(identity(0));
+        assert_eq!(timeout(A_WHILE, party.transact(issue(8, 2))).await.is_err(), accepts_loss);
+    }
+}
+
+/// Both vouches begin the same epoch, so a party can go on in it.
+#[tokio::test(start_paused = true)]
+async fn two_replicas_that_are_vouched_for_together_restart_no_party() {
+    let (mut hosts, [a, b, c, ..]) = Hosts::split().await;
+    let names = Switch::default();
+    let client = hosts.client(&names, &[a, b, c]);
+    let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
+    party.transact(issue(8, 1)).await.unwrap();
+    let all = [a, hosts.restart(b).await, hosts.restart(c).await];
+    hosts.connect(&all);
+    hosts.name(&names, &all);
+    for &process in &all[1..] {
+        sleep(A_WHILE).await;
+        hosts.vouch(process, false).await.unwrap();
+    }
+    timeout(A_WHILE, party.transact(issue(8, 2))).await.unwrap().unwrap();
+    assert!(restarted.now_or_never().is_none());
+}
+
+/// The other two disks may be of any epoch.
+#[tokio::test(start_paused = true)]
+async fn nobody_can_vouch_for_restored_disks_that_have_yet_to_take_their_epoch() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut backup = vec![];
+    hosts.peers(0).back_up(0, genesis().cluster, &mut backup).await.unwrap();
+    all.iter().for_each(|&process| drop(hosts.kill(process)));
+    for (id, process) in all.iter_mut().enumerate() {
+        let disk = if id < 3 { Start::restored(&backup).await } else { Start::default() };
+        let start = Start { started_us: NOON_S * 1_000_000, ..disk };
+        *process = hosts.start(id, start).await;
+    }
+    hosts.connect(&all[..3]);
+    sleep(SECOND).await;
+    for accepts_loss in [false, true] {
+        assert!(hosts.vouch(all[0], accepts_loss).await.is_err(), "it was vouched for");
+    }
+    assert!(hosts.obstacle(all[0]).contains("start a stand-in"));
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+    assert!(hosts.epoch(all[0]) >= NOON_S);
+}
+
+/// Three are vouched for. Then one of them goes back to an image, and is vouched for with the other two.
+async fn vouch_twice(accepts_loss: bool) {
+    let (mut hosts, all) = Hosts::founded().await;
+    let at = |clock_s, disk| Start { started_us: clock_s * 1_000_000, ..disk };
+    let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
+    let [a, b, c, d, e] = all.map(|process| (hosts[process].id as usize, hosts.kill(process)));
+    let mut go_on = async |disks: [(usize, Start); 3], clock_s, accepts_loss, balance| {
+        let (mut three, began) = (vec![], tokio::time::Instant::now());
+        for (id, disk) in disks {
+            three.push(hosts.start(id, at(clock_s, disk)).await);
+        }
+        hosts.connect(&three);
+        sleep(SECOND).await;
+        for &process in &three {
+            hosts.vouch(process, accepts_loss).await.unwrap();
+        }
+        assert!(hosts.issue(&three, balance).await);
+        sleep(SECOND).await;
+        let epoch = hosts.epoch(three[0]);
+        assert!(epoch <= clock_s + began.elapsed().as_secs(), "the epoch is ahead of the clocks");
+        (epoch, Vec::from_iter(three.iter().map(|&it| (hosts[it].id as usize, hosts.kill(it)))))
+    };
+    let image = (a.0, image);
+    let (first, mut given_up) = go_on([a, b, c], NOON_S, true, 5000).await;
+    let (second, kept) = go_on([image, d, e], NOON_S + HOUR_S, accepts_loss, 300).await;
+    assert!(second > first, "the epoch has not risen");
+
+    let mut all = vec![];
+    for (id, disk) in kept.into_iter().chain(given_up.split_off(1)) {
+        all.push(hosts.start(id, at(NOON_S + 2 * HOUR_S, disk)).await);
+    }
+    hosts.connect(&all);
+    hosts.assert_balance(&all[..3], 300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
+    vouch_twice(true).await;
+}
+
+/// The missing replicas remember a start of this replica in their own epoch, of which its image knows
+/// nothing.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_earlier_start() {
+    let (mut hosts, all) = Hosts::founded().await;
+    let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
+    let ids = all.map(|process| hosts[process].id as usize);
+    let mut disks = all.map(|process| Some(hosts.kill(process)));
+    let mut all = all;
+    let mut image = Some(image);
+    for (hours, started, running) in
+        [(0, &[0, 1, 2][..], [0, 1, 2]), (1, &[0], [0, 1, 2]), (2, &[0, 3, 4], [0, 3, 4])]
+    {
+        if hours > 0 {
+            disks[0] = Some(hosts.kill(all[0]));
+        }
+        if hours == 2 {
+            disks[..3].swap_with_slice(&mut [
+                image.take(),
+                Some(hosts.kill(all[1])),
+                Some(hosts.kill(all[2])),
+            ]);
+        }
+        for &place in started {
+            let started_us = (NOON_S + hours * HOUR_S) * 1_000_000;
+            let disk = Start { started_us, ..disks[place].take().unwrap() };
+            all[place] = hosts.start(ids[place], disk).await;
+        }
+        let running = running.map(|place| all[place]);
+        hosts.connect(&running);
+        sleep(SECOND).await;
+        for &place in started {
+            hosts.vouch(all[place], true).await.unwrap();
+        }
+        assert!(hosts.issue(&running, 200 + hours).await);
+        sleep(SECOND).await;
+    }
+    for place in [1, 2] {
+        let started_us = (NOON_S + 3 * HOUR_S) * 1_000_000;
+        let disk = Start { started_us, ..disks[place].take().unwrap() };
+        all[place] = hosts.start(ids[place], disk).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    hosts.assert_balance(&[all[0], all[3], all[4]], 202).await;
+}
+
+/// A known limit. The operator has said that no disk is an image, and one is.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has not risen")]
+async fn a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
+    vouch_twice(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_operators_own_signature_vouches_and_only_for_this_cluster_and_this_boot() {
+    let bench = Bench::new().await;
+    let cable = Cable {
+        switch: bench.switch.clone(),
+        id: 1,
+        is_mute: Arc::default(),
+        delays: Arc::default(),
+    };
+    let peers = Peers::new(Arc::new(cable));
+    let boot = peers.report(0).await.unwrap().boot;
+    let (operator, cluster) = (identity(0), genesis().cluster);
+    let strangers = identity(7).sign(cluster, Vouch { boot, accepts_loss: false });
+    let mut forged = strangers.clone();
+    forged.signer = operator.key();
+    for vouch in [
+        strangers,
+        forged,
+        operator.sign(ClusterId([2; 32]), Vouch { boot, accepts_loss: false }),
+        operator.sign(cluster, Vouch { boot: Boot(!boot.0), accepts_loss: false }),
+    ] {
+        assert!(peers.vouch(0, &vouch).await.is_err());
+    }
+    peers.vouch(0, &operator.sign(cluster, Vouch { boot, accepts_loss: false })).await.unwrap();
+}
