@@ -20,6 +20,7 @@ use crate::api::admin_rate_limit::AdminRateLimit;
 use crate::api::heartbeat::Heartbeats;
 use crate::api::publisher::Publisher;
 use crate::clock::Pause;
+use crate::clock::ticker::most_in_flight_ms;
 use crate::clock_driver::{self, ClockDriver, ConnectionMonitor, PortProbes};
 use crate::consensus::append_validation::AppendValidation;
 use crate::consensus::raft::{self, Leadership, Raft};
@@ -95,13 +96,13 @@ pub struct Parts {
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
-    pub(crate) contradictions: UndoneEntries,
+    pub(crate) undone_entries: UndoneEntries,
     pub(crate) term_limit: Arc<TermLimit>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) stall_guard: Arc<StallGuard>,
     pub(crate) admission: Arc<Admission>,
-    pub(crate) comparison: HashCheck,
+    pub(crate) hash_check: HashCheck,
     pub(crate) witness: Witness,
     pub(crate) leader_transfer: LeaderTransfer,
     pub(crate) reads: Reads,
@@ -144,7 +145,9 @@ impl Replica {
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
-        let contradictions = UndoneEntries::new(id, &host, raft.clone(), machine.clone(), &halt);
+        let in_flight_ms = most_in_flight_ms(config.genesis.settings.max_tick_ms);
+        let undone_entries =
+            UndoneEntries::new(id, &host, raft.clone(), machine.clone(), in_flight_ms, &halt);
         let clock = ClockDriver::start(id, host.boot, machine.clone(), leadership.clone(), &halt);
         let admission = Arc::new(Admission::new(
             &config,
@@ -189,9 +192,9 @@ impl Replica {
             halt.clone(),
         );
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
-        let comparison =
+        let hash_check =
             HashCheck { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
-        halt.spawn(comparison.clone().run(contradictions.clone()));
+        halt.spawn(hash_check.clone().run(undone_entries.clone()));
 
         let parts = Arc::new(Parts {
             id,
@@ -204,13 +207,13 @@ impl Replica {
             halt,
             raft,
             machine,
-            contradictions,
+            undone_entries,
             term_limit,
             roster,
             rejoin,
             admission,
             reads,
-            comparison,
+            hash_check,
             leader_transfer,
             monitor,
             clock,

@@ -146,7 +146,7 @@ impl Replica {
             }
             Asked::Contradicts(entry) => {
                 let entry = raft::position(Wire::decode(entry)?);
-                Answer::Contradicts(self.contradictions.contradicts(entry).await?)
+                Answer::Contradicts(self.undone_entries.contradicts(entry).await?)
             }
             Asked::Milestones(_) => Answer::Milestones(encode(&self.machine.milestones()).into()),
             Asked::Ping(_) if self.leadership.borrow().leader != Some(self.id) => {
@@ -158,7 +158,7 @@ impl Replica {
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
             Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
             Asked::IsSure(_) => {
-                Answer::IsSure(self.stall_guard.is_sure() && self.rejoin.is_serving())
+                Answer::IsSure(self.stall_guard.is_confirmed() && self.rejoin.is_serving())
             }
             Asked::Sounding(it) => Answer::Echo(self.clock.path_probe.handle_probe(it)?),
             Asked::Survey(_) => {
@@ -173,7 +173,7 @@ impl Replica {
                 Answer::Done(Nothing {})
             }
             Asked::Hashes(wanted) => {
-                Answer::Hashes(encode(&self.comparison.answer(borsh::from_slice(&wanted)?)).into())
+                Answer::Hashes(encode(&self.hash_check.answer(borsh::from_slice(&wanted)?)).into())
             }
             Asked::StateHash(index) => {
                 Answer::StateHash(encode(&self.machine.hash_at(index).await?).into())
@@ -220,11 +220,11 @@ impl Replica {
         self,
         append: AppendEntriesRequest<Types>,
     ) -> io::Result<AppendEntriesRequest<Types>> {
-        self.stall_guard.wait_until(true).await;
+        self.stall_guard.wait_until_confirmed().await;
         let entries = append.entries.iter().map(|entry| entry.log_id);
         let entries = entries.chain(append.prev_log_id).chain(append.leader_commit);
         let entries = Vec::from_iter(entries.map(raft::position));
-        self.contradictions.check(append.vote.leader_id.term, &entries).await.map(|()| append)
+        self.undone_entries.check(append.vote.leader_id.term, &entries).await.map(|()| append)
     }
 
     /// Holds entries back while the rules are far behind. Raft reads ahead of them by count, and
@@ -242,7 +242,7 @@ impl Replica {
         let request = VoteRequest::<Types>::decode(campaign)?;
         let term = request.vote.leader_id.term;
         let last = request.last_log_id.map(raft::position).unwrap_or_default();
-        self.stall_guard.wait_until(true).await;
+        self.stall_guard.wait_until_confirmed().await;
         if !self.rejoin.admits_campaign(campaign.binding, term, last) {
             return Err(rejoining());
         }
@@ -277,14 +277,14 @@ impl Replica {
         let arrival = Arrival { hash: (position == entry).then_some(hash), has_anchors_digest };
         // Side by side, since each waits out the peers that are silent.
         let rows = inquiry.confirm(arrival, self.rejoin.gate().is_open());
-        let head = OptionFuture::from(last_head.map(|head| self.comparison.admit(head)));
+        let head = OptionFuture::from(last_head.map(|head| self.hash_check.admit(head)));
         if let Err(refusal) = try_join(rows, head.map(Option::transpose)).await {
             snapshot::discard(staged, &self.host);
             return Err(refusal);
         }
         let last_log_id = Some(raft::log_id(position));
         let term = end.vote.map_or(0, |vote| vote.term);
-        self.contradictions
+        self.undone_entries
             .check_snapshot(term, last_log_id.map(raft::position).unwrap_or_default())
             .await?;
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };

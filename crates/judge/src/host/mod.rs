@@ -35,7 +35,7 @@ pub struct Host {
     pub consensus: Handle,
     /// Drawn at random for each run.
     pub boot: Boot,
-    /// Likewise, and never shown to anyone. The entropy of this replica's audit draws follows from it.
+    /// Also drawn for each run, and never shown to anyone. The entropy of this replica's audit draws follows from it.
     pub draw_secret: [u8; 32],
     /// When this run began, by the wall clock. It only makes a first guess at which run is the later.
     pub started_us: u64,

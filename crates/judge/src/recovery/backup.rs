@@ -106,22 +106,22 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
     (0..500)
         .take_while(|_| is_held())
         .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
-    Successor::look(draft, file)?.replace(file)?;
+    Successor::check(draft, file)?.replace(file)?;
     directory.sync_all()
 }
 
 /// A whole backup that is about to replace a file, under a name by which its rivals find it.
 ///
-/// Each takes such a name, removes its rivals, and only then looks at the file. So one that stalls
-/// after its look has nothing left to rename by the time that another has replaced the file.
+/// Each takes such a name, removes its rivals, and only then checks the file. So one that stalls
+/// after its check has nothing left to rename by the time that another has replaced the file.
 struct Successor(PathBuf);
 
 impl Successor {
-    fn look(draft: &Path, file: &Path) -> io::Result<Self> {
+    fn check(draft: &Path, file: &Path) -> io::Result<Self> {
         let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
         let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
-        let new = read_start(draft)?;
+        let new = read_header(draft)?;
         let successor = Self(file.with_file_name(&own));
         fs::rename(draft, &successor.0)?;
         for entry in fs::read_dir(file.parent().unwrap_or(file))? {
@@ -165,7 +165,7 @@ impl Drop for Successor {
 }
 
 /// What the first parts of a backup say.
-struct Start {
+struct BackupHeader {
     cluster: ClusterId,
     position: Position,
     milestones: Milestones,
@@ -173,7 +173,7 @@ struct Start {
 
 /// The backup at `file`, if there is one that this release can read. Fails if anything else than a
 /// backup or an empty file is there: it may be a key.
-fn earlier_backup(file: &Path) -> io::Result<Option<Start>> {
+fn earlier_backup(file: &Path) -> io::Result<Option<BackupHeader>> {
     let metadata = match fs::metadata(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         metadata => metadata?,
@@ -185,13 +185,13 @@ fn earlier_backup(file: &Path) -> io::Result<Option<Start>> {
     if !metadata.is_file() || !first.is_empty() && first != ANY_MAGIC {
         return Err(io::Error::other("what is there is not a backup; use another name"));
     }
-    match read_start(file) {
+    match read_header(file) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
         start => start.map(Some),
     }
 }
 
-fn read_start(file: &Path) -> io::Result<Start> {
+fn read_header(file: &Path) -> io::Result<BackupHeader> {
     let (mut file, mut hasher) = (File::open(file)?, blake3::Hasher::new());
     if take(&mut file)? != *MAGIC {
         return Err(damaged());
@@ -210,7 +210,7 @@ fn read_start(file: &Path) -> io::Result<Start> {
             found => break found.unwrap_or_default(),
         }
     };
-    Ok(Start { cluster, position, milestones })
+    Ok(BackupHeader { cluster, position, milestones })
 }
 
 /// Makes `data` a replica's disk that holds the backup in `file`. It must be empty, or hold a
@@ -429,7 +429,6 @@ mod tests {
         assert_eq!(restore(&ours, &file, &data).unwrap().index, 3);
     }
 
-    /// L21.
     #[test]
     fn a_backup_is_kept_though_its_caller_has_locked_the_directory() {
         let root = tempfile::tempdir().unwrap();
@@ -440,7 +439,6 @@ mod tests {
         keep_backup(&draft, &file).unwrap();
     }
 
-    /// L14.
     #[test]
     fn a_replicas_files_beside_a_failed_restores_mark_are_kept() {
         let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
@@ -462,7 +460,7 @@ mod tests {
         let index_after = |genesis, index| {
             save_at(&draft, FORMAT, genesis, index);
             let is_confirmed = keep_backup(&draft, &file).is_ok();
-            let kept = read_start(&file).unwrap().position;
+            let kept = read_header(&file).unwrap().position;
             assert_eq!(is_confirmed, kept.index == index);
             kept.index
         };
@@ -471,25 +469,23 @@ mod tests {
         assert_eq!(index_after(&other, 2), 2);
     }
 
-    /// L21.
     #[test]
     fn a_backup_that_stalls_after_its_last_check_does_not_replace_a_later_one() {
         let (root, ours) = (tempfile::tempdir().unwrap(), genesis());
         let [draft, file, other] = ["draft", "backup", "other"].map(|name| root.path().join(name));
         let stall = |file| {
             save_at(&draft, FORMAT, &ours, 3);
-            Successor::look(&draft, file).unwrap()
+            Successor::check(&draft, file).unwrap()
         };
         let (stalled, unrelated) = (stall(&file), stall(&other));
         save_at(&draft, FORMAT, &ours, 38);
         keep_backup(&draft, &file).unwrap();
         let is_confirmed = stalled.replace(&file).is_ok();
-        assert_eq!((is_confirmed, read_start(&file).unwrap().position.index), (false, 38));
+        assert_eq!((is_confirmed, read_header(&file).unwrap().position.index), (false, 38));
         unrelated.replace(&other).unwrap();
         assert_eq!(fs::read_dir(&root).unwrap().count(), 2);
     }
 
-    /// L25.
     #[test]
     fn a_backup_replaces_no_file_but_a_backup_or_an_empty_one() {
         let root = tempfile::tempdir().unwrap();

@@ -1,9 +1,9 @@
 //! A replica whose committed entries the judge has undone must not go on serving them.
 //!
-//! That follows only a command of the operator's that gives entries up, or a bug. Raft would not
+//! Within one history that follows only a false `vouch`, old disk images or a bug. Raft would not
 //! notice: it takes all that it has committed to match any leader's log, and would put the new
 //! history on top of the old. So whatever contradicts a committed entry is refused here. The replica
-//! stops only if two peers' own logs bear the contradiction out, since one may be lying.
+//! stops only if two peers' own logs confirm the contradiction, since one may be lying.
 //!
 //! After a restart Raft knows only that the checkpoint is committed. The log's own ticks show more.
 
@@ -16,7 +16,6 @@ use tokio::sync::OnceCell;
 use tollgate_protocol::{Head, TERMS_PER_EPOCH};
 use tollgate_rules::Entry;
 
-use crate::clock::ticker::most_in_flight_ms;
 use crate::consensus::peer::{Made, Peers, QUORUM, Wanted, others};
 use crate::consensus::raft::{self, Raft};
 use crate::halt::{Halt, Stopped};
@@ -24,6 +23,7 @@ use crate::host::{LogDisk, Pool};
 use crate::state::{Command, Machine};
 use crate::{Host, Position, ReplicaId};
 
+/// How many peers must contradict a committed entry for this replica to stop.
 const WITNESSES: usize = 2;
 
 #[derive(Clone)]
@@ -36,10 +36,19 @@ pub(crate) struct UndoneEntries {
     halt: Halt,
     /// See [`shown_committed`]. It is read when a later epoch first calls.
     shown: Arc<OnceCell<Position>>,
+    /// The most that a leader's ticks add up to after an entry that has yet to be committed.
+    in_flight_ms: u64,
 }
 
 impl UndoneEntries {
-    pub fn new(id: ReplicaId, host: &Host, raft: Raft, machine: Arc<Machine>, halt: &Halt) -> Self {
+    pub fn new(
+        id: ReplicaId,
+        host: &Host,
+        raft: Raft,
+        machine: Arc<Machine>,
+        in_flight_ms: u64,
+        halt: &Halt,
+    ) -> Self {
         let peers = Peers::new(host.network.clone());
         Self {
             id,
@@ -49,6 +58,7 @@ impl UndoneEntries {
             host: host.clone(),
             halt: halt.clone(),
             shown: Arc::default(),
+            in_flight_ms,
         }
     }
 
@@ -63,13 +73,14 @@ impl UndoneEntries {
         Err(io::Error::other(lacks(committed)))
     }
 
-    /// The same for a snapshot at `last`. One of a later epoch contradicts nothing by itself, and
-    /// would take the place of the only record of what that epoch has undone.
+    /// Fails if a snapshot at `last` would replace entries that have been undone. A snapshot of a later
+    /// epoch contradicts nothing by itself, but would take the place of the only record of what that epoch has undone.
     pub async fn check_snapshot(&self, term: u64, last: Position) -> io::Result<()> {
         self.check(term, &[last]).await?;
         let (_, committed) = self.term_and_committed(term).await?;
         if committed != Position::default() && committed.epoch() < last.epoch() {
-            let (by_logs, by_heads) = join(self.undoing(committed), self.undoing_of_head()).await;
+            let (by_logs, by_heads) =
+                join(self.reason_to_stop(committed), self.reason_from_heads()).await;
             if let Some(why) = by_logs.or(by_heads) {
                 self.halt.stop(why);
             }
@@ -80,7 +91,7 @@ impl UndoneEntries {
 
     /// The reason to stop, if a later epoch has replaced the last head here. Peers that send a snapshot
     /// may have purged the entries that would show it.
-    async fn undoing_of_head(&self) -> Option<Stopped> {
+    async fn reason_from_heads(&self) -> Option<Stopped> {
         let own = {
             let heads = self.machine.heads();
             let heads = heads.borrow();
@@ -96,7 +107,7 @@ impl UndoneEntries {
         let last = self.host.log.state().last;
         if last != Position::default() && last.epoch() < term / TERMS_PER_EPOCH {
             let (log, machine) = (self.host.log.clone(), self.machine.clone());
-            let in_flight_ms = most_in_flight_ms(machine.genesis.settings.max_tick_ms);
+            let in_flight_ms = self.in_flight_ms;
             let read = move || shown_committed(&*log, machine.applied(), in_flight_ms);
             let reading = async || self.halt.disk(self.host.cpu.run(Pool::Log, read).await?);
             self.shown.get_or_try_init(reading).await?;
@@ -109,22 +120,23 @@ impl UndoneEntries {
     }
 
     async fn stop_if_undone(&self, committed: Position) -> io::Result<()> {
-        if let Some(why) = self.undoing(committed).await {
+        if let Some(why) = self.reason_to_stop(committed).await {
             self.halt.stop(why);
         }
         self.halt.check()
     }
 
-    /// The reason to stop, if enough peers rule out `committed`, by their logs or by what outlasts those.
-    pub async fn undoing(&self, committed: Position) -> Option<Stopped> {
+    /// The reason to stop, if enough peers rule out `committed`, by their logs or by their milestones.
+    pub async fn reason_to_stop(&self, committed: Position) -> Option<Stopped> {
         let (by_logs, by_milestones) =
-            join(self.undoing_by_logs(committed), self.undoing_by_milestones(committed)).await;
+            join(self.reason_from_logs(committed), self.reason_from_milestones(committed)).await;
         by_logs.or(by_milestones)
     }
 
-    /// Milestones depend on the log alone, so a replica whose state is wrong has the quorum's. Only
+    /// A milestone is a hash of the log that is kept after its entries are purged. It depends on the log
+    /// alone, so a replica whose state is wrong has the quorum's. Only
     /// peers of a later epoch count: those of an earlier one may be what the operator gave up.
-    async fn undoing_by_milestones(&self, committed: Position) -> Option<Stopped> {
+    async fn reason_from_milestones(&self, committed: Position) -> Option<Stopped> {
         let answers = join_all(others(self.id).map(|peer| self.peers.milestones(peer))).await;
         let later = answers.iter().flatten().filter(|(last, _)| last.epoch() > committed.epoch());
         later.clone().nth(WITNESSES - 1)?;
@@ -136,7 +148,7 @@ impl UndoneEntries {
         (witnesses.count() >= WITNESSES).then(|| Stopped::Undone(lacks(committed)))
     }
 
-    async fn undoing_by_logs(&self, committed: Position) -> Option<Stopped> {
+    async fn reason_from_logs(&self, committed: Position) -> Option<Stopped> {
         let answers = join_all(others(self.id).map(|peer| self.peers.contradicts(peer, committed)));
         let witnesses = answers.await.into_iter().flatten().filter(|&it| it).count();
         (witnesses >= WITNESSES).then(|| Stopped::Undone(lacks(committed)))

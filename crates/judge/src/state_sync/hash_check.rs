@@ -1,11 +1,11 @@
-//! Holding this replica's hashes against its peers'.
+//! Comparing this replica's hashes with its peers', to stop it if its state is wrong.
 //!
 //! The store finds damage to its own files. This finds whatever else may give one replica another
 //! state: bad memory, a bug, or a wrong copy. A head covers every result so far and, in turn, each
 //! page of the ledger. A hash of all the rows is compared whenever the log has one made.
 //!
-//! So is the digest of each checkpoint that all replicas make. One that a quorum has becomes the
-//! [anchor](Anchor).
+//! The digest of each checkpoint that all replicas make is compared too. The last one that a quorum
+//! agrees on is the stable checkpoint, or [anchor](Anchor).
 
 use std::io;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use crate::state::Machine;
 
 /// How long peers are given to reach a head, and so how often they are asked.
 const PERIOD: Duration = Duration::from_secs(1);
-/// They are first asked for a checkpoint's digest sooner, since the log is not purged meanwhile.
+/// Peers are first asked for a checkpoint's digest sooner, since the log is not purged meanwhile.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// How many checkpoints an answer tells of.
 const CHECKPOINTS_TOLD: usize = 32;
@@ -56,14 +56,14 @@ impl HashCheck {
     }
 
     /// Stops the replica, for good, once a quorum agrees on a hash that is not its own.
-    pub async fn run(self, contradictions: UndoneEntries) {
+    pub async fn run(self, undone_entries: UndoneEntries) {
         let why = tokio::select! {
             biased;
-            why = self.compare_hashes(&contradictions) => why,
+            why = self.compare_hashes(&undone_entries) => why,
             Some(what) = self.compare_checkpoints() => Stopped::Deviant(what),
         };
         if let Stopped::Deviant(_) = why {
-            // Or it would be started again, and serve until the next comparison.
+            // Without this mark it would be started again, and serve until the next comparison.
             let (state, words) = (self.host.state.clone(), why.to_string());
             let _ = self.host.cpu.run(Pool::Disk, move || state.condemn(&words)).await;
         }
@@ -72,7 +72,7 @@ impl HashCheck {
 
     /// Ends once this replica is outvoted on a hash. Entries that have been undone give other hashes
     /// too, and the operator must then not be told that the quorum may be wrong.
-    async fn compare_hashes(&self, contradictions: &UndoneEntries) -> Stopped {
+    async fn compare_hashes(&self, undone_entries: &UndoneEntries) -> Stopped {
         loop {
             let wanted = self.latest();
             let own = self.answer(wanted);
@@ -87,16 +87,16 @@ impl HashCheck {
             if dispute(self.ask_peers(wanted).await).is_none() {
                 continue;
             }
-            let undoing = contradictions.undoing(self.machine.applied());
-            let (theirs, undoing) = join(self.ask_peers_of_this_epoch(wanted), undoing).await;
-            let undoing = undoing.or_else(|| superseded(own.head?, &theirs));
+            let undone = undone_entries.reason_to_stop(self.machine.applied());
+            let (theirs, undone) = join(self.ask_peers_of_this_epoch(wanted), undone).await;
+            let undone = undone.or_else(|| superseded(own.head?, &theirs));
             if let Some(what) = dispute(theirs) {
-                break undoing.unwrap_or(Stopped::Deviant(what));
+                break undone.unwrap_or(Stopped::Deviant(what));
             }
         }
     }
 
-    /// The same for digests. Meanwhile it moves the anchor to each checkpoint that a quorum has.
+    /// Ends once this replica is outvoted on a checkpoint's digest. Meanwhile it moves the anchor to each checkpoint that a quorum has.
     async fn compare_checkpoints(&self) -> Option<String> {
         let mut anchoring = self.machine.anchoring();
         let mut backoff = Backoff::new(FIRST_PAUSE, PERIOD);

@@ -1,14 +1,14 @@
-//! A snapshot counts only if other replicas have the same rows at the same entry.
+//! A snapshot is installed only if other replicas have the same rows at the same entry.
 //!
 //! Its receiver hashes what arrives, and asks each *witness*, which is any replica but the sender,
 //! for its own hash. Three that agree settle it, the sender among them.
 //!
-//! Three may not exist, since the receiver may itself be the third replica that is up. Then all who
-//! can say must agree.
+//! Three may not exist, since the receiver may itself be the third replica that is up. Then every
+//! witness that has a hash must agree.
 //!
-//! Two laggards must get their state even when nobody but the sender holds it. They take the rows at
+//! Two replicas that are far behind must get their state even when nobody but the sender holds it. They take the rows at
 //! its [anchor](crate::host::Anchor), if those still have the digest that a quorum had there. They do
-//! so only if nobody else holds the sender's latest entry, and that can yet have been committed.
+//! so only if nobody else holds the sender's latest entry, and a quorum may once have held that entry.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -31,12 +31,12 @@ use crate::{Position, ReplicaId};
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(50);
-/// The same before it is settled that there is no witness. A witness that is catching up moves meanwhile.
-const SECOND_THOUGHT: Duration = Duration::from_secs(1);
-/// How long the second round lasts if it is only to bear out a refusal.
-const GLANCE: Duration = Duration::from_millis(100);
+/// The pause before the round that settles that there is no witness. One that is catching up moves meanwhile.
+const RECHECK_PAUSE: Duration = Duration::from_secs(1);
+/// How long the second round lasts if it is only to confirm a refusal.
+const SHORT_ROUND: Duration = Duration::from_millis(100);
 /// For so long, a finding that there is no witness serves as the first round for the next snapshot.
-const FRESH: Duration = Duration::from_secs(1);
+const FINDING_LIFETIME: Duration = Duration::from_secs(1);
 /// A round lasts no longer than a silent witness is waited for.
 const ROUND: Duration = Duration::from_secs(1);
 /// How long witnesses have once the rows have come, on top of twice what the transfer took.
@@ -47,14 +47,14 @@ const STANDSTILL: Duration = Duration::from_millis(250);
 /// What each witness has last said. Nothing for one that is silent.
 type Heard = Vec<(ReplicaId, Option<Testimony>)>;
 
-/// This replica, as it answers for others' snapshots.
+/// This replica's part as a witness to other replicas' snapshots, and what it remembers of its own last one.
 #[derive(Clone)]
 pub(crate) struct Witness {
     machine: Arc<Machine>,
     halt: Halt,
-    /// The latest first. Only that one can be [`Testimony::Working`].
+    /// The hashes that it has made on request, the latest first. Only that one can be [`Testimony::Working`].
     replays: Arc<Mutex<VecDeque<(Position, Testimony)>>>,
-    /// How far past the last snapshot that this replica was sent its witnesses were.
+    /// The earliest entry that its witnesses could still hash, when it last refused a snapshot.
     passed_to: Arc<Mutex<Position>>,
     has_witness: Arc<Mutex<Option<bool>>>,
     /// When it last found that there is no witness, and from what.
@@ -79,8 +79,8 @@ impl Witness {
         std::mem::take(&mut *self.passed_to.lock()).max(self.machine.earliest())
     }
 
-    /// Answers at once, and starts on the hash if it has yet to be made. One that is hung must be as
-    /// silent as one that is down.
+    /// Says what this replica knows of the rows `at` an entry. It answers at once, and starts on the hash
+    /// if that has yet to be made. A replica whose hashing hangs gives no answer, like one that is down.
     pub fn testify(&self, at: Position, last: Position, is_open: bool) -> io::Result<Testimony> {
         match self.testimony(at, last, is_open) {
             Testimony::Working if self.machine.is_hashing_hung() => {
@@ -128,7 +128,7 @@ impl Witness {
     }
 
     async fn replay(&self, position: Position) -> Option<Root> {
-        // A replay is dear, and the entry may be one at which the log has the rows hashed.
+        // A replay is expensive, and the entry may be one at which the log has the rows hashed.
         let mut progress = self.machine.progress();
         while progress.borrow_and_update().applied.index < position.index
             && let Ok(Ok(())) = timeout(STANDSTILL, progress.changed()).await
@@ -162,8 +162,8 @@ pub(crate) struct Arrival {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Finding {
-    BorneOut,
-    /// Nobody but the sender can say.
+    Confirmed,
+    /// No replica but the sender holds the entry.
     Unwitnessed,
     Refused(&'static str),
 }
@@ -197,7 +197,7 @@ impl Inquiry {
             (Finding::Refused(why), _) => why,
             (_, Some(false)) => "its rows are no longer those that a quorum had",
             (Finding::Unwitnessed, None) => "no other replica can bear it out",
-            (Finding::Unwitnessed, Some(true)) | (Finding::BorneOut, _) => {
+            (Finding::Unwitnessed, Some(true)) | (Finding::Confirmed, _) => {
                 *self.own.has_witness.lock() = None;
                 return Ok(());
             }
@@ -224,7 +224,8 @@ impl Inquiry {
     async fn find(&mut self, arrival: &Arrival, is_open: bool) -> Finding {
         let hash = arrival.hash;
         let until = Instant::now() + TIMEOUT + 2 * self.began_at.elapsed();
-        let earlier = self.own.unwitnessed.lock().take().filter(|(at, _)| at.elapsed() < FRESH);
+        let earlier =
+            self.own.unwitnessed.lock().take().filter(|(at, _)| at.elapsed() < FINDING_LIFETIME);
         let mut before = earlier.map(|(_, heard)| heard).unwrap_or_default();
         loop {
             self.ask(hash).await;
@@ -234,16 +235,16 @@ impl Inquiry {
                 sleep(PAUSE).await;
                 continue;
             }
-            let finding = weigh(hash, &heard, is_open);
+            let finding = decide(hash, &heard, is_open);
             if finding != Finding::Unwitnessed || is_late || self.heard == before {
                 return finding;
             }
             before.clone_from(&self.heard);
             // The wait for those that are silent counts.
-            sleep_until(self.heard_at + SECOND_THOUGHT).await;
+            sleep_until(self.heard_at + RECHECK_PAUSE).await;
             // Only an anchor's rows can go in unwitnessed, so the silent need not delay this refusal.
             if arrival.has_anchors_digest.is_none() {
-                let _ = timeout(GLANCE, self.ask(hash)).await;
+                let _ = timeout(SHORT_ROUND, self.ask(hash)).await;
                 if self.heard == before {
                     *self.own.unwitnessed.lock() = Some((Instant::now(), before));
                     return finding;
@@ -298,15 +299,15 @@ fn has_quorum(hash: Root, heard: &[Testimony]) -> bool {
     1 + heard.iter().filter(|&&it| it == Testimony::Hash(hash)).count() >= QUORUM
 }
 
-fn weigh(hash: Option<Root>, heard: &[Testimony], is_open: bool) -> Finding {
+fn decide(hash: Option<Root>, heard: &[Testimony], is_open: bool) -> Finding {
     let lacking = heard.iter().filter(|it| matches!(it, Testimony::Lacks { is_open: true, .. }));
     let is_other = |hash, it: &Testimony| matches!(*it, Testimony::Hash(other) if other != hash);
     if hash.is_some_and(|hash| has_quorum(hash, heard)) {
-        Finding::BorneOut
+        Finding::Confirmed
     } else if hash.is_some_and(|hash| heard.iter().any(|it| is_other(hash, it))) {
         Finding::Refused("a replica has other rows there, and no quorum has these")
     } else if hash.is_some_and(|hash| heard.contains(&Testimony::Hash(hash))) {
-        Finding::BorneOut
+        Finding::Confirmed
     } else if heard.iter().any(|it| !matches!(it, Testimony::Lacks { .. })) {
         Finding::Refused("the replicas that hold that entry have given no hash of its rows")
     } else if lacking.count() + usize::from(is_open) >= QUORUM {

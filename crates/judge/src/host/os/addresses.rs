@@ -36,12 +36,12 @@ pub const PASS: &str = "tollgate-pass";
 const SERIAL: &str = "tollgate-serial";
 
 const REREAD: Duration = Duration::from_millis(500);
-/// Longer than a leader is believed in after its last heartbeat.
+/// How long a refusal counts. That is longer than a leader's lease lasts after its last heartbeat.
 const SHUT_OUT_FOR: Duration = Duration::from_secs(2);
 /// How often a process looks whether it has been [replaced in place](AddressBook::replaced_in_place).
 const LOOK: Duration = Duration::from_millis(100);
 
-/// The way to each replica.
+/// The address of each replica, and the connections to it.
 pub struct AddressBook {
     routes: watch::Sender<Vec<Route>>,
     turned_away: Mutex<Option<Instant>>,
@@ -59,7 +59,7 @@ impl AddressBook {
         Self::with_tickets(cluster, secrets, &secrets.identity())
     }
 
-    /// The same, with tickets under the key of `caller`.
+    /// An address book whose connections show tickets under the key of `caller`.
     pub fn with_tickets(
         cluster: &Cluster,
         secrets: &ReplicaSecrets,
@@ -120,7 +120,7 @@ impl AddressBook {
         let Some(address) = headers.get(CALLER) else { return Ok(Caller::Operator) };
         let address = address.to_str().unwrap_or_default();
         let shown = headers.get(PASS).map_or(&[][..], |pass| pass.as_bytes());
-        // Two are listed at one address after a slip, or while only one of two moves is known here.
+        // Two are listed at one address after a typing mistake, or while only one of two moves is known here.
         // A certificate names its replica, so only the right one can be called back.
         let call_back = |id: ReplicaId, route: Route| async move {
             let Route { channels: [control, ..], pass, .. } = route;
@@ -153,8 +153,8 @@ impl AddressBook {
         *self.turned_away.lock() = Some(Instant::now());
     }
 
-    /// Whether one has lately. Heartbeats cannot tell: a process that was replaced while it was
-    /// paused wakes to the old ones in its socket.
+    /// Whether a peer has lately refused this process. Heartbeats cannot tell: a process that was
+    /// replaced while it was paused wakes to old heartbeats in its socket.
     pub fn is_shut_out(&self) -> bool {
         self.turned_away.lock().is_some_and(|at| at.elapsed() < SHUT_OUT_FOR)
     }
@@ -162,8 +162,8 @@ impl AddressBook {
     /// Ends once the operator has signed this process's address anew, and a peer turns the process away.
     /// Such a peer never shows it the roster, and it may have a quorum of other predecessors.
     ///
-    /// Neither sign is enough alone. The operator may never start a successor, and a thief can turn
-    /// anyone away.
+    /// Neither sign is enough alone. The operator may never start a successor, and a peer with a
+    /// stolen key can refuse anyone.
     pub async fn replaced_in_place(&self, directory: &Directory) {
         let (id, address) = &self.own;
         let is_signed_anew = |it: &Relocation| {

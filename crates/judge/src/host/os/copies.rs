@@ -28,7 +28,7 @@ pub(crate) fn has_been_run(data: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Has `log`, which is in `folder` of `data`, no longer count as whole if it has been copied.
+/// Marks the disk as blank if `data` is a copy. `log` is the store in its `folder`.
 pub fn notice_copy(data: &Path, folder: &Path, log: &(dyn LogDisk + 'static)) -> io::Result<()> {
     let file = folder.join(watermark::FILE);
     let born = fs::metadata(file)?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());

@@ -1,4 +1,4 @@
-//! What another replica's calls may make this one hold. It may be in a thief's hands.
+//! A limit on the memory that a peer's calls may take, since that peer's key may have been stolen.
 //!
 //! Each peer has an allowance of its own. A call is charged for the most that it could hold if all its
 //! messages were like its largest, and ends if that is too much. A sound peer uses about a quarter.
@@ -20,7 +20,7 @@ use crate::proto::request::Kind;
 
 /// Room for the longest part of a snapshot, and for the calls beside it.
 const ALLOWANCE_BYTES: usize = 288 << 20;
-/// Each may hold two windows of unread frames. A sound peer has three, and its last ones may linger.
+/// Each connection may hold two windows of unread frames. A sound peer has three, and its last ones may linger.
 const CONNECTIONS: usize = 9;
 /// A call's task and buffers, and a response that is not read.
 const CALL_BYTES: usize = 256 << 10;
@@ -30,7 +30,7 @@ const EXPORT_BYTES: usize = 2 << 20;
 const APPENDS_HELD: usize = 80;
 /// What an entry or a row takes beyond its bytes.
 const ITEM_BYTES: usize = 160;
-/// The same for a forwarded batch.
+/// What a forwarded batch takes beyond its bytes.
 const FORWARD_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Allowance {
 }
 
 impl Call {
-    /// The same `body`. Each message is charged as soon as its length has been read.
+    /// Wraps `body`, so that each message is charged as soon as its length has been read.
     pub fn meter(self: &Arc<Self>, body: Body) -> Body {
         let (call, mut messages) = (self.clone(), Framing::grpc());
         let frames = body.into_data_stream().and_then(move |frame| {
@@ -89,7 +89,7 @@ impl Call {
             Some(Kind::Forward(_)) => MOST_FORWARDED * (longest + FORWARD_BYTES),
             Some(Kind::Snapshot(part)) => longest + part.rows.len() * ITEM_BYTES,
             Some(Kind::Export(_)) => longest + EXPORT_BYTES,
-            // As it came, as what it means, and as an echo.
+            // It is held three times: encoded, decoded, and in the reply that echoes it.
             _ => 4 * longest,
         })
     }

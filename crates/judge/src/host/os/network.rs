@@ -37,7 +37,7 @@ use crate::proto::request::Kind;
 use crate::proto::{Asker, PassHash, Relocations, Request, Response};
 use crate::{Replica, ReplicaId};
 
-/// All the unfinished claims are one row.
+/// A part of a snapshot can be this large, since all the unfinished claims are one row.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// The header in which every caller says how it reads the log. A replica of another release could
 /// start on an empty disk, apply the same entries by other rules, and differ without knowing it.
@@ -45,7 +45,7 @@ const FORMAT: &str = "tollgate-format";
 /// The formats of the data directory and of the rules. Replicas deal only with peers that share it.
 pub const OUR_FORMAT: u64 =
     (tollgate_judge_state::store::FORMAT as u64) << 32 | tollgate_rules::FORMAT as u64;
-/// What a caller with another is told. Releases know each other by these very words.
+/// What a caller with another format is told. Releases know each other by these very words.
 const OTHER_FORMAT: &str = "I run a release with another format; run the same one";
 /// The header in which a caller gives the digest of its genesis, for the same reason. A cluster file
 /// from an earlier release cannot show that it was changed. Such a release sends no digest, and is let in.
@@ -74,7 +74,7 @@ impl Peers {
         Self::dial_as(cluster, secrets, &secrets.identity())
     }
 
-    /// The same for `caller`. If that is the operator, it waits behind no other holder of a key file,
+    /// The replicas of `cluster`, with tickets under the key of `caller`. If that is the operator, it waits behind no other holder of a key file,
     /// and may move the lead.
     pub fn dial_as(
         cluster: &Cluster,

@@ -16,7 +16,7 @@ use crate::ReplicaId;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Asker, PassHash};
 
-/// Less than a gossip's caller waits, since gossip is answered even if this fails.
+/// How long a call back may take. A gossip call waits longer, since it is answered even if this fails.
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The passes of this process.
@@ -32,7 +32,7 @@ impl Passes {
         blake3::keyed_hash(&self.0, &peer.to_le_bytes()).to_string()
     }
 
-    /// Anyone may know this.
+    /// The hash of the pass for the asker. It is no secret.
     pub fn hash_for(&self, Asker { replica }: Asker) -> PassHash {
         PassHash {
             hash: blake3::hash(self.for_peer(replica).as_bytes()).as_bytes().to_vec().into(),
@@ -40,7 +40,7 @@ impl Passes {
     }
 }
 
-/// What the process at one peer's address has said of its pass. Clones know the same.
+/// What the process at one peer's address has said of its pass. Clones share that knowledge.
 #[derive(Clone, Default)]
 pub struct Expected(Arc<Known>);
 

@@ -1,6 +1,6 @@
 //! Who gets a TLS handshake at the peers' port.
 //!
-//! The port is served by the threads that run Raft, and a handshake is dear to them and free to
+//! The port is served by the threads that run Raft, and a handshake is expensive for them and free to
 //! ask for. So a replica opens with a ticket under its own key, which the genesis lists.
 //! The operator opens with one under the operator's key, so that a key file cannot crowd it out.
 //! Either must be signed, since this replica's own key file can make any ticket's MAC.

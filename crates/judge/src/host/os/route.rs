@@ -16,7 +16,7 @@ pub const PING: Duration = Duration::from_secs(1);
 pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// What may be in transit on a stream: 50 MB a second at a round trip of 80 ms.
 pub const WINDOW_BYTES: u32 = 4 << 20;
-/// An entry in one frame, instead of six.
+/// Large enough for an entry to travel in one HTTP/2 frame, instead of six.
 pub const MAX_FRAME_BYTES: u32 = 256 << 10;
 
 #[derive(Clone)]
@@ -31,7 +31,7 @@ pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> 
     connect_as(cluster, secrets, &secrets.identity(), peer)
 }
 
-/// The same, with tickets under the key of `caller`.
+/// Connects to `replica` with tickets under the key of `caller`.
 pub fn connect_as(
     cluster: &Cluster,
     secrets: &ReplicaSecrets,
@@ -44,7 +44,7 @@ pub fn connect_as(
             .connect_timeout(PING)
             .http2_keep_alive_interval(PING)
             .keep_alive_timeout(PING_TIMEOUT)
-            // Or one that fell idle in a partition would be used after it, with TCP still backing off.
+            // Otherwise a connection that fell idle in a partition would be used after it, with TCP still backing off.
             .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)

@@ -1,4 +1,4 @@
-//! Calls at the peers' port from anyone who is not known for a replica.
+//! Calls at the peers' port from anyone who is not yet known to be a replica.
 //!
 //! That may be the operator, a replica that has just started, or a thief with a key file. Such calls
 //! are charged to their connection and take turns, and nothing that they send is left lying unread.
@@ -21,7 +21,7 @@ use crate::host::Caller;
 const MAX_BYTES: usize = 16 << 10;
 /// What each call is charged. The port has room for fewer than a hundred.
 pub const CALL_BYTES: usize = 128 << 10;
-/// So a port that is full of calls keeps a replica's call back waiting for half a second.
+/// The pause between two visitors' turns. A port that is full of calls delays a replica's call back by half a second.
 pub const PAUSE: Duration = Duration::from_millis(5);
 
 pub type Identified = Result<Caller, Status>;
@@ -64,7 +64,7 @@ async fn read_ahead(
     }
 }
 
-/// The same `body`, which keeps `charge` until the last of it has gone to the socket.
+/// Wraps `body`, so that `charge` is kept until the last of it has gone to the socket.
 pub fn keep_until_sent(body: Body, charge: impl Send + Sync + 'static) -> Body {
     struct Unsent {
         bytes: Bytes,

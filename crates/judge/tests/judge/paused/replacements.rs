@@ -229,7 +229,7 @@ async fn a_replica_is_not_shut_out_by_a_start_that_it_has_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_is_one_that_is_vouched_for_shut_out_by_a_start_that_it_has_forgotten() {
+async fn a_replica_that_is_vouched_for_is_not_shut_out_by_a_start_that_it_has_forgotten() {
     let (mut hosts, [a, b, gone, away, id]) = Hosts::founded().await;
     hosts.connect(&[a, b, id]);
     hosts.kill(gone);
@@ -277,20 +277,20 @@ async fn three_wake_after_a_salvage(apart: Duration) -> bool {
     has_served
 }
 
-/// L26. Their connections to the other two have to be made anew.
+/// Their connections to the other two have to be made anew.
 #[tokio::test(start_paused = true)]
 async fn three_frozen_replicas_that_were_given_up_confirm_nothing_when_they_wake() {
     assert!(!three_wake_after_a_salvage(Duration::from_millis(2900)).await, "a write is lost");
 }
 
-/// L26.
+/// A known limit. Behind a cut, the three see just what they would if the other two had died.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a write is lost")]
 async fn three_replicas_that_were_given_up_confirm_nothing_behind_a_cut() {
     assert!(!three_wake_after_a_salvage(A_WHILE).await, "a write is lost");
 }
 
-/// L26. To the three, this is the same as the last.
+/// To the three, this looks the same as a salvage behind a cut.
 #[tokio::test(start_paused = true)]
 async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
     let (hosts, [a, b, c, d, e]) = Hosts::founded().await;
@@ -300,7 +300,7 @@ async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
     assert!(hosts.issue(&[a, b, c], 5000).await);
 }
 
-/// X35. A successor loses its disk, and is started once with the file from before its `replace`.
+/// A successor loses its disk, and is started once with the file from before its `replace`.
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_has_the_new() {
     let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
@@ -317,7 +317,7 @@ async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_ha
     assert!(hosts.balance(mended).await == Some(5000), "it is still shut out");
 }
 
-/// X35. The old host's disk has never had a floor, so with the new file it ranks as an empty one does.
+/// The old host's disk has never had a recovery bound, so with the new file it ranks as an empty one does.
 #[tokio::test(start_paused = true)]
 async fn a_host_that_never_rejoined_and_takes_its_successors_place_loses_nothing() {
     let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;

@@ -347,7 +347,7 @@ async fn with_two_replicas_down_an_install_of_five_minutes_is_waited_for() {
     assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
 }
 
-/// C5. A slow disk takes that long to make the empty store into which the rows go.
+/// A slow disk takes that long to make the empty store into which the rows go.
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_is_slow_to_begin_every_transfer_gets_its_snapshot() {
     for delay in [25 * SECOND, 200 * SECOND] {
@@ -389,7 +389,7 @@ async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas(
     }
 }
 
-/// X18. Nothing is committed meanwhile, and each new leader begins again.
+/// Nothing is committed meanwhile, and each new leader begins again.
 #[tokio::test(start_paused = true)]
 async fn only_the_laggard_waits_out_two_silent_replicas_while_the_log_waits_for_it() {
     let (bench, [leader, _, silent, also_silent, laggard]) = Bench::with_laggards(1).await;
@@ -401,7 +401,7 @@ async fn only_the_laggard_waits_out_two_silent_replicas_while_the_log_waits_for_
     assert!(bench.nodes[leader].replica.status().applied > last, "the leader waited for them too");
 }
 
-/// X34. The leader sees a witness, so it offers its anchor's rows only after a refusal.
+/// The leader sees a witness, so it offers its anchor's rows only after a refusal.
 #[tokio::test(start_paused = true)]
 async fn laggards_that_cannot_reach_the_leaders_witness_wait_it_out_only_twice() {
     let (bench, [leader, apart, silent, laggards @ ..]) = Bench::with_laggards(2).await;
@@ -461,7 +461,7 @@ async fn with_two_replicas_down_a_snapshot_arrives_from_140_ms_away() {
     catch_up_beside_two_that_are_down(Duration::from_millis(140)).await;
 }
 
-/// X29.
+/// A known limit. A leader this far from its followers loses its lease whenever no entries flow.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the judge does not recover")]
 async fn with_two_replicas_down_a_snapshot_arrives_from_240_ms_away() {
