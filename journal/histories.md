@@ -67,7 +67,7 @@ So the announcement stays, and a second model (`recovery::model::stand_ins`) che
 
 ## What the checks caught
 
-The first model now runs the operator's own decision, and searches on after a restore, where it used to stop. It has four more mistakes to catch.
+The first model now runs the operator's own decision, and searches on after a restore, where it used to stop. It has four more mistakes to catch. Its largest searches (three wipes and two salvages, or a restore, beside a barrier and an election) passed once, in about 8 minutes, and CI runs smaller ones.
 
 - **It found a hole in the first draft.** A blank disk got a bound from a barrier just before a salvage, kept it, and voted for a log shorter than the one that the operator had been told would be kept. Hence the rule for candidates.
 - **The first draft needed two peers to stop an old disk.** Three old replicas that reached only one new one then went on as a judge of their own, where the roster used to shut them out. The order now names the history that it replaces, which is proof by itself.
@@ -92,5 +92,7 @@ The tests had missed it because their survivors were level with the leader, or c
 | Restart Raft when a history begins | A vouch begins none, and a replica cannot restart its Raft alone |
 | Overwrite the remembered index with a refused append in a high term | It rests on a side effect, and races the election |
 | **Pass Raft a commit index only as far as the append that carries it, and only if that fits the log** (`raft::commit_limit`) | Chosen. It is the rule of the Raft paper |
+
+**A second bug cost only time.** Four replicas needed a snapshot from the one holder, and log time stood still for 5.02 s, past the simulator's limit of 5. One of the four had installed it and could bear witness, while the other three slept out their second before asking again. They now keep asking meanwhile.
 
 It also showed a cost of a true vouch. A mirror that is down through two vouches, while the log is purged, cannot tell them from a restore, and stops. The simulator then starts a new one, as the guide says: 2 times in 64 runs.

@@ -275,3 +275,12 @@ fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
 fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {
     assert_seed_holds(880_000_664);
 }
+
+/// One of the four installs the only holder's anchor first. The other three must notice that it is a witness.
+#[test]
+fn log_time_keeps_its_pace_while_four_replicas_need_a_snapshot_from_one() {
+    let threads = NonZeroUsize::MIN;
+    let kind = Some(Kind::Vouches);
+    let campaign = Campaign { seed: 56, runs: 1, kind, threads, stops_early: true };
+    assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &["snapshots installed"]);
+}

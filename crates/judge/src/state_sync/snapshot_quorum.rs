@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::future::pending;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_protocol::Root;
 use tollgate_wire::REPLICAS;
 
@@ -241,7 +241,11 @@ impl Inquiry {
             }
             before.clone_from(&self.heard);
             // The wait for those that are silent counts.
-            sleep_until(self.heard_at + RECHECK_PAUSE).await;
+            let recheck_at = self.heard_at + RECHECK_PAUSE;
+            if timeout_at(recheck_at, self.wait_for_witness(hash)).await.is_ok() {
+                before.clear();
+                continue;
+            }
             // Only an anchor's rows can go in unwitnessed, so the silent need not delay this refusal.
             if arrival.has_anchors_digest.is_none() {
                 let _ = timeout(SHORT_ROUND, self.ask(hash)).await;
@@ -251,6 +255,14 @@ impl Inquiry {
                 }
                 before.clear();
             }
+        }
+    }
+
+    /// Ends once any witness holds the entry. Another replica that is far behind may be catching up too.
+    async fn wait_for_witness(&mut self, hash: Option<Root>) {
+        while self.testimonies().flatten().all(|it| matches!(it, Testimony::Lacks { .. })) {
+            sleep(PAUSE).await;
+            self.ask(hash).await;
         }
     }
 
