@@ -42,7 +42,7 @@ The kind `leaders` strikes one fault at a time, and says what must follow: an el
 | `leader-blames-itself-for-dead-peers` | 1 |
 
 Two rules have no planted bug here. A leader whose rules hang is also slow, so it transfers the lead at 1.5 s, before it would fall silent at 2 s.
-The delay after a slow vote is for disks that are steadily slow, and the simulator's are slow at random. Tests on a paused clock cover the second.
+The delay after a slow vote is for disks that are steadily slow, and the simulator's are slow at random. A unit test of the decision covers the first, and tests on a paused clock the second.
 
 ## The bug that it found
 

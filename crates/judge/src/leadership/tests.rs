@@ -1,15 +1,57 @@
-//! Real replicas. Tests on a paused clock are in the crate's `tests` folder.
+//! The decision alone, and real replicas. Tests on a paused clock are in the crate's `tests` folder.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tollgate_wire::REPLICAS;
 
 use super::Monitor;
-use super::links::PING_PAUSE;
+use super::fitness::{Facts, Fitness};
+use super::links::{LinkTable, PING_PAUSE};
 use crate::consensus::raft::{VoteStore, Wire};
-use crate::proto::Succession;
+use crate::proto::{Succession, Vote};
 use crate::{LocalJudge, ReplicaId};
+
+const MS: Duration = Duration::from_millis(1);
+
+/// How many decisions, each `gap` after the last, it takes until `holds`. Nothing changes meanwhile.
+fn decisions_until(
+    gap: Duration,
+    facts: Facts,
+    holds: impl Fn(&Fitness, &LinkTable, bool) -> bool,
+) -> Option<u32> {
+    let start = Instant::now();
+    let mut fitness = Fitness::new(1, start);
+    let mut links = LinkTable::default();
+    links.handle_ping(0, Some(10 * MS));
+    links.handle_leader_pinged(start, 0);
+    (1..1000).find(|&count| {
+        let decision = fitness.decide(start + gap * count, facts, &links);
+        holds(&fitness, &links, decision.is_silent)
+    })
+}
+
+#[test]
+fn a_replica_falls_silent_after_running_for_two_seconds_without_applying_what_is_committed() {
+    let until_silent = |gap, committed| {
+        decisions_until(gap, Facts { committed, ..Facts::default() }, |_, _, is_silent| is_silent)
+    };
+    assert_eq!(until_silent(25 * MS, 1), Some(80));
+    assert_eq!(until_silent(10_000 * MS, 1), Some(20), "a pause of the process counts as 100 ms");
+    assert_eq!(until_silent(25 * MS, 0), None);
+}
+
+#[test]
+fn a_leader_is_gone_once_a_running_follower_has_had_neither_an_answer_nor_a_heartbeat() {
+    let until_gone = |gap, silence| {
+        let facts = Facts { leader_contact: Some((Vote::default(), silence)), ..Facts::default() };
+        decisions_until(gap, facts, |fitness, links, _| fitness.lost_leader(facts, links).is_some())
+    };
+    // The timeout is 125 ms and two round trips.
+    assert_eq!(until_gone(MS, 240 * MS), Some(145));
+    assert_eq!(until_gone(10_000 * MS, 240 * MS), Some(6), "a pause counts as 25 ms");
+    assert_eq!(until_gone(MS, 239 * MS), None);
+}
 
 /// The judge, the replica so many `places` after its leader, and its folder.
 async fn start(places: ReplicaId) -> (LocalJudge, ReplicaId, TempDir) {
