@@ -101,6 +101,9 @@ and [rejoining](rejoining.md).
 | [claiming-what-was-accepted](claiming-what-was-accepted.md) | Speed, stake and model changes under open sales, and settings that cannot work |
 | [no-length-limit](no-length-limit.md) | Chats with no `max_tokens`: a queue at the gateway, small balances, and why stake is not reserved as the output grows |
 | [paying-once](paying-once.md) | Failing over between servers |
+| [sdk-retries](sdk-retries.md) | Telling an SDK's retry from its next call, in one pure table |
+| [overload-at-a-gateway](overload-at-a-gateway.md) | Which connection a full port closes, and a goal for goodput that was missed |
+| [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |

@@ -1,0 +1,56 @@
+# Overload at a gateway
+
+## The problem
+
+A full port closed its oldest connection, busy or not, and idle connections never timed out. So a client's idle pool cut off purchases under way, which were then paid for.
+An outside trial at `4071d756` paid for 35,054 answers and was given 22,997. No workload had shown it, since `load` keeps at most 1,000 connections and the port holds 2,730.
+
+## Which connection goes
+
+| Option | Why not |
+|---|---|
+| Turn newcomers away when full | Whoever came first keeps everyone out |
+| Idle connections first, and nothing more | Requests that never end then fill the port, and each newcomer is the only idle one |
+| Idle first, within the owner that holds most | A user with 1,500 purchases loses them to another with 1,200 idle connections |
+| **Work may not fill the budget** | |
+
+A connection is *working* from the end of its request's body to the last byte of its response, or while it has an HTTP/2 call. Each side of the budget keeps a quarter of the smaller part free of work.
+So a newcomer always finds a waiting connection to displace, and has time to send its request. Work gives way only to other work. These options were reasoned; only the last was built.
+
+Three details came from trying to break it on paper:
+
+- A stranger's 401 is work for a moment. With a party's work at its limit, each would have taken a purchase with it, so strangers' work always counts as at least a small amount.
+- A party whose work is too much loses the request that has just been uploaded, and not its largest purchase.
+- Strangers lose their oldest work, and not their newest, since an address may be many people.
+
+Strangers' work beyond their own part still gives way to parties' idle connections, or addresses could evict a bonded party. The judge's ports for parties and peers have no idle timeout: their connections are meant to stay, and are pinged.
+The timeout is two minutes, above what proxies and SDKs keep. It counts looks and reads no clock, so a process that was paused first reads what has come. hyper's own header timeout was not used for that reason.
+
+Two tests had the bug built in. One asserted that a mixed crowd's oldest went first, requests under way included. The judge's test of a late stake waited for idle handshakes to evict a stranger's stream, and now floods with streams.
+
+## Goodput: a miss
+
+The goal is 90% of the best goodput at twice the load. `testing/bench/overload.py` holds the gateway to one core, and buys answers of one token, which makes a refusal as dear as it can be beside a purchase.
+These are single runs at a machine load of 50 to 150. `4071d756` is a release build, and the others are optimised debug builds. Within one run the steady goodput varied by up to a factor of two, and the best is the highest of three samples.
+
+| Build | Users | Best, a second | In the overload | Share | Broken tries | Claimed and not delivered |
+|---|--:|--:|--:|--:|--:|--:|
+| `4071d756` | 4,000 | 1,037 | 329 | 32% | 138,919 | 1,440 |
+| `4071d756` | 200 | 880 | 694 | 79% | 235 | 17 |
+| With cheap refusals and a growing `Retry-After` | 4,000 | 626; 524 | 374; 320 | 60%; 61% | 262; 208 | 0 |
+| The same | 200 | 588 | 501 | 85% | 0 | 0 |
+| With eviction without a search, and the queue for busy servers | 4,000 | 662 | 358 | 54% | 1,819 | 0 |
+| The same | 200 | 744; 688 | 378; 408 | 51%; 59% | 0 | 0 |
+
+Nobody now pays for what was not delivered. The share misses its goal, and with 200 users it may be lower than before: the noise hides that, and a quiet run of two release builds is still to be made.
+
+**What failed.** With the listener's fix alone the share was 44% for 4,000 users and 34% for 500, against 22% before. That harness pinned a running gateway's eight workers to one core, so the figures are not comparable with the table's.
+I had made refusals dear: each waited for a thread that looked at the API keys, and a retry for two more, which read and wrote the log of calls. Now a refusal at a lone gateway changes no thread.
+
+**`Retry-After`** was always 1 s, so each call that failed made three requests. It is now about as long as the overload has lasted, up to 30 s. That moves retries out of a short overload, and does nothing for one that never ends.
+It landed with the cheap refusals, and neither was measured alone. `x-should-retry: false` would remove the retries for good, but would fail the calls of a batch job that only has too many workers.
+
+**Where the rest goes.** A profile with 200 users gave purchases 74% of the core, scaled by their signatures. No function had over 2.3% of the remainder, and the kernel had over half of it.
+With 4,000 users, over half of the requests also need a new connection, since only about 1,700 idle ones fit. I guessed that the search for a victim was the cost. It was 3%.
+
+Not tried: a smaller charge for a plain HTTP/1.1 connection, which would let twice as many fit; and leaving the excess in the kernel's backlog, which costs nothing but lets one address keep others out.
