@@ -1,7 +1,8 @@
 """Holds a record against the promises of promises.md. It reads nothing but the record.
 
 A check yields, for each of its cases, None if the promise held, and otherwise a sentence. "Later" always means sent after
-the earlier reply had come back. An answer is right if its root is that of `tollgate run` on the same request and seed."""
+the earlier reply had come back. An answer is right if its root is that of `tollgate run` on the same request and seed.
+That run has the request's own `max_tokens`, unless its buyer ended it early in the one way that the manual allows."""
 import bisect
 import itertools
 import json
@@ -69,7 +70,7 @@ class Record:
         self.purchases = {p["n"]: p for p in of["purchase"]}
         self.attempts = grouped(of["attempt"], "n")
         self.claims = {c["id"]: c for c in of["claim"]}
-        self.references = {(r["n"], r["seed"]): r for r in of["reference"]}
+        self.references = {(r["n"], r["seed"], r["limit"]): r for r in of["reference"]}
         self.reads = grouped(of["read"] + of["census"], "id")
         self.receipts = [{**a["receipt"], "id": a["ids"][-1], "back": a["back"], "attempt": a} for a in of["attempt"] if a["receipt"]]
         self.timed = [e for e in of["read"] + of["census"] + of["clock"] if "now" in e]
@@ -98,9 +99,39 @@ class Record:
     def role(self, key):
         return self.parties[self.named[key]]["role"]
 
+    @cached_property
+    def latest(self):
+        return Best(self.timed, lambda f: f["now"])
+
+    def may_have_crossed(self, attempt, answer):
+        """Whether the gateway may have sent this answer's tokens just as the client hung up. Not if the claim came well after that."""
+        return answer["claimed_at"] <= (self.latest.before(attempt["back"] + 0.5) or {"now": 0})["now"] + 100
+
+    def whole_run(self, claim):
+        """The reference at the request's own limit."""
+        purchase = self.purchases.get(claim["n"])
+        return purchase and self.references.get((claim["n"], claim["seed"], purchase["body"]["max_tokens"]))
+
+    def full_limit(self, claim):
+        return self.purchases[claim["n"]]["body"]["max_tokens"]
+
+    def closed_streams(self, claim):
+        """The attempts at which this claim's buyer closed a stream with no key that had delivered its tokens, or may have."""
+        purchase, end = self.purchases[claim["n"]], self.ends.get(claim["id"])
+        if purchase["key"] or not purchase["body"].get("stream"):
+            return []
+        return [a for a in self.attempts[claim["n"]] if a["outcome"] == "hung-up" and a["sent"] < claim["back"]
+                and (a["ids"] == [claim["id"]] or not a["ids"] and end and self.may_have_crossed(a, end))]
+
+    def is_ended_early(self, claim):
+        """Whether its limit is lower than the request's, where the manual allows that."""
+        return bool(self.whole_run(claim)) and claim["limit"] < self.full_limit(claim) and bool(self.closed_streams(claim))
+
     def reference(self, id):
         claim = self.claims.get(id)
-        return claim and self.references.get((claim["n"], claim["seed"]))
+        if claim and self.is_ended_early(claim):
+            return self.references.get((claim["n"], claim["seed"], claim["limit"]))
+        return claim and self.whole_run(claim)
 
     def is_right(self, answer):
         """None if the claim's order is not known."""
@@ -126,10 +157,10 @@ class Record:
 
     def totals(self):
         faults = Counter(f["what"] for f in self.of["fault"] if f["what"] != "copy")
-        twice = sum(len(answers) > 1 for n, answers in self.standing().items() if n and not self.purchases[n]["key"])
+        twice = sum(sum(not self.is_ended_early(self.claims[end["id"]]) for end in answers) > 1 for n, answers in self.standing().items() if n and not self.purchases[n]["key"])
         return (f"{len(self.purchases)} purchases in {len(self.of['attempt'])} requests, {len(self.ends)} answers"
                 f" ({sum(self.is_right(end) is False for end in self.ends.values())} wrong), {self.ledger['counts']['games'] if self.ledger else '?'} games,"
-                f" {len(self.of['read'])} reads, {sum(faults.values())} faults {dict(faults)}; {twice} purchases with no key were paid twice;"
+                f" {len(self.of['read'])} reads, {sum(faults.values())} faults {dict(faults)}; {sum(map(self.is_ended_early, self.claims.values()))} ended early; {twice} purchases with no key were paid twice;"
                 f" load {(self.of['faults-over'] or [{'load': 0}])[0]['load']:.0f}")
 
 
@@ -492,6 +523,31 @@ def delivery(r):
                 yield unless(is_fit, lambda: f"purchase {a['n']} got {reference['text']!r}, which does not fit its {purchase['steering']}")
 
 
+@check("74")
+def early_ends(r):
+    """A claim has its request's limit, unless its buyer closed a stream with no key that had delivered tokens.
+
+    A right one is then the start of the whole run, and holds all that was delivered. If tokens are missing, no response passes it off as whole."""
+    for claim in r.claims.values():
+        if not (whole := r.whole_run(claim)):
+            continue
+        about = f"purchase {claim['n']} asked for {r.full_limit(claim)} tokens, and claim {claim['id'][:8]} has the limit {claim['limit']}"
+        if not r.is_ended_early(claim):
+            yield unless(claim["limit"] == r.full_limit(claim), lambda: f"{about}, though it was not ended early")
+            continue
+        short = r.reference(claim["id"])
+        yield unless(short, lambda: f"{about}, at which there is no run")
+        if r.is_right(claim):
+            yield unless(claim["output"] == short["tokens"] == whole["tokens"][:claim["limit"]], lambda: f"{about}, and is not the start of the whole run")
+            purchase = r.purchases[claim["n"]]
+            text = purchase["prompt"] * bool(purchase["body"].get("echo")) + short["text"]
+            for a in r.closed_streams(claim):
+                yield unless(text.startswith(a["text"]), lambda: f"{about}, which lacks some of the delivered {a['text'][-40:]!r}")
+            for a in r.attempts[claim["n"]]:
+                if a["outcome"] == "ok" and claim["id"] in a["ids"]:
+                    yield unless(claim["output"] == whole["tokens"], lambda: f"{about}, and it was delivered as a whole answer")
+
+
 @check("24")
 def audits(r):
     """An audited purchase ends well only with a right answer that has passed. No audit is given up while there is a seat."""
@@ -508,9 +564,12 @@ def audits(r):
 @check("25, 26, 66")
 def pays_once(r):
     """A purchase pays for one answer, which is the one that it gets. Without a key, only what the README's W22 and W42 admit is passed over."""
-    latest, standing = Best(r.timed, lambda f: f["now"]), r.standing()
+    standing = r.standing()
     for n, attempts in r.attempts.items():
         purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
+        # A stream that was closed after its first tokens is paid for as far as it went, and the same request then buys anew.
+        answers = [end for end in answers if not (r.is_ended_early(claim := r.claims[end["id"]]) and any(a["ids"] for a in r.closed_streams(claim))
+                                                  and not any(a["outcome"] == "ok" and end["id"] in a["ids"] for a in attempts))]
         if not purchase["key"] and len(attempts) > 1:
             gateway = attempts[0]["gateway"]
             suffered = lambda start, end: {f["what"] for f in r.faults(start, end) if gateway in f["on"]}
@@ -521,8 +580,7 @@ def pays_once(r):
             if any(suffered(a["back"], min(a["back"] + 0.5, attempts[-1]["back"])) & {"pause", "kill"} for a in attempts[:-1] if a["outcome"] == "hung-up"):
                 continue
             # The gateway may have responded as its client hung up, unless the claim came well after that.
-            moments = [(latest.before(a["back"] + 0.5) or {"now": 0})["now"] + 100 for a in attempts[:-1] if a["outcome"] == "hung-up"]
-            if answers and any(answers[0]["claimed_at"] <= moment for moment in moments):
+            if answers and any(r.may_have_crossed(a, answers[0]) for a in attempts[:-1] if a["outcome"] == "hung-up"):
                 continue
         story = lambda: f"purchase {n} (key {purchase['key']}, {purchase['habit']}), {[(a['gateway'], a['outcome'], a['code'], [i[:8] for i in a['ids']]) for a in attempts][-4:]}"
         yield unless(len(answers) <= 1, lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")

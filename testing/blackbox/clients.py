@@ -292,7 +292,7 @@ class Clients:
                 self.note("status", at=node.name, sent=sent, back=now(), **{key: got.get(key) for key in (
                     "replica", "role", "term", "applied", "log_time_ms", "largest_check_bytes", "metered_check_us", "snapshots_installed",
                     "door_held_clock_ms", "absence_held_clock_ms", "uncalled_held_clock_ms", "backlog_holds", "parties_told_to_wait", "parties_crowded_out",
-                    "parties_refused", "seats_taken")})
+                    "parties_refused", "seats_taken", "clock_paused_because", "history")})
             time.sleep(0.25)
 
     def read_clock(self):
@@ -351,6 +351,7 @@ class Clients:
                 challenger.consider(transcript["no"], transcript["server"], transcript["closes"])
         tag = re.search(rb"#(\d+)#", bytes(min(t, 255) for t in transcript["prompt"][:40]))
         self.note("claim", source=source, back=now(), n=tag and int(tag[1]), seed=transcript["task"]["sampling"]["seed"],
+                  limit=transcript["task"]["max_tokens"],
                   **{key: transcript[key] for key in ("no", "id", "server", "output", "root", "closes")})
 
     def fill_in(self, judge):

@@ -159,6 +159,43 @@ spoils("pays-once", "a retry with no key pays twice across a kill")(pay_twice_ac
 spoils("pays-once", "a retry with no key pays twice across a SIGTERM")(pay_twice_across("term"))
 
 
+def ended_early(r, condition=lambda claim: True):
+    """An honest server's claim that lacks tokens, and whose buyer had some."""
+    return next(c for c in r.claims.values() if r.is_ended_early(c) and r.role(c["server"]) == "server" and c["output"] != r.whole_run(c)["tokens"]
+                and any(a["text"] for a in r.closed_streams(c)) and condition(c))
+
+
+for name in "early-ends", "right-stands":
+    edit(name, "a stream with a key is ended early", lambda r: r.purchases[ended_early(r)["n"]], key="key")
+    edit(name, "a request that is not streamed is ended early", lambda r: r.purchases[ended_early(r)["n"]]["body"], stream=False)
+    spoils(name, "a stream that nobody closed is ended early")(lambda r, events: [a.update(outcome="broken") for a in r.closed_streams(ended_early(r))])
+    spoils(name, "an answer is ended early for another's hang-up")(lambda r, events: [a.update(ids=["00"]) for a in r.closed_streams(ended_early(r))])
+edit("early-ends", "a limit is raised", lambda r: r.claims[delivered(r)["ids"][0]], limit=2000)
+edit("early-ends", "a limit is zero", ended_early, limit=0)
+spoils("early-ends", "a short run is not the start of the whole one")(lambda r, events: r.whole_run(ended_early(r))["tokens"].insert(0, -1))
+spoils("early-ends", "a delivered token is not claimed")(
+    lambda r, events: r.closed_streams(c := ended_early(r))[0].update(text=r.reference(c["id"])["text"] + "x"))
+spoils("early-ends", "a retry gets the short answer as whole")(lambda r, events: events.append({**r.closed_streams(ended_early(r))[0], "outcome": "ok"}))
+for name in "right-stands", "wrong-falls":
+    spoils(name, "a short claim has the root of the whole run")(
+        lambda r, events: next(e for e in r.of["census"] if e["id"] == ended_early(r)["id"]).update(root=r.whole_run(ended_early(r))["root"]))
+
+
+@spoils("early-ends", "a stream is ended early long after it was closed with no token")
+def _(r, events):
+    claim = ended_early(r)
+    for a in r.closed_streams(claim):
+        a.update(ids=[], text="", sent=a["sent"] - 5, back=a["sent"] - 4)
+
+
+@spoils("pays-once", "a retry after an early end pays for two more answers")
+def _(r, events):
+    claim = ended_early(r, lambda c: [a["outcome"] for a in r.attempts[c["n"]]] == ["hung-up", "ok"] and r.attempts[c["n"]][1]["sent"] > r.attempts[c["n"]][0]["back"] + 0.9
+                        and len(r.standing()[c["n"]]) == 2 and not r.faults(c["back"] - 3, c["back"] + 5))
+    other = next(e for e in reversed(r.of["census"]) if not e["refunded"] and r.claims[e["id"]]["n"] != claim["n"])
+    r.claims[other["id"]]["n"] = claim["n"]
+
+
 @spoils("stalls", "log time runs through a stall")
 def _(r, events):
     fault = stall(r)

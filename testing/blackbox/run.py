@@ -27,9 +27,9 @@ from scenarios import ALONE, LIMITS, OPEN_BUGS, SCENARIOS, Stage
 from wire import field
 
 
-def reference(purchase, seed):
-    """What `tollgate run` makes of the same request."""
-    body = purchase["body"]
+def reference(purchase, seed, limit):
+    """What `tollgate run` makes of the same request, with this `max_tokens`."""
+    body = {**purchase["body"], "max_tokens": limit}
     args = ["--prompt", purchase["prompt"], "--seed", seed] + ["--raw"] * ("prompt" in body) + ["--ignore-eos"] * ("ignore_eos" in body)
     for name in "max_tokens temperature top_k min_p presence_penalty frequency_penalty repetition_penalty".split():
         args += [f"--{name.replace('_', '-')}={body[name]}"] if name in body else []
@@ -38,7 +38,7 @@ def reference(purchase, seed):
     args += ["--regex", body["structured_outputs"]["regex"]] if "structured_outputs" in body else []
     got = json.loads(subprocess.run([BINARY, "--json", "run", "--model", "tiny", "--threads", "1", *map(str, args)],
                                     capture_output=True, check=True).stdout)
-    return {"n": purchase["n"], "seed": seed, **{key: got[key] for key in ("text", "tokens", "prompt_tokens", "root")}}
+    return {"n": purchase["n"], "seed": seed, "limit": limit, **{key: got[key] for key in ("text", "tokens", "prompt_tokens", "root")}}
 
 
 def record(name, seed, directory):
@@ -52,7 +52,8 @@ def record(name, seed, directory):
             if kind == "purchase":
                 purchases[fields["n"]] = fields
             if kind == "claim" and fields["n"]:
-                runs.add((fields["n"], fields["seed"]))
+                asked = purchases[fields["n"]]["body"]["max_tokens"]
+                runs.update((fields["n"], fields["seed"], limit) for limit in (asked, min(asked, max(fields["limit"], 1))))
 
     def play():
         script, setup = {**SCENARIOS, **ALONE, **LIMITS, **OPEN_BUGS}[name]
@@ -99,7 +100,7 @@ def record(name, seed, directory):
     for log in sorted((directory / "logs").iterdir()):
         note("log", node=log.stem, panics=[line for line in log.read_text(errors="replace").splitlines() if "panicked" in line][:5])
     with ThreadPoolExecutor(3) as pool:
-        for got in pool.map(lambda run: reference(purchases[run[0]], run[1]), sorted(runs)):
+        for got in pool.map(lambda run: reference(purchases[run[0]], *run[1:]), sorted(runs)):
             note("reference", **got)
     with lock:
         out.close()

@@ -501,6 +501,20 @@ def gateways(s):
     s.recover()
 
 
+@scenario(rate=15, window=15, pests=0.5, plays=["prompt", "scatter"])
+def early_ends(s):
+    """Buyers close long streams, which are then claimed short and challenged, while servers, gateways and the leader fail."""
+    m = s.m
+    s.c.buy_steadily(6, words=10, tokens=1200, streamed=1, habits=["hangs-up", "hangs-up", "leaves"])
+    sleep(8)
+    for how in "kill", "wipe":
+        s.hold(0.5, m.down(s.servers[:1], how))
+        s.hold(0.5, m.down(s.gateways[:1]))
+    s.hold(3, m.down(s.roles()[:1]))
+    s.hold(4, m.paused(m.judges, stall=True))
+    s.hold(4, m.cut(s.gateways[:1], s.servers))
+
+
 @scenario(watchers=4, rate=10, window=40, allowance=30, plays=["prompt", "scatter"], pests=0)
 def storm(s):
     """1,200 lies and 400 falsely challenged answers at once. The server is cut off, the leader is paused, and the cheater is cut off."""
