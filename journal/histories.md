@@ -84,8 +84,9 @@ The first model now runs the operator's own decision, and searches on after a re
 
 The kinds `vouches` and `salvages` run `recovery::operator`, the code of the commands. In the first an impatient operator vouches for any replica that waits, and nothing may be lost. In the second three to five disks are lost. They come back, or the operator salvages, and a disk that was given up then returns.
 
-**It found a bug within 58 runs: a salvage could crash its own survivor.** A follower that lags hears commit indexes far beyond its log, and `openraft` remembers the highest. After a salvage that follower led, took index 69 for committed while its log ended at 9, and stopped with "the disk has failed". Its disk may have been the last.
+**It found a bug within 58 runs: a salvage could crash the replicas that went on.** A follower that lags hears commit indexes far beyond its log, and `openraft` remembers the highest. After a salvage that follower led, and sent the old index with its first heartbeats. The other survivor took index 69 for committed while its log ended at 9, and stopped with "the disk has failed".
 The tests had missed it because their survivors were level with the leader, or cut off from it altogether. A false `vouch` could do the same.
+The first guess was that the leader itself applied too much, and a test built on that passed without the fix. The old index lasts only until the new leader has flushed its first entry, so the test now gives it a slow disk.
 
 | Fix | |
 |---|---|
@@ -95,4 +96,14 @@ The tests had missed it because their survivors were level with the leader, or c
 
 **A second bug cost only time.** Four replicas needed a snapshot from the one holder, and log time stood still for 5.02 s, past the simulator's limit of 5. One of the four had installed it and could bear witness, while the other three slept out their second before asking again. They now keep asking meanwhile.
 
-It also showed a cost of a true vouch. A mirror that is down through two vouches, while the log is purged, cannot tell them from a restore, and stops. The simulator then starts a new one, as the guide says: 2 times in 64 runs.
+After both fixes, 100 runs of each kind broke no promise. Five planted bugs were each caught:
+
+| Planted bug | Caught in run | By |
+|---|--:|---|
+| `vouch-for-an-empty-disk` | 7 | A read that goes back in time |
+| `empty-disks-need-no-salvage` | 1 | Log time that stands still |
+| `wait-founds-again` | 11 | A read that goes back in time |
+| `given-up-disk-rejoins` | 1 | The disk serves |
+| `commit-beyond-the-log` | 12 | A read that goes back in time |
+
+The simulator also showed a cost of a true vouch. A mirror that is down through two vouches, while the log is purged, cannot tell them from a restore, and stops. The simulator then starts a new one, as the guide says: 2 times in 64 runs.

@@ -2,8 +2,8 @@
 //!
 //! `openraft` remembers a leader's commit index even if it lies far beyond the follower's log, since it takes
 //! committed entries never to be lost. But a salvage or a false vouch gives such entries up. A follower that
-//! then won the election would count its new entries as committed up to the old index, and apply ones that
-//! do not exist.
+//! then won the election would send the old index with its first heartbeats, and its own followers would
+//! apply entries that do not exist.
 
 use openraft::raft::AppendEntriesRequest;
 

@@ -180,6 +180,8 @@ async fn a_survivor_that_has_heard_of_commits_beyond_its_log_leads_after_a_salva
     }
     hosts.connect(&all);
     sleep(SECOND).await;
+    // The new leader passes the old index on with its heartbeats, until its own first entry is flushed.
+    *hosts[survivor].log.flush_time.lock() = MOMENT / 2;
     hosts.salvage(survivor).await.unwrap();
     hosts.assert_balance(&all, 100).await;
 }
