@@ -25,8 +25,10 @@ first_broken() {
     local program=$1 search
     for search in $("$program" --list | sed -n 's/: test$//p' | grep -v would_fall); do
         "$program" --exact "$search" --nocapture >search.log 2>&1 && continue
-        echo "$(grep -o -m 1 'broke [A-Za-z]* after [^:]*' search.log || echo failed) in $search"
-        return
+        if broke=$(grep -o -m 1 'broke [A-Za-z]* after [^:]*' search.log); then
+            echo "$broke in $search"
+            return
+        fi
     done
 }
 

@@ -74,7 +74,7 @@ impl Tree {
 
     /// Who wins if `player` misses its move at assertion `no`. With nobody, the move is not needed,
     /// and never will be.
-    pub fn opponent_at<H: Host>(
+    fn opponent_at<H: Host>(
         &self,
         host: &H,
         player: &Player<H::Deposit>,
