@@ -42,7 +42,7 @@ fn true_fingerprints_lead_to_steps_that_the_true_proof_bears_out() {
         stop: vec![],
         max_tokens: 4,
     };
-    let mut run = Replay::new(&engine, &task, &prompt, &[]).unwrap();
+    let mut run = Replay::new(&engine, &task, &prompt, &[0; 4]).unwrap();
     let start_root = manifest.image.start_root(&task);
     let nodes = Lengths::of(&task, 4).positions() * manifest.graph.nodes_per_position();
     let whole = Span::of_run(NodeIndex(nodes), start_root, run.root());
