@@ -84,6 +84,75 @@ The price of starting volunteers from the top is a second game's windows for a c
 The first run missed three, and each was a gap in the check. The frontier's model took an honest seat's refused report for a dead end, and not for a loss. No scene had a seat leave after passing an answer.
 And no game with moves out of turn was long enough for one to cost the server anything.
 
+## The design in the rules
+
+The commits "rules: play the game on the tree" and "player: one game tracker for both sides" build this section. The sections after it are not built.
+
+| Transaction | Who | What it does |
+|---|---|---|
+| `Challenge`, `ChallengeMany` | A bonded party, in the window; or the auditor | As before. It opens a contest, or joins one as a backup or a player |
+| `ChallengeAgain { answer, refunds, serial }` | The same, after a timeout | A new game, from the top, with a new bond and the last rank. It replaces `Resume` |
+| `Move { answer, reply_to, segment, dissection }` | A backer of the parent of `reply_to` | Replaces `Dissect` and `Pick`. The dissection is stated, or named by its hash. A backup starts by it |
+| `Volunteer { answer, contest }` | A bonded party within its cap, or the standby, while the server is in play | Backs the claim. `contest` is the claim's number, so no copy enrols in a later contest |
+| `Prove { answer, assertion, proof }` | Anyone | Decides a live step. Once its contest is over it is `Moot`, where it could overturn the answer before |
+
+New refusals are `Moot` (nobody backs that any more), `UnknownDissection`, and `TimedOut { next_serial }`. A move or a challenge is answered with `Backed { assertion, ahead }`, or `Following { challenge, ahead }`.
+
+| Event | When | For whom |
+|---|---|---|
+| `Asserted` | A contest opens, or a move makes a new assertion | The insiders, as dissections were. Servers get the challengers' |
+| `Demanded` | A clock starts, on either side. It has the deadline and the sequence number | The party that owes the move |
+| `ServerLate` | Once a contest, half an allowance before a deadline of the server's. The query `LateServers` lists them | The topic `late_servers`, and the standby |
+| `Dismissed` | Any player loses. It has the side and the serial | That party |
+| `Called`, `Cleared`, `Settled` | As before | |
+
+A party now hears of a move only as its clock starts. So the sum of work that was told and not yet clocked, which every challenger's deadline had to include, is gone.
+
+**Rows.** A dispute has the tree's header, three paged lists (assertions by number, players by party, side and serial, and stances by player and assertion), its backups, and a stack of tasks that overflows into rows.
+Dissections are rows by answer and hash. A live assertion past the first page has a row under its parent, pick and hash. A move in a cold dispute read up to 12 rows at first. It reads 8 in the same tests now,
+since a dispute of over five pages leaves its deferred steps to ticks. By reading, a named move in a far larger one can still reach about 12.
+
+**Deadlines.** The formula is unchanged. A reply is given one replay, the steps to the end of the assertion's interval (or of the longest node, if it may hand over), and the delivery of a full dissection.
+The server has a whole allowance in each contest. A volunteer has half of one, its own speed and its own reference schedule, and its account's allowance is not touched.
+A standby's game is a second game of the server's account, with half an allowance. Either key signs for it once the first is lost.
+
+**Money.**
+
+| | |
+|---|---|
+| Reserve | A fee for each move that a game can demand of one defender: half the rounds, and one |
+| Fees | The challenge, and each new assertion of a challenger's that needs a reply, until the reserve is spent |
+| Volunteer's bond | A challenger's bond and reserve, quoted at the volunteer's speed |
+| A lost bond | The usual share is burned. The rest goes to whoever posted the assertion that it lost against |
+| A volunteer's pay | One replay's price out of the collateral, for the first that a challenger lost to. It is paid at finality, so no cheater's accomplice earns it |
+| The server loses a step, or equivocates | Its volunteers are excused, with their bonds |
+
+**The player.** One game tracker serves servers, standbys and watchers. On `ServerLate` a standby replays at once, and a watcher at a secret time in the next quarter of an allowance. Each volunteers if the answer is right, whoever else has.
+
+**What it costs.** In the rules' own storm, on the toy model at arity 32, a game took 6 transactions and 8.7 MB for 8,000 answers, where it took 9 and 11.8 MB. But the rules spent 29 µs on each game, where they spent 20.
+That is one run each, in the test profile on a busy machine. Half of it is the proof, after which each stance is withdrawn by a step of its own.
+
+8,000 stalled 7B answers of 1,020 + 129 tokens take 18.2 hours, where they took 27.7 (calculated: six windows for ten). At arity 34 or more that answer has a round fewer, and takes 15.8.
+A standby or false volunteers as fast as the server add the same moves again and half an allowance, so 34.4 hours in all, where a standby made it 29.7.
+
+## Still to build
+
+**Finality.** `Report { model, checked_before }` gives a log time, so it needs no answer's row. Each seat holds a `Reporter` while it is taken, and its `Allowance` between tenures. Each model has a `Frontier`.
+An answer is final once its window has closed and the frontier has passed its `claimed_at`. Until then a seat may challenge it. A seat that misses its deadline is left, as a swamped one is, and keeps its bond: no answer waits longer than an allowance in any case.
+Payment needs a cursor for each model, or one model's absent seats would hold up the others. Tokens are kept for the retention after the frontier has passed.
+A watcher reports at least four times a window, and past a lie only once its challenge is acknowledged. If it is behind with a quarter of its allowance left, it reports anyway.
+
+**The forced audit.** A challenger's timeout opens an audit, if the answer has had none, and its price comes out of the part of the bond that would be burned. An answer's row lacks its cache root.
+So a pass must also carry the roots of the prompt and the header, from which the judge derives the claim's root.
+
+**Late contradictions.** `Contradict` is taken after finality while the tokens are kept. The server's price stays locked in its stake until then, refunds the buyer once, and the status stays final.
+
+**Open games in an upgrade** start again from the top, as one new contest. Their challengers keep their ranks, bonds and refunds, and the fees that they have paid count toward the smaller reserve. Every old debt is waived.
+The first design kept each game's interval as the top of a tree of its own. That needs a kind of assertion that only an upgrade makes, and volunteers would have to start from the top anyway. A whole new game is about half of an old one.
+Old games, open or ended, are converted to dead assertions so that they stay readable. A timeout that was resumed becomes a game of its own.
+
+**Sets of challenges** need nothing of the tree. It only counts backups (`add_backup`), and asks its host for the next one when they are called.
+
 ## Limits
 
 - An answer falls if its server and every honest watcher are away at once: the server for its allowance, and the watchers for the half of it in which they are told. Watchers must also be able to replay the orphaned answers in that time.
