@@ -36,6 +36,9 @@ pub struct Summary {
     pub violations: usize,
     /// A hash of what happened in all of them, and when.
     pub digest: String,
+    /// A hash of their accounts, word for word. Unlike the digest, it is comparable only within one build.
+    #[serde(skip)]
+    pub accounts_hash: blake3::Hash,
     /// Those that broke one.
     pub failures: Vec<Failure>,
     /// How often each kind of thing happened.
@@ -63,6 +66,7 @@ pub struct Unseedable;
 /// The part of a story that is kept until all runs are over.
 struct Outcome {
     digest: blake3::Hash,
+    account_hash: blake3::Hash,
     violation: Option<Violation>,
     tally: Tally,
     account: String,
@@ -102,23 +106,35 @@ impl Campaign {
         let running = thread.spawn(move || simulate(seed, kind)).expect("a thread can be started");
         let RunRecord { digest, violation, tally, account, .. } =
             running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let account_hash = blake3::hash(account.as_bytes());
         let account = if violation.is_some() || self.runs == 1 { account } else { String::new() };
-        Outcome { digest: digest.finalize(), violation, tally, account }
+        Outcome { digest: digest.finalize(), account_hash, violation, tally, account }
     }
 
     fn summarise(self, outcomes: impl Iterator<Item = Outcome>) -> Summary {
         let (mut digest, mut tally, mut account) = (blake3::Hasher::new(), Tally::new(), None);
         let (mut runs, mut failures) = (0, vec![]);
+        let mut accounts = blake3::Hasher::new();
         for outcome in outcomes {
             let seed = self.seed.wrapping_add(runs);
             digest.update(outcome.digest.as_bytes());
+            accounts.update(outcome.account_hash.as_bytes());
             failures.extend(outcome.violation.map(|violation| Failure { seed, violation }));
             outcome.tally.into_iter().for_each(|(what, n)| *tally.entry(what).or_default() += n);
             account = account.or(Some(outcome.account).filter(|it| !it.is_empty()));
             runs += 1;
         }
         let (digest, account) = (digest.finalize().to_string(), account.unwrap_or_default());
-        Summary { runs, violations: failures.len(), digest, failures, tally, account }
+        let accounts_hash = accounts.finalize();
+        Summary {
+            runs,
+            violations: failures.len(),
+            digest,
+            accounts_hash,
+            failures,
+            tally,
+            account,
+        }
     }
 }
 
