@@ -2,7 +2,8 @@
 //!
 //! [`buyer`] turns token ids into a checked receipt, and knows nothing of text or HTTP.
 //! [`directory`] chooses its servers. [`openai`] puts the OpenAI API in front of both. All
-//! transaction for the user and trust no server. [`role`] is the process, which serves the holders of [`api_keys`].
+//! three act for the user and trust no server. [`role`] is the process, which serves the holders of
+//! [`api_keys`].
 
 pub mod api_keys;
 pub mod buyer;

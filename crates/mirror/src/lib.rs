@@ -52,7 +52,7 @@ use crate::parts::Parts;
 use crate::sources::Sources;
 pub use crate::status::{Deviation, Status};
 
-/// How many replicas must sign something before a mirror transactions on it.
+/// How many replicas must sign something before a mirror acts on it.
 const QUORUM: usize = REPLICAS / 2 + 1;
 
 /// What a mirror is started with.

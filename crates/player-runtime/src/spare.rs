@@ -29,7 +29,7 @@ pub enum Check {
 pub enum Audit {
     /// It has yet to replay the answer.
     Owed,
-    /// It has replayed the answer, and transactions on what it found.
+    /// It has replayed the answer, and acts on what it found.
     Done,
 }
 

@@ -19,7 +19,7 @@ use tollgate_protocol::{
 use crate::effort::Effort;
 use crate::tariff::replay_price;
 
-/// The amounts at stake on one answer. Parties can work them out before they transaction.
+/// The amounts at stake on one answer. Parties can work them out before they act.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {
     /// Burned by a challenge, and by each pick that demands a new dissection.

@@ -1,4 +1,4 @@
-//! The watcher's one task: it hands answers to workers, and transactions on what they find. It
+//! The watcher's one task: it hands answers to workers, and acts on what they find. It
 //! waits for no replay and no query, so it is always reading the feed.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,7 @@
-//! The OpenAI API in front of a [`Buyer`].
+//! The OpenAI API in front of a [`Buyer`], and the routes of Anthropic and vLLM that map onto it.
+//!
+//! To follow a request, read `request` (its fields), `input` (its tokens), `idempotency` (whether it is a
+//! retry), `completion` (its purchase), `reply` (its response) and `dispatch` (whether that was delivered).
 
 mod account;
 mod auth;

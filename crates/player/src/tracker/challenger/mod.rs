@@ -223,7 +223,7 @@ impl GameTracker for Challenger {
             // What the server owed, it may have paid in the gap.
             (dispute.review_at, dispute.demanded) = (now, None);
             dispute.is_in_doubt = true;
-            // So may followers have been called. They transaction as if they had been.
+            // So may followers have been called. They act as if they had been.
             dispute.games.iter_mut().for_each(|game| game.is_follower = false);
             self.planner.followers.set_alarm(dispute, now);
         }
