@@ -215,3 +215,22 @@ async fn calls_that_are_open_end_both_ways_when_the_other_process_is_superseded(
     own.merge(&CrashVector::of(1, &record)).unwrap();
     assert_eq!(passes(Bytes::new()).await, (false, false));
 }
+
+#[tokio::test]
+async fn a_peer_cannot_move_a_replica_into_a_history_that_the_operator_did_not_sign() {
+    use super::record::{Record, SignedHistory};
+    use crate::HistoryStart;
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    let [own, peer] = [0, 1].map(|id| judge.replica(id).unwrap().roster.clone());
+    let history = own.disk().history.unwrap();
+
+    let later = HistoryStart { term: tollgate_protocol::TERMS_PER_EPOCH, ..history };
+    let crate::Config { genesis, identity, .. } = &peer.config;
+    let forged = SignedHistory::new(&identity.sign(genesis.cluster, later));
+    let record = Record { history: Some(forged), ..Record::default() };
+    assert!(own.merge(&CrashVector::of(1, &record)).is_err());
+    assert_eq!(own.disk().history, Some(history));
+}

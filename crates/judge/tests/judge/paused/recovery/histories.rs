@@ -107,8 +107,19 @@ async fn an_old_disk_with_a_higher_epoch_waits_and_stops_no_other_replica() {
 
 #[tokio::test(start_paused = true)]
 async fn two_disks_from_before_a_restore_shut_nobody_out_though_every_clock_went_back() {
+    assert_two_old_disks_shut_nobody_out(Record::Kept).await;
+}
+
+/// An open bug. With no record and wrong clocks, the old disks' history seems to be the later one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old disks have shut the judge out")]
+async fn two_disks_from_before_a_restore_shut_nobody_out_though_the_record_is_lost_too() {
+    assert_two_old_disks_shut_nobody_out(Record::Lost).await;
+}
+
+async fn assert_two_old_disks_shut_nobody_out(record: Record) {
     let (mut hosts, mut all, _, [_, _, _, old_disks @ ..]) =
-        restored_twice(Record::Kept, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
+        restored_twice(record, [NOON_S; 5], [NOON_S - HOUR_S; 5]).await;
     all[3..].iter().for_each(|&it| drop(hosts.kill(it)));
     for (id, disk) in (3..).zip(old_disks) {
         all[id] = hosts.start(id, disk).await;
