@@ -40,6 +40,18 @@ Each choice is a whole purchase, under a key or a fingerprint of its own. Three 
 - A connection keeps one callback for a response that is lost, so only the last choice would have been opened again.
 - Each choice copied the request, schemas and all: 128 times up to 20 MB.
 
+A fourth showed only on real processes: each choice was checked against the whole balance, or the key's whole limit.
+
+| Request | Paid | Got |
+|---|--:|---|
+| `n` 8 of 49 credits each, on a balance of 300 | 294 | A 503 |
+| `n` 128, on a limit of 1,000 | 944 | A 429 that said to try again |
+| `n` 8 with no `max_tokens`, on a balance of 600 | 600 | A 503 |
+
+No retry could succeed. Now every choice finds its purchase first, and then all are funded at once (`openai/funding.rs`): one reservation is split among
+them, so that two requests cannot each get half of what they need. If that fails for a retry, the judge is asked which choices are bought, and only the
+rest count. To refuse a default limit that the balance cannot cover was simpler, but two chats on SmolLM2 would then need 164,000 credits. So each gets an equal share.
+
 ## `max_tokens: 0`
 
 An order is for at least one token. Scoring a prompt buys that token and hides it, and `usage` counts it, since it is paid for.

@@ -12,7 +12,7 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 
-use super::early_end::Shortening;
+use super::early_end::{EarlyEnd, Shortening};
 use super::evidence::{Evidence, Lookout};
 use super::queue::Place;
 use super::received::Received;
@@ -210,6 +210,12 @@ impl<'a, R: Route> Buying<'a, R> {
         let started = Instant::now();
         let excerpts_before = self.evidence.count();
         let result = loop {
+            // No server can tell that a part of the balance is for other purchases.
+            if let EarlyEnd { fits_balance: true, share: Some(_), .. } = self.purchase.early_end
+                && let Err(failure) = self.shortfall(listing).await
+            {
+                break Err(failure);
+            }
             let limit = self.limit;
             let result = self.order_and_verify(listing).await;
             if self.limit == limit {
@@ -326,9 +332,11 @@ impl<'a, R: Route> Buying<'a, R> {
         Ok(Failure::Declined(Decline::Unfunded { needed, available }))
     }
 
+    /// As much of the user's balance as this purchase may take.
     async fn balance(&self) -> Result<Credits, Failure> {
         let account = self.patiently(self.buyer.client.account(self.purchase.user.key())).await?;
-        Ok(account.map_or(Credits::ZERO, |account| account.funds.balance))
+        let balance = account.map_or(Credits::ZERO, |account| account.funds.balance);
+        Ok(self.purchase.early_end.share.map_or(balance, |share| share.min(balance)))
     }
 
     /// The answer as two replicas have it, if it has been claimed.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tollgate_protocol::{Task, Token};
+use tollgate_protocol::{Credits, Task, Token};
 
 /// How many unwanted tokens a server may send before it has run on.
 const EXCUSED_TOKENS: usize = 64;
@@ -39,6 +39,8 @@ pub struct EarlyEnd {
     pub is_abandoned: Option<watch::Receiver<bool>>,
     /// Whether the length limit is only a default, which gives way to what the user can afford.
     pub fits_balance: bool,
+    /// The most of the balance that such a limit may come to, if other purchases need the rest.
+    pub share: Option<Credits>,
 }
 
 impl EarlyEnd {

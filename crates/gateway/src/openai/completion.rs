@@ -19,6 +19,7 @@ use tollgate_vm::MAX_STOP_TOKENS;
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
 use super::error::ApiError;
+use super::funding::{Pricing, Quote};
 use super::hang_up::HangUp;
 use super::idempotency::UnderWay;
 use super::input::Input;
@@ -118,6 +119,7 @@ impl Completion {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
             is_abandoned: Some(is_abandoned),
             fits_balance: request.max_tokens.is_none(),
+            share: payer.share,
         };
         let purchase = Purchase {
             nonce: ticket.nonce,
@@ -286,32 +288,28 @@ async fn route(
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
-    let Gateway { client, buyer, directory, budgets, .. } = gateway;
-    let mut terms = None;
-    let quote = |lengths, terms: Option<_>| {
-        let servers = directory.route(request.only.as_deref(), lengths)?;
-        let audit = terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
-        let audit = audit.unwrap_or_default();
-        Ok::<_, ApiError>((servers.lowest_price().unwrap_or_default() + audit, audit, servers))
-    };
-    if request.audit {
-        terms = timeout(budget::TIMEOUT, client.overview()).await.ok().map(|it| it.terms);
+    let pricing = Pricing::new(gateway, request).await;
+    let Quote { mut servers, audit, least, most } = pricing.quote(lengths)?;
+    if payer.reservation.is_none() {
+        payer.reservation = payer.set_aside(&gateway.purchase_log, least, most).await?;
     }
-    let (mut needed, mut audit, servers) = quote(lengths, terms)?;
-    let mut servers = payer.reserve(&gateway.purchase_log, servers, audit).await?;
+    if let Some(reservation) = &payer.reservation {
+        servers = servers.within(reservation.credits - audit.min(reservation.credits));
+    }
     let user = payer.user().key();
-    let balance = async { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) };
-    let most = directory.highest_price(lengths) + audit;
-    let Some(available) = budgets.limit(user, needed, most, balance).await else {
-        return Ok(servers);
+    let ceiling = gateway.directory.highest_price(lengths) + audit;
+    let available = match payer.share {
+        None => pricing.short_balance(user, least, ceiling).await,
+        share => share,
     };
+    let Some(available) = available else { return Ok(servers) };
     *shortage = Some(Shortage { user, balance: available });
-    // A default limit gives way to the balance, so the user need only afford one token.
-    if available < needed && request.max_tokens.is_none() {
-        (needed, audit, servers) = quote(Lengths { output: 1, ..lengths }, terms)?;
+    if available >= least {
+        return Ok(servers.within(available - audit));
     }
-    if available < needed {
-        return Err(ApiError::unfunded(needed, available));
+    let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
+    if available < least {
+        return Err(ApiError::unfunded(least, available));
     }
     Ok(servers.within(available - audit))
 }

@@ -111,6 +111,12 @@ impl ApiError {
         }
     }
 
+    /// The same error, for what may be a retry of a request with several choices.
+    pub fn of_retried_choices(self) -> Self {
+        let note = "nothing was ordered now, and what an earlier try has bought is not counted";
+        Self { message: format!("{} ({note})", self.message), ..self }
+    }
+
     /// A server that declines an order can still claim it.
     fn of_decline(decline: &Decline) -> Self {
         let retry_after = decline.retry_after();

@@ -60,12 +60,22 @@ impl Prepared {
         self.prompts.len() * self.request.n
     }
 
+    /// What they have in common.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// The most that one of them can come to.
+    pub fn lengths(&self, choice: usize) -> Lengths {
+        Lengths { steering: self.steering.len() as u32, ..self.prompts[choice / self.request.n].2 }
+    }
+
     /// What to order for one of them. As in vLLM, a prompt's choices count up from its seed.
     pub fn choice(&self, choice: usize) -> (Request, Input) {
         let Self { request, prompts, steering } = self;
-        let (prompt, tokens, lengths) = prompts[choice / request.n].clone();
+        let (prompt, tokens, _) = prompts[choice / request.n].clone();
         let seed = request.seed.map(|seed| seed.wrapping_add((choice % request.n) as u64));
-        let lengths = Lengths { steering: steering.len() as u32, ..lengths };
+        let lengths = self.lengths(choice);
         let input = Input { prompt: tokens, steering: steering.clone(), lengths };
         (Request { prompt, seed, choice, ..request.clone() }, input)
     }

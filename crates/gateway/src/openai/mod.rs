@@ -11,6 +11,7 @@ mod completion;
 mod concurrency_limit;
 mod dispatch;
 mod error;
+mod funding;
 mod hang_up;
 mod headers;
 mod idempotency;
@@ -36,6 +37,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
@@ -299,7 +301,8 @@ async fn complete(
     }
     let (request, input) = prepared.choice(0);
     drop(prepared);
-    purchase(&gateway, &payer, arrival, tab, permit, request, input).await
+    let dispatch = find(&gateway, user, &mut arrival, tab).await?;
+    purchase(&gateway, payer.again(), arrival, dispatch, permit, request, input).await
 }
 
 /// Makes a purchase for each choice. The `first` has the request's own arrival and place.
@@ -323,31 +326,47 @@ async fn purchase_each(
     }
     let places = identities.iter().map(|_| gateway.admit(user.key()));
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
-    let buy = |(index, (arrival, place))| {
+    let finding = arrivals.iter_mut().map(|it| find(gateway, user, it, connection.clone()));
+    let dispatches = try_join_all(finding).await?;
+    let tickets = Vec::from_iter(dispatches.iter().map(|it| &it.ticket));
+    let payers = funding::fund_choices(gateway, payer, &prepared, &tickets).await?;
+    let buy = |(index, (((payer, arrival), dispatch), place))| {
         let (request, input) = prepared.choice(index);
-        purchase(gateway, payer, arrival, connection.clone(), place, request, input)
+        purchase(gateway, payer, arrival, dispatch, place, request, input)
     };
-    let purchases = Vec::from_iter(arrivals.into_iter().zip(places).enumerate().map(buy));
+    let parts = payers.into_iter().zip(arrivals).zip(dispatches).zip(places);
+    let purchases = Vec::from_iter(parts.enumerate().map(buy));
     Ok(choices::merge(purchases, prepared.is_stream()).await)
 }
 
-/// Finds the request's purchase, and makes or resumes it.
+/// Finds the purchase that a request belongs to, which may be a new one.
+async fn find(
+    gateway: &Arc<Gateway>,
+    user: &Identity,
+    arrival: &mut Arrival<'_>,
+    connection: Option<Usage>,
+) -> Result<Arc<Dispatch>, ApiError> {
+    let turn = arrival.wait_turn(connection.as_ref()).await?;
+    arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
+    // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
+    Ok(Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection))
+}
+
+/// Makes or resumes the purchase.
 async fn purchase(
     gateway: &Arc<Gateway>,
-    payer: &Payer,
+    mut payer: Payer,
     mut arrival: Arrival<'_>,
-    connection: Option<Usage>,
+    mut dispatch: Arc<Dispatch>,
     mut permit: Place,
     request: Request,
     input: Input,
 ) -> Result<Response, ApiError> {
-    let user = payer.user();
-    let turn = arrival.wait_turn(connection.as_ref()).await?;
-    arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
-    // Only this future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    let mut dispatch = Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection);
-    let start = |request, input, dispatch, permit| {
-        Completion::start(gateway.clone(), request, input, payer.again(), dispatch, permit)
+    let user = payer.user().key();
+    let mut start = |request, input, dispatch, permit| {
+        let next = payer.again();
+        let payer = std::mem::replace(&mut payer, next);
+        Completion::start(gateway.clone(), request, input, payer, dispatch, permit)
     };
     // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
     while !arrival.has_key() && dispatch.ticket.is_retry {
@@ -356,7 +375,7 @@ async fn purchase(
             Err(error) if error.code == KEY_REUSED => {}
             response => return Ok(dispatch.send(response.into_response())),
         }
-        permit = gateway.admit(user.key())?;
+        permit = gateway.admit(user)?;
         let next = arrival.take().await?;
         Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
     }

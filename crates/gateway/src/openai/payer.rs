@@ -9,7 +9,6 @@ use super::error::ApiError;
 use super::headers::REQUEST_ID;
 use crate::api_keys::ApiKey;
 use crate::buyer::Bought;
-use crate::directory::Lottery;
 use crate::purchase_log::{
     Claim, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, audit_price, unix_s,
 };
@@ -18,7 +17,10 @@ use crate::purchase_log::{
 pub struct Payer {
     key: Arc<ApiKey>,
     origin: Origin,
-    reservation: Option<Reservation>,
+    /// Its part of the key's limit, once that has been set aside.
+    pub reservation: Option<Reservation>,
+    /// Its part of a balance that is short for all the choices of its request.
+    pub share: Option<Credits>,
 }
 
 impl Payer {
@@ -27,32 +29,33 @@ impl Payer {
             headers.get(REQUEST_ID).and_then(|id| id.to_str().ok()).unwrap_or_default();
         let origin =
             Origin { spender: spender(&key), request_id: request_id.to_owned(), created: unix_s() };
-        Self { key, origin, reservation: None }
+        Self { key, origin, reservation: None, share: None }
     }
 
     /// For another purchase of the same request.
     pub fn again(&self) -> Self {
-        Self { key: self.key.clone(), origin: self.origin.clone(), reservation: None }
+        Self {
+            key: self.key.clone(),
+            origin: self.origin.clone(),
+            reservation: None,
+            share: self.share,
+        }
     }
 
     pub fn user(&self) -> &Identity {
         &self.key.user
     }
 
-    /// The `servers` that the key's limit allows for, with an `audit` of this price.
-    pub async fn reserve(
-        &mut self,
+    /// Sets aside at least `least` of the key's limit, if it has one, and `most` if it can.
+    pub async fn set_aside(
+        &self,
         log: &PurchaseLog,
-        servers: Lottery,
-        audit: Credits,
-    ) -> Result<Lottery, ApiError> {
-        let Some(limit) = self.key.limit else { return Ok(servers) };
-        let [least, most] = [servers.lowest_price(), servers.highest_price()]
-            .map(|it| it.unwrap_or_default() + audit);
+        least: Credits,
+        most: Credits,
+    ) -> Result<Option<Reservation>, ApiError> {
+        let Some(limit) = self.key.limit else { return Ok(None) };
         match log.reserve(self.origin.spender.clone(), limit, least, most).await? {
-            Ok(reservation) => {
-                Ok(servers.within(self.reservation.insert(reservation).credits - audit))
-            }
+            Ok(reservation) => Ok(Some(reservation)),
             Err(OverLimit::Spent(left)) => {
                 let message = format!(
                     "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \

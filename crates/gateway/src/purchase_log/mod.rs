@@ -179,6 +179,14 @@ impl Shared {
     }
 }
 
+impl Reservation {
+    /// Makes so many of its credits a reservation of their own.
+    pub fn split_off(&mut self, credits: Credits) -> Self {
+        self.credits -= credits;
+        Self { shared: self.shared.clone(), spender: self.spender.clone(), credits }
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut reserved = self.shared.reserved.lock();

@@ -75,6 +75,41 @@ async fn a_default_limit_gives_way_to_the_balance_and_a_stated_one_does_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_choice_is_bought_unless_the_balance_covers_all_that_are_left_to_buy() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let user = square.party(PRICE.times(3)).await;
+    let gateway = gateway(&square, &user).await;
+    let ask = |key, n| post(gateway.clone(), key, json!({"n": n}));
+    for key in [None, Some("key")] {
+        assert_eq!(ask(key, 4).await.status, 402);
+        assert_eq!(square.funds(&user).await.balance, PRICE.times(3));
+    }
+    for n in [2, 3, 3] {
+        let reply = ask(Some("key"), n).await;
+        assert_eq!(reply.status, 200, "{reply:?}");
+        assert_eq!(square.funds(&user).await.balance, PRICE.times(3 - n));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn choices_with_a_default_limit_share_a_short_balance() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let price = TARIFF.price(Lengths::plain(PROMPT.len() as u32, 5));
+    let user = square.party(price.times(3)).await;
+    let gateway = gateway(&square, &user).await;
+    for _retry in 0..2 {
+        let extra = json!({"max_tokens": Value::Null, "n": 3});
+        let body = post(gateway.clone(), Some("key"), extra).await.parts.remove(0);
+        for choice in 0..3 {
+            assert_eq!(body["choices"][choice]["receipt"]["price"], json!(price), "{body}");
+        }
+    }
+    assert_eq!(square.funds(&user).await.balance, Credits::ZERO);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn calls_that_each_could_take_the_whole_balance_are_served_in_turn() {
     let square = Square::open().await;
     square.server("server", |_| {}).await;

@@ -87,6 +87,19 @@ async fn a_key_spends_no_more_than_its_limit_through_a_crowd_a_retry_and_a_resta
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_choice_is_bought_unless_a_keys_limit_covers_them_all() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let gateway = start(&square, &user).await;
+    let ask = |n| post(gateway.clone().router(), "limited", None, json!({"n": n}));
+    assert_eq!(ask(4).await.0, 402);
+    let crowd = futures::future::join_all([2; 6].map(ask)).await;
+    assert_eq!(crowd.iter().filter(|(status, _)| *status == 200).count(), 1, "{crowd:?}");
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_key_lists_and_exports_its_own_answers_and_no_others() {
     let square = Square::open().await;
     square.plain_server("server").await;
