@@ -46,6 +46,9 @@ The gateway then shortens as for a hang-up, and the tokens in flight are billed.
 A server can ignore all this, and claim the longer order. The gateway rates it as failed if it sends over 64 tokens past a stop string, or
 past the first 2 s after a hang-up.
 
+At first that held for a stop string that the server cannot see, too. On `tiny`, one user's `"stop": "\ufffd"` then had the honest server rated as failed, and sent
+the gateway's next order to a cheater, 8 times of 8. The gateway now looks at the output as a server does, and treats a stop that is not visible there as a hang-up.
+
 ## The trap
 
 My first guess was that a server which never claims less than it has signed needs no change to the rule on equivocation. That is wrong, since

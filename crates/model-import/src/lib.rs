@@ -22,6 +22,7 @@ mod tokenizer;
 
 use std::path::{Path, PathBuf};
 
+pub use tollgate_model::spec::spellings::MAX_SPELLING;
 use tollgate_model::{Model, Shape};
 
 use crate::download::{GEMMA3, SMOLLM2};

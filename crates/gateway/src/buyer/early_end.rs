@@ -15,7 +15,7 @@ use tollgate_protocol::{Credits, Task, Token};
 
 /// How many unwanted tokens a server may send before it has run on.
 const EXCUSED_TOKENS: usize = 64;
-/// A server cannot foresee a hang-up, so the tokens that come this soon after one are all excused.
+/// A server cannot foresee a hang-up, or a stop string that it cannot see. Tokens that come this soon after one are all excused.
 const NOTICE: Duration = Duration::from_secs(2);
 
 /// Takes an output's tokens one by one, and says whether each completes a stop string.
@@ -28,6 +28,11 @@ pub trait StopStrings: Debug + Send + Sync {
 
     /// A new scanner. It decides where the text ends, whatever the server finds.
     fn scanner(&self) -> StopScanner;
+
+    /// Whether a server, which has only the bytes of short tokens, can find one in an `output` that ends with one.
+    fn is_visible_in(&self, _output: &[Token]) -> bool {
+        true
+    }
 }
 
 /// Why a purchase may end early. By default it never does.
@@ -81,6 +86,8 @@ pub(super) struct Shortening<'a> {
     scanned: usize,
     /// The length of the output at its first stop string.
     stop: Option<usize>,
+    /// Whether the server could find that string by itself.
+    is_stop_visible: bool,
     /// The last limit that was asked for, and when the first was.
     asked: Option<(usize, Instant)>,
     /// The length beyond which tokens are held against the server.
@@ -90,7 +97,16 @@ pub(super) struct Shortening<'a> {
 impl<'a> Shortening<'a> {
     pub fn new(early_end: &'a EarlyEnd, task: &'a Task) -> Self {
         let scanner = early_end.stop_strings.as_ref().map(|it| it.scanner());
-        Self { early_end, task, scanner, scanned: 0, stop: None, asked: None, wanted_len: 0 }
+        Self {
+            early_end,
+            task,
+            scanner,
+            scanned: 0,
+            stop: None,
+            is_stop_visible: false,
+            asked: None,
+            wanted_len: 0,
+        }
     }
 
     /// How many tokens of `output`, which only grows, reach to its first stop string.
@@ -98,6 +114,8 @@ impl<'a> Shortening<'a> {
         if let (Some(scanner), None) = (&mut self.scanner, self.stop) {
             let from = std::mem::replace(&mut self.scanned, output.len());
             self.stop = output[from..].iter().position(|&it| scanner(it)).map(|at| from + at + 1);
+            let found = self.stop.zip(self.early_end.stop_strings.as_ref());
+            self.is_stop_visible = found.is_some_and(|(end, it)| it.is_visible_in(&output[..end]));
         }
         self.stop
     }
@@ -106,11 +124,16 @@ impl<'a> Shortening<'a> {
     /// may be more if an earlier server sent them.
     pub fn poll_limit(&mut self, output: &[Token], streamed: usize, now: Instant) -> Option<u32> {
         let first_asked_at = self.asked.map_or(now, |(_, at)| at);
-        let (limit, wanted_len) = match self.stop_in(output) {
-            Some(stop) => (output.len(), stop),
-            None if !self.early_end.is_abandoned() => (0, output.len()),
-            None if now < first_asked_at + NOTICE => (output.len().max(streamed), output.len()),
-            None => (output.len().max(streamed), self.wanted_len),
+        let stop = self.stop_in(output);
+        let limit = match stop {
+            Some(_) => output.len(),
+            None if self.early_end.is_abandoned() => output.len().max(streamed),
+            None => 0,
+        };
+        let wanted_len = match stop {
+            Some(stop) if self.is_stop_visible => stop,
+            _ if now < first_asked_at + NOTICE => output.len(),
+            _ => self.wanted_len,
         };
         self.wanted_len = wanted_len;
         let is_new = limit > self.asked.map_or(0, |(limit, _)| limit);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
-use tollgate_model_import::{Decoder, Tokenizer};
+use tollgate_model_import::{Decoder, MAX_SPELLING, Tokenizer};
 use tollgate_protocol::Token;
 
 use crate::buyer::{StopScanner, StopStrings};
@@ -37,6 +37,13 @@ impl StopStrings for RequestedStops {
             stops.push_token(&tokenizer, &mut decoder, token);
             stops.has_stopped()
         })
+    }
+
+    fn is_visible_in(&self, output: &[Token]) -> bool {
+        let pieces = output.iter().filter_map(|&token| self.tokenizer.piece(token).ok());
+        let seen = Vec::from_iter(pieces.filter(|it| it.len() <= MAX_SPELLING)).concat();
+        let is_in = |text: &str| self.strings.iter().any(|stop| text.contains(stop));
+        seen.utf8_chunks().any(|chunk| is_in(chunk.valid()))
     }
 }
 
@@ -172,8 +179,20 @@ impl Stopper {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use tollgate_model_import::{Catalog, ModelName};
 
     use super::*;
+
+    #[test]
+    fn a_server_sees_a_stop_string_across_tokens_but_not_one_that_stands_for_invalid_bytes() {
+        let tokenizer = Arc::new(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap());
+        let output = [b'a', 0xc3, 0xa9, 0xff, b'b'].map(Token::from);
+        for (stop, is_visible) in [("aé", true), ("\u{fffd}b", false)] {
+            let stops = RequestedStops { strings: vec![stop.into()], tokenizer: tokenizer.clone() };
+            assert!(output.into_iter().any(stops.scanner()), "{stop}");
+            assert_eq!(stops.is_visible_in(&output), is_visible, "{stop}");
+        }
+    }
 
     proptest! {
         #[test]

@@ -240,7 +240,9 @@ async fn a_server_takes_no_shorter_order_that_would_leave_its_run_unpaid() {
 
 /// Fires at the first token.
 #[derive(Debug)]
-struct AtOnce;
+struct AtOnce {
+    is_visible: bool,
+}
 
 impl StopStrings for AtOnce {
     fn bytes(&self) -> Vec<Vec<u8>> {
@@ -249,6 +251,10 @@ impl StopStrings for AtOnce {
 
     fn scanner(&self) -> StopScanner {
         Box::new(|_| true)
+    }
+
+    fn is_visible_in(&self, _: &[Token]) -> bool {
+        self.is_visible
     }
 }
 
@@ -275,10 +281,13 @@ async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
         vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
     });
     let (server, user, ratings) = (server.await, square.party(PLENTY).await, Arc::default());
-    for max_tokens in [OUTPUT_LEN, LONG] {
+    for (max_tokens, is_visible) in [(OUTPUT_LEN, true), (LONG, true), (LONG, false)] {
         let Purchase { user, nonce, prompt, steering, sampling, stop, .. } = purchase(&user, &[]);
         let purchase = Purchase {
-            early_end: EarlyEnd { stop_strings: Some(Arc::new(AtOnce)), ..EarlyEnd::default() },
+            early_end: EarlyEnd {
+                stop_strings: Some(Arc::new(AtOnce { is_visible })),
+                ..EarlyEnd::default()
+            },
             servers: Rated(server.clone(), Arc::clone(&ratings)),
             retry_for: Duration::ZERO,
             logprobs: None,
@@ -294,5 +303,5 @@ async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
         };
         square.buyer.buy(purchase).await.unwrap();
     }
-    assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed]);
+    assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed, Service::Sold]);
 }
