@@ -49,6 +49,23 @@ A directory is sealed by renaming its mark, which no release then opens. The sea
 `testing/kill-upgrades.py` ran 25 upgrades of the `4071d756` fixture, and killed them 254 times: the command 216 times, one old child 16 times, and all at once 22 times. 54 kills fell during the backup, 11 after it, and 189 while converting.
 All 25 judges came up with every answer, equal hashes, and the same log time, 56,543 ms. A unit test stops after every pair of the 14 changes to a directory. Power cuts were not tried.
 
+## What a test on real processes found
+
+**Going back lost data in silence.** The guide said to run the old program on `before-format-6`. A judge did, and sold five more answers. The next `upgrade` saw its own mark above, and said that there was nothing to do.
+The new judge then served the stale rows: the five were gone, and an overturned lie was pending again. The cause was two runnable states in one directory.
+To compare the old files' times at each start would only detect that, and `up` has no `--data` to go back with. So the kept folder now has a mark that no release opens, and `--undo` swaps the two.
+It also ends a dead end: once replica 0 had converted, nothing could take a second backup. 218 kills of 12 undos lost nothing.
+
+**Five empty directories were founded after all.** With a wrong `--data` on every host, the old binary founded a judge, as it always did, and the upgrade made that a whole one with no operator's order.
+No host sees the other four disks, so the backup is judged: one with no account and no log time is refused.
+
+**A copy of a market waited for ever,** since the old judge wanted a salvage. The upgrade now stops and says so, and `--accept-loss` has the old binary do it.
+
+An old mirror that runs beside the new judge takes a snapshot that it cannot read, and stops. It is then ahead of the backup, and must be upgraded without it. Old parties went on trading, and overturned a lie.
+
+Two markets were killed under load with 12 games open, one of them on SmolLM2, and two replicas were killed again during the grace. The ledger had the clients' 1,373 purchases and no other, and all 38 lies fell by a step.
+Slow, cut, empty and stale copies of the backup, full disks, lost disks and a relocated replica cost only time.
+
 ## Two million answers
 
 Each had 100 + 28 tokens, and the backup 1.2 GB. Five replicas were upgraded as on five hosts, all on 8 shared cores, by the test profile's binary. Replica 0 was on a disk, and the others in memory.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use serde::Serialize;
 use tollgate_upgrade::{Converted, Replica, Report, Upgrade};
-use tollgate_wire::ReplicaSecrets;
+use tollgate_wire::{Founding, ReplicaSecrets};
 
 use crate::output::{Output, span};
 use crate::up::Plan;
@@ -37,6 +37,20 @@ pub struct Args {
     /// The interface on which that replica listens, as for `tollgate judge`
     #[arg(long, value_name = "IP", requires = "secrets")]
     bind: Option<IpAddr>,
+
+    /// Go on though the local market is a copy, and give up whatever only the original holds
+    #[arg(long, requires = "old_binary", conflicts_with = "data")]
+    accept_loss: bool,
+
+    /// Put the old files back, for the old program to run on. It is refused once the new judge has served
+    #[arg(long)]
+    undo: bool,
+}
+
+#[derive(Serialize)]
+struct Undone {
+    /// The directories that have their old files again.
+    undone: Vec<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -48,8 +62,8 @@ struct Outcome {
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { dir, old_binary, backup, data, secrets, bind } = args;
-    let upgrade = match data {
+    let Args { dir, old_binary, backup, data, secrets, bind, accept_loss, undo } = args;
+    let mut upgrade = match data {
         Some(data) => {
             let replica = secrets.map(|secrets| {
                 let id = ReplicaSecrets::read(&secrets)?.replica;
@@ -67,8 +81,24 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
             Upgrade::of_local_market(&dir)?
         }
     };
+    if undo {
+        return output.print(&Undone { undone: upgrade.undo()? });
+    }
+    if accept_loss {
+        upgrade = upgrade.accept_loss(Founding::operator_path(&dir));
+    }
     let report = upgrade.run(old_binary.as_deref(), backup.as_deref())?;
     output.print(&Outcome { changed: report.is_some(), report })
+}
+
+impl fmt::Display for Undone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.undone.is_empty() {
+            return write!(f, "There is no upgrade to undo.");
+        }
+        write!(f, "The old program can run again on:")?;
+        self.undone.iter().try_for_each(|folder| write!(f, "\n  {}", folder.display()))
+    }
 }
 
 impl fmt::Display for Outcome {

@@ -16,6 +16,8 @@ use crate::steps::State;
 
 /// The grace is the cluster's allowance, but at most this. No answer becomes final while it lasts.
 const LONGEST_GRACE_MS: u64 = 10 * 60_000;
+/// A new leader may commit a few ticks before it finds that parties are shut out, and stops its clock.
+pub const STRAY_TICKS_MS: u64 = 250;
 
 /// A backup that has been read to its end, and found whole.
 ///
@@ -75,6 +77,12 @@ impl Conversion {
     /// For how long log time stands still once the upgraded judge serves.
     pub fn grace_ms(&self) -> u64 {
         grace_ms(&self.genesis)
+    }
+
+    /// Whether the judge has had an account, or more log time than slips through while it is closed.
+    pub fn has_served(&self) -> io::Result<bool> {
+        let first = convert(&self.path, &self.genesis)?.state.others.next().transpose()?;
+        Ok(first.is_some() || self.head().now.0 > STRAY_TICKS_MS)
     }
 
     /// The whole first state.

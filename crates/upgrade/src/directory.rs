@@ -9,6 +9,9 @@
 //! 4. The new files move up, and the seal is renamed to this release's mark.
 //!
 //! Each rename is flushed, and the names that are there say where to go on.
+//!
+//! No release opens the folder of old files. If one ran there, the new files would go stale unnoticed.
+//! To go back, they are removed and the old ones move up again.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -21,11 +24,16 @@ use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 const OLDEST_FORMAT: u32 = 2;
 const MARK: &str = "format-";
 const SEAL: &str = "-upgrading-from-";
+const KEPT: &str = "-kept-for-undo";
+const UNDOING: &str = "-undoing";
 const DRAFT: &str = "upgrade-draft";
 const WHOLE: &str = "upgrade-whole";
 const MOVING: &str = "upgrade-moving";
 /// A process that has been killed may take a moment to let go of its locks.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What to tell whoever upgrades a directory at [`Stage::Undoing`].
+pub const UNDO_WAS_CUT_SHORT: &str = "`tollgate upgrade --undo` was cut short; run that again";
 
 /// How far a data directory has come.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +46,8 @@ pub enum Stage {
     Old { format: u32 },
     /// Its upgrade has begun, from the backup with this id.
     Sealed { format: u32, backup: String },
+    /// Its old files are being put back.
+    Undoing { format: u32 },
 }
 
 /// A replica's or a mirror's data directory.
@@ -51,6 +61,13 @@ impl DataDirectory {
         let Some(mark) = marks.iter().max_by_key(|name| name.contains(SEAL)) else {
             return Ok(Stage::Unused);
         };
+        ensure!(
+            !mark.ends_with(KEPT),
+            "it has the old files of the directory above; `tollgate upgrade --undo` puts them back"
+        );
+        if let Some(format) = format_in(mark, UNDOING) {
+            return Ok(Stage::Undoing { format });
+        }
         let (format, backup) = mark.split_once(SEAL).unzip();
         let format = format.unwrap_or(mark)[MARK.len()..].parse();
         let format = format.with_context(|| format!("no release writes `{mark}`"))?;
@@ -68,8 +85,14 @@ impl DataDirectory {
     /// The format of its old files.
     pub fn old_format(&self) -> anyhow::Result<u32> {
         match self.stage()? {
-            Stage::Old { format } | Stage::Sealed { format, .. } => Ok(format),
-            Stage::Unused | Stage::Current => bail!("it has no old files"),
+            Stage::Old { format } | Stage::Sealed { format, .. } | Stage::Undoing { format } => {
+                Ok(format)
+            }
+            Stage::Unused | Stage::Current => {
+                let names = self.names_in(&self.old_files(), |_| true)?;
+                let format = names.iter().find_map(|name| format_in(name, KEPT));
+                format.with_context(|| format!("it has no {}", self.old_files().display()))
+            }
         }
     }
 
@@ -85,7 +108,7 @@ impl DataDirectory {
 
     /// Where the old files are kept.
     pub fn old_files(&self) -> PathBuf {
-        self.path.join(format!("before-{MARK}{DIRECTORY_FORMAT}"))
+        self.path.join(old_files_name())
     }
 
     /// From now on no release runs on the directory, and only this `backup` can upgrade it.
@@ -103,6 +126,7 @@ impl DataDirectory {
             Stage::Sealed { backup: begun, .. } if begun != backup => {
                 bail!("its upgrade began from another backup; use that file")
             }
+            Stage::Undoing { .. } => bail!(UNDO_WAS_CUT_SHORT),
             Stage::Sealed { .. } | Stage::Current | Stage::Unused => Ok(()),
         }
     }
@@ -127,7 +151,7 @@ impl DataDirectory {
             if whole.try_exists()? {
                 let kept = self.old_files();
                 fs::create_dir_all(&kept)?;
-                File::create(kept.join(mark(format)))?;
+                File::create(kept.join(mark(format) + KEPT))?;
                 self.move_all(&self.path, &kept, &is_old)?;
                 self.rename(WHOLE, MOVING)?;
             }
@@ -137,6 +161,35 @@ impl DataDirectory {
             self.rename(&seal(format, &backup), &mark(DIRECTORY_FORMAT))?;
         }
         self.tidy()
+    }
+
+    /// Puts the old files back in the place of those that `is_replaced`, from any stage of an upgrade.
+    pub fn undo(&self, is_replaced: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+        let [draft, whole, moving] = [DRAFT, WHOLE, MOVING].map(|name| self.path.join(name));
+        if let Stage::Sealed { format, backup } = self.stage()? {
+            if !whole.try_exists()? && !moving.try_exists()? {
+                unless_missing(fs::remove_dir_all(draft))?;
+                return Ok(self.rename(&seal(format, &backup), &mark(format))?);
+            }
+            self.replace(&is_replaced, |_| bail!("its new files are gone"))?;
+        }
+        if self.stage()? == Stage::Current {
+            self.tidy()?;
+            self.rename(&mark(DIRECTORY_FORMAT), &(mark(self.old_format()?) + UNDOING))?;
+        }
+        let Stage::Undoing { format } = self.stage()? else { return Ok(()) };
+        if self.old_files().try_exists()? {
+            for path in self.names(is_replaced)?.iter().map(|name| self.path.join(name)) {
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            }
+            flush(&self.path)?;
+            self.rename(&old_files_name(), MOVING)?;
+        }
+        if moving.try_exists()? {
+            self.move_all(&moving, &self.path, |name| !name.starts_with(MARK))?;
+            fs::remove_dir_all(moving)?;
+        }
+        Ok(self.rename(&(mark(format) + UNDOING), &mark(format))?)
     }
 
     /// Removes the empty folder that a kill after the last rename leaves.
@@ -196,6 +249,15 @@ fn mark(format: u32) -> String {
     format!("{MARK}{format}")
 }
 
+/// The format that `name` gives, if it is a mark with this `ending`.
+fn format_in(name: &str, ending: &str) -> Option<u32> {
+    name.strip_prefix(MARK)?.strip_suffix(ending)?.parse().ok()
+}
+
+fn old_files_name() -> String {
+    format!("before-{}", mark(DIRECTORY_FORMAT))
+}
+
 fn seal(format: u32, backup: &str) -> String {
     format!("{MARK}{format}{SEAL}{backup}")
 }
@@ -213,6 +275,9 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    /// How many changes a whole upgrade makes.
+    const CHANGES: usize = 14;
 
     thread_local! {
         /// How many more changes this thread makes before it stops as a killed process would.
@@ -249,7 +314,6 @@ mod tests {
 
     #[test]
     fn after_any_two_kills_the_next_run_ends_with_all_the_new_files_and_all_the_old() {
-        const CHANGES: usize = 14;
         for first in 0..=CHANGES {
             for second in 0..CHANGES {
                 let root = tempfile::tempdir().unwrap();
@@ -263,7 +327,7 @@ mod tests {
                     Stage::Old { .. } => assert!(holds(root.path(), "old")),
                     Stage::Current => assert!(holds(root.path(), "new")),
                     Stage::Sealed { .. } => {}
-                    Stage::Unused => panic!("it has lost its mark"),
+                    Stage::Unused | Stage::Undoing { .. } => panic!("it has lost its mark"),
                 }
                 let _ = upgrade(&data, second);
                 upgrade(&data, usize::MAX).unwrap();
@@ -272,8 +336,38 @@ mod tests {
                 let mut names = data.names(|name| !name.starts_with("before-")).unwrap();
                 names.sort();
                 assert_eq!(names, [&*mark(DIRECTORY_FORMAT), "log", "state", "unrelated"]);
-                let kept = DataDirectory { path: data.old_files() };
-                assert_eq!(kept.stage().unwrap(), Stage::Old { format: 5 });
+                assert_eq!(data.old_format().unwrap(), 5);
+                // The last release runs only where every mark is its own.
+                let marks = data.names_in(&data.old_files(), |name| name.starts_with(MARK));
+                assert_eq!(marks.unwrap(), ["format-5-kept-for-undo"]);
+            }
+        }
+    }
+
+    #[test]
+    fn an_undo_from_any_point_of_an_upgrade_survives_a_kill_and_leaves_just_the_old_files() {
+        let undo = |data: &DataDirectory, changes| {
+            CHANGES_LEFT.set(changes);
+            data.undo(|name| ["state", "log"].contains(&name))
+        };
+        for upgraded in 0..=CHANGES {
+            for undone in 0.. {
+                let root = tempfile::tempdir().unwrap();
+                let data = old_directory(root.path());
+                let _ = upgrade(&data, upgraded);
+                let was_whole = undo(&data, undone).is_ok();
+                undo(&data, usize::MAX).unwrap();
+
+                let mut names = data.names(|_| true).unwrap();
+                names.sort();
+                assert_eq!(names, ["format-5", "log", "state", "unrelated"]);
+                for name in names {
+                    assert_eq!(fs::read_to_string(root.path().join(name)).unwrap(), "old");
+                }
+                upgrade(&data, usize::MAX).unwrap();
+                if was_whole {
+                    break;
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use tollgate_devnet::{Node, Role, Supervisor};
 use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
@@ -23,7 +23,9 @@ const POLL: Duration = Duration::from_millis(50);
 const CLOCK_STOPS: Duration = Duration::from_secs(1);
 /// A backup fails if the leader changes meanwhile.
 const BACKUP_TRIES: u32 = 5;
-const BACKUP: &str = "backup";
+const OPERATOR: &str = "operator";
+/// How the last release's replicas say that they wait for a salvage.
+const TOO_FEW_WHOLE: &str = "fewer than three disks are whole";
 const UNREACHABLE: Ipv4Addr = Ipv4Addr::new(127, 255, 255, 255);
 
 /// One replica on this machine.
@@ -90,18 +92,28 @@ impl OldJudge {
 
     /// Waits until the judge serves, and has the old binary save its backup as `file`.
     pub fn back_up(&mut self, file: &Path) -> anyhow::Result<()> {
-        let (folder, file) = (self.folder.display().to_string(), file.display().to_string());
-        let argv = [&self.binary, "operator", "--dir", &folder, "backup", &file];
-        let node = Node::new(BACKUP, Role::Judge, argv, self.folder.clone());
         for _ in 0..BACKUP_TRIES {
             self.supervisor.wait_ready(Duration::MAX)?;
             sleep(CLOCK_STOPS);
-            self.supervisor.start(node.clone())?;
-            if self.wait_for_backup()? {
+            if self.operate(&["backup", &file.display().to_string()])? {
                 return Ok(());
             }
         }
-        bail!("the old binary made no backup: {}", self.supervisor.last_words(BACKUP))
+        bail!("the old binary made no backup: {}", self.supervisor.last_words(OPERATOR))
+    }
+
+    /// Waits until the judge serves, or says that it will not without a salvage. Returns which.
+    pub fn needs_salvage(&mut self) -> anyhow::Result<bool> {
+        self.supervisor.wait_ready_or(Duration::MAX, asks_for_salvage)?;
+        Ok(self.supervisor.nodes().any(asks_for_salvage))
+    }
+
+    /// Has the judge go on from the longest log, at the order of this `operator_key`.
+    pub fn salvage(&mut self, operator_key: &Path) -> anyhow::Result<()> {
+        symlink(std::path::absolute(operator_key)?, Founding::operator_path(&self.folder))?;
+        let is_done = self.operate(&["salvage", "--accept-loss"])?;
+        ensure!(is_done, "the salvage has failed: {}", self.supervisor.last_words(OPERATOR));
+        Ok(())
     }
 
     /// Keeps the replicas running until `is_done`.
@@ -113,7 +125,12 @@ impl OldJudge {
         Ok(())
     }
 
-    fn wait_for_backup(&mut self) -> anyhow::Result<bool> {
+    /// Runs the old binary's `operator` command, and says whether it has succeeded.
+    fn operate(&mut self, arguments: &[&str]) -> anyhow::Result<bool> {
+        let folder = self.folder.display().to_string();
+        let argv = [&self.binary, "operator", "--dir", &folder];
+        let argv = argv.into_iter().chain(arguments.iter().copied());
+        self.supervisor.start(Node::new(OPERATOR, Role::Judge, argv, self.folder.clone()))?;
         loop {
             match self.reap()? {
                 Some(has_succeeded) => return Ok(has_succeeded),
@@ -122,11 +139,11 @@ impl OldJudge {
         }
     }
 
-    /// Fails if a replica has ended. If the backup has ended, says whether it has succeeded.
+    /// Fails if a replica has ended. If an operator's command has ended, says whether it has succeeded.
     fn reap(&mut self) -> anyhow::Result<Option<bool>> {
         let mut has_succeeded = None;
         for (name, status) in self.supervisor.reap() {
-            if name != BACKUP {
+            if name != OPERATOR {
                 bail!("{name} ended ({status}): {}", self.supervisor.last_words(&name));
             }
             has_succeeded = Some(status.success());
@@ -142,6 +159,13 @@ impl Drop for OldJudge {
             let _ = self.supervisor.kill(&name);
         }
     }
+}
+
+fn asks_for_salvage(replica: &Node) -> bool {
+    let request = ureq::get(format!("{}/readyz", replica.http)).config().proxy(None);
+    let request = request.http_status_as_error(false).timeout_global(Some(Duration::from_secs(1)));
+    let reason = request.build().call().and_then(|mut reply| reply.body_mut().read_to_string());
+    reason.is_ok_and(|reason| reason.contains(TOO_FEW_WHOLE))
 }
 
 /// Moves every parties' port to an address that nobody can dial. No two replicas may have one address,

@@ -7,15 +7,16 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde::Serialize;
 use tollgate_devnet::{Ports, Role};
+use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 use tollgate_protocol::REPLICAS;
 use tollgate_rules::FORMAT;
 use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
 use crate::conversion::Conversion;
-use crate::directory::{DataDirectory, Stage, lock};
+use crate::directory::{DataDirectory, Stage, UNDO_WAS_CUT_SHORT, lock};
 use crate::mirror::OldMirror;
 use crate::old_judge::{OldJudge, Replica};
 use crate::old_log::OldLog;
@@ -23,6 +24,11 @@ use crate::replica;
 
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
 const TAKER: ReplicaId = 0;
+const BACKUP: &str = "judge.backup";
+const TOO_FEW_WHOLE: &str = "fewer than three disks are whole. A copy counts as lost, since it may \
+    be of any age. Nothing has been converted. Upgrade the originals if you can. For a copy of a local \
+    market, add --accept-loss, which gives up whatever only the originals hold. A judge on five hosts \
+    needs the old program's `operator salvage` first";
 
 /// What there is to upgrade on this machine.
 pub struct Upgrade {
@@ -32,6 +38,8 @@ pub struct Upgrade {
     replicas: Vec<Replica>,
     /// The data directories of those replicas, and of any mirrors.
     directories: Vec<DataDirectory>,
+    /// The operator's key file, if the old judge may be salvaged with it.
+    salvage_key: Option<PathBuf>,
     _lock: File,
     _ports: Option<Ports>,
 }
@@ -88,6 +96,7 @@ impl Upgrade {
             work: work_folder(dir),
             directories: paths.map(|path| DataDirectory { path }).collect(),
             replicas,
+            salvage_key: None,
             _lock: market_lock,
             _ports: Some(ports),
         })
@@ -106,9 +115,15 @@ impl Upgrade {
             work: work_folder(data),
             replicas: replica.into_iter().collect(),
             directories: vec![DataDirectory { path: data.to_owned() }],
+            salvage_key: None,
             _lock: data_lock,
             _ports: None,
         })
+    }
+
+    /// Goes on from the longest log if too few disks are whole, as in a copy of a market.
+    pub fn accept_loss(self, operator_key: PathBuf) -> Self {
+        Self { salvage_key: Some(operator_key), ..self }
     }
 
     /// Does the upgrade, or the rest of one that was cut short. Returns none if nothing is left to do.
@@ -139,8 +154,16 @@ impl Upgrade {
             return Ok(Some(Report { backup: None, old_files: vec![mirror.old_files()] }));
         }
 
-        let backup = backup.map_or_else(|| self.work.join("judge.backup"), Path::to_owned);
+        let backup = backup.map_or_else(|| self.work.join(BACKUP), Path::to_owned);
         let conversion = self.obtain_backup(&backup, old_binary, &due)?;
+        // The old release founds a judge by itself on five empty directories.
+        ensure!(
+            conversion.has_served()?,
+            "the judge in {} has never served, as if all five data directories had been empty. Nothing \
+             has been converted. Check --data and its volume on every host, and remove that file. A \
+             cluster that has never been used needs no upgrade: make a new one",
+            backup.display()
+        );
 
         let due = self.due()?;
         // No old replica or mirror may run between the last look at its log and its seal.
@@ -148,10 +171,10 @@ impl Upgrade {
         let _locks = locks.collect::<anyhow::Result<Vec<_>>>()?;
         if let Some(loss) = self.find_loss(&due, &conversion)? {
             bail!(
-                "{loss}, and {} is only of {}. Nothing has been converted. The upgrade needs a new \
-                 backup, for which every host must remove that file and use --old-binary",
+                "{loss}, and {} is only of {}. Nothing has been converted. {}",
                 backup.display(),
-                conversion.position()
+                conversion.position(),
+                self.advice_on_loss()
             );
         }
         let chain = conversion.head().log.to_string();
@@ -168,6 +191,67 @@ impl Upgrade {
         Ok(Some(Report { backup: Some(converted), old_files }))
     }
 
+    /// Puts the old files back, unless the new release has run on. Returns the directories that it changed.
+    pub fn undo(&self) -> anyhow::Result<Vec<PathBuf>> {
+        let mut due = vec![];
+        // The replicas come first, since their refusal says the most.
+        for data in self.directories.iter().rev() {
+            if !matches!(about_undo(data, data.stage())?, Stage::Unused | Stage::Old { .. }) {
+                let lock = about_undo(data, data.lock_old_state())?;
+                due.push((data, about_undo(data, self.check_undo(data))?, lock));
+            }
+        }
+        for &(data, format, _) in &due {
+            let mirror = OldMirror { data: &data.path, format };
+            let is_replaced = |name: &str| match self.is_replica(data) {
+                true => replica::is_replaced(name),
+                false => mirror.is_replaced(name),
+            };
+            about_undo(data, data.undo(is_replaced))?;
+        }
+        // The next upgrade must take a backup of its own.
+        if self.work.join(BACKUP).try_exists()? {
+            fs::rename(self.work.join(BACKUP), self.work.join("undone.backup"))?;
+        }
+        Ok(due.iter().map(|(data, ..)| data.path.clone()).collect())
+    }
+
+    /// Fails if `data` may hold anything that its old files lack. Returns their format.
+    fn check_undo(&self, data: &DataDirectory) -> anyhow::Result<u32> {
+        let format = data.old_format()?;
+        if data.stage()? != Stage::Current {
+            return Ok(format);
+        }
+        if self.is_replica(data) {
+            replica::check(&data.path)?;
+            let log = OldLog::open(&data.path, DIRECTORY_FORMAT)?;
+            ensure!(
+                log.last == log.purged,
+                "the new judge has served, up to {}. To give up all since the upgrade, restore its \
+                 backup with the old program",
+                log.last
+            );
+        } else {
+            ensure!(
+                !data.path.join("state").try_exists()?,
+                "if it is a replica's, name its key file with --secrets. If it is a mirror's, the new \
+                 release has run on it: move it aside, and start the old program on an empty one"
+            );
+        }
+        Ok(format)
+    }
+
+    /// What to do if a directory holds more than the backup.
+    fn advice_on_loss(&self) -> &'static str {
+        if self.replicas.is_empty() {
+            "Name the file that the replicas have converted. If this is that file, as when the old \
+             mirror has run beside the new judge, leave --backup out"
+        } else {
+            "Use the file that this upgrade has taken, on the host of replica 0. If the old judge has \
+             run since then, run `tollgate upgrade --undo` on every host, and begin again"
+        }
+    }
+
     /// The directories that are yet to be converted.
     fn due(&self) -> anyhow::Result<Vec<&DataDirectory>> {
         let mut due = vec![];
@@ -175,6 +259,7 @@ impl Upgrade {
             match about(data, data.stage())? {
                 Stage::Unused | Stage::Current => about(data, data.tidy())?,
                 Stage::Old { .. } | Stage::Sealed { .. } => due.push(data),
+                Stage::Undoing { .. } => return about(data, Err(anyhow!(UNDO_WAS_CUT_SHORT))),
             }
         }
         Ok(due)
@@ -250,15 +335,22 @@ impl Upgrade {
         };
         let is_taker = self.replicas.iter().any(|it| it.id == TAKER);
         // The old judge may have run again since an earlier try took a backup.
+        let mut last_seen = stamp(path);
         match open() {
-            Ok(found) if !is_taker || self.find_loss(due, &found)?.is_none() => return Ok(found),
+            Ok(found) => match self.find_loss(due, &found)? {
+                None => return Ok(found),
+                Some(loss) => eprintln!("{} is too old: {loss}", path.display()),
+            },
             Err(error) if is_taker && path.exists() => return Err(error),
-            _ => {}
+            Err(_) => last_seen = None,
         }
         let mut judge =
             OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &self.work)?;
         if is_taker {
             eprintln!("taking the last backup with {}", old_binary.display());
+            if judge.needs_salvage()? {
+                judge.salvage(self.salvage_key.as_deref().context(TOO_FEW_WHOLE)?)?;
+            }
             judge.back_up(path)?;
             drop(judge);
             return open();
@@ -267,7 +359,6 @@ impl Upgrade {
             "waiting for the backup from the host of replica {TAKER}; copy it to {}",
             path.display()
         );
-        let mut last_seen = None;
         let mut conversion = None;
         judge.serve_until(|| {
             // A copy may be under way, so the file is read again whenever it has changed.
@@ -290,6 +381,10 @@ fn work_folder(dir: &Path) -> PathBuf {
 fn stamp(path: &Path) -> Option<(u64, SystemTime)> {
     let metadata = fs::metadata(path).ok()?;
     Some((metadata.len(), metadata.modified().ok()?))
+}
+
+fn about_undo<T>(data: &DataDirectory, result: anyhow::Result<T>) -> anyhow::Result<T> {
+    result.with_context(|| format!("cannot undo the upgrade of {}", data.path.display()))
 }
 
 fn about<T>(data: &DataDirectory, result: anyhow::Result<T>) -> anyhow::Result<T> {

@@ -6,11 +6,8 @@ use anyhow::ensure;
 use borsh::BorshDeserialize;
 use tollgate_judge_state::Position;
 
-use crate::conversion::Conversion;
+use crate::conversion::{Conversion, STRAY_TICKS_MS};
 use crate::old_log::OldLog;
-
-/// A new leader may commit a few ticks before it finds that parties are shut out, and stops its clock.
-const STRAY_TICKS_MS: u64 = 250;
 
 /// A frozen copy of what an old log entry may hold besides acts. Acts fail to decode.
 #[derive(BorshDeserialize)]

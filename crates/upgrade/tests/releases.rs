@@ -3,7 +3,11 @@
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tollgate_judge_state::host::StateDisk;
@@ -152,6 +156,80 @@ fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
         assert!(refusal.contains("Nothing has been converted"), "{refusal}");
     }
     assert_all_old(&fixture);
+}
+
+#[test]
+fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let mirror = fixture.path("market/data/mirror-0");
+    let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
+    let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
+    assert!(refusal.to_string().contains("leave --backup out"), "{refusal}");
+    upgrade.run(None, None).unwrap().unwrap();
+    assert!(mirror.join("archive.sqlite").exists());
+}
+
+/// The fixture is replica 0's directory after 4071d756 was run, closed to parties, on five empty ones.
+#[test]
+fn a_judge_that_the_old_binary_has_founded_on_empty_directories_is_not_converted() {
+    let fixture = Fixture::unpack("4071d756-founded-empty");
+    let refusal = upgrade_host(&fixture, "judge-0", Some(0)).err().unwrap();
+    assert!(refusal.contains("Check --data"), "{refusal}");
+    assert!(claim_directory(&fixture.path("market/data/judge-0")).is_err());
+}
+
+#[test]
+fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
+    let probes = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
+    cluster.replicas[0].http = probes.local_addr().unwrap().to_string();
+    cluster.write(&Founding::cluster_path(&dir)).unwrap();
+    let old_binary = fixture.path("old");
+    fs::write(&old_binary, "#!/bin/sh\nexec sleep 20\n").unwrap();
+    fs::set_permissions(&old_binary, fs::Permissions::from_mode(0o700)).unwrap();
+    std::thread::spawn(move || {
+        for mut probe in probes.incoming().flatten() {
+            BufReader::new(&probe).lines().map_while(Result::ok).find(String::is_empty);
+            let reason = "rejoining: fewer than three disks are whole, so those that are lost";
+            let _ = write!(probe, "HTTP/1.0 503 Service Unavailable\r\n\r\n{reason}");
+        }
+    });
+
+    let secrets = Founding::replica_path(&dir, 0);
+    let replica = Replica { id: 0, secrets, data: data.clone(), bind: None };
+    let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
+    let refusal = upgrade.run(Some(&old_binary), None).err().unwrap();
+    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+    assert_all_old(&fixture);
+}
+
+fn undo(fixture: &Fixture) -> Result<usize, String> {
+    let undone = Upgrade::of_local_market(&fixture.path("market")).unwrap().undo();
+    undone.map(|directories| directories.len()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn an_upgrade_that_is_undone_leaves_the_old_files_in_place_and_is_made_afresh() {
+    for fixture in RELEASES.map(Fixture::unpack) {
+        let names = |node| {
+            let entries = fs::read_dir(fixture.path("market/data").join(node)).unwrap();
+            let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+            BTreeSet::from_iter(names.filter(|name| !name.starts_with("archive.sqlite-")))
+        };
+        upgrade(&fixture, "earlier.backup").err().unwrap();
+        let before = NODES.map(names);
+        let first = upgrade(&fixture, "last.backup").unwrap().unwrap();
+        assert_eq!((undo(&fixture), undo(&fixture)), (Ok(6), Ok(0)));
+        assert_all_old(&fixture);
+        assert_eq!(NODES.map(names), before);
+
+        // The disks are held against the backup again, so nothing that they gain meanwhile is lost.
+        assert!(upgrade(&fixture, "earlier.backup").is_err());
+        let second = upgrade(&fixture, "last.backup").unwrap().unwrap();
+        assert_eq!(first.backup.unwrap().chain, second.backup.unwrap().chain);
+    }
 }
 
 #[test]

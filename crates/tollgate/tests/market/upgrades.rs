@@ -144,6 +144,9 @@ fn goes_on_despite_kills(release: &str) -> Fixture {
 fn a_market_of_4071d756_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
     let fixture = goes_on_despite_kills("4071d756");
     verify(&fixture.path("market"), &fixture.path("receipt.json")).unwrap();
+    let undo = tollgate(&fixture.path("market"), "upgrade --undo").output().unwrap();
+    let refusal = String::from_utf8(undo.stderr).unwrap();
+    assert!(refusal.contains("the new judge has served"), "{refusal}");
     let watcher_log = fs::read_to_string(fixture.path("market/logs/watcher-0.log")).unwrap();
     assert!(!watcher_log.contains("checking every open answer again"), "{watcher_log}");
 }
