@@ -48,8 +48,11 @@ pub enum BadReceipt {
     /// It is forged, or from another cluster.
     #[error("the judge of this cluster did not sign it; is it from another cluster?")]
     Signature,
-    /// One stolen key could have made it.
-    #[error("only one replica has signed it, and it takes two; ask the judge with `answer`")]
+    /// It is unaltered, but one stolen key could have made it. Early releases saved only such receipts.
+    #[error(
+        "only one replica has signed it. That signature holds for its id, root, price and tokens, \
+         but a proof takes two; ask the judge with `answer`"
+    )]
     OneSigner,
     /// What people read in the file is not what was signed.
     #[error("the judge signed another id, root, price, window or output than the file states")]
@@ -66,9 +69,6 @@ impl SavedReceipt {
             return Err(BadReceipt::Signature);
         }
         let body = &first.body;
-        if !second.as_ref().is_some_and(|it| it.signer != first.signer && it.body == *body) {
-            return Err(BadReceipt::OneSigner);
-        }
         let stated = (self.id, root.0, *price, *claimed_at_ms, *window_closes_at_ms);
         let is_output = |tokens: &Vec<Token>| {
             tokens.len() == body.output_len as usize && tokens_root(tokens) == body.output_root
@@ -77,6 +77,9 @@ impl SavedReceipt {
             || !tokens.iter().all(is_output)
         {
             return Err(BadReceipt::Altered);
+        }
+        if !second.as_ref().is_some_and(|it| it.signer != first.signer && it.body == *body) {
+            return Err(BadReceipt::OneSigner);
         }
         Ok(body)
     }
@@ -129,6 +132,7 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
     }
     for one_key in [&[(0, 7)][..], &[(0, 7), (0, 7)], &[(0, 7), (3, 8)]] {
         assert_eq!(check(one_key), Err(BadReceipt::OneSigner));
+        assert_eq!(check_with(one_key, &output[..6]), Err(BadReceipt::Altered));
     }
     assert_eq!(check(&[(0, 7), (5, 7)]), Err(BadReceipt::Signature));
 }
