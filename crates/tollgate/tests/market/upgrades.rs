@@ -80,9 +80,10 @@ fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
     assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
 }
 
-fn goes_on(fixture: &Fixture) {
+fn goes_on(fixture: &Fixture, release: &str) {
     let dir = fixture.path("market");
     let gateway_kept_files = fs::read_dir(fixture.path("cache/gateways")).unwrap().count() > 0;
+    assert_eq!(gateway_kept_files, release != "b373414");
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
     up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
     let mut local = Local::start(&dir, &mut up);
@@ -136,7 +137,7 @@ fn goes_on_despite_kills(release: &str) -> Fixture {
     let refusal = String::from_utf8(refused.stderr).unwrap();
     assert!(refusal.contains("run `tollgate upgrade` first"), "{refusal}");
     upgrade_despite_kills(&fixture, &Fixture::unpack(release));
-    goes_on(&fixture);
+    goes_on(&fixture, release);
     fixture
 }
 
