@@ -65,3 +65,5 @@ limit, ends in a stop token, or holds one of that request's stop strings. Otherw
 buys anew. `cut-answer-passes-for-whole.patch` plants the lack of that check.
 
 Only a stream that has delivered tokens and has no `Idempotency-Key` is shortened at a hang-up, since everything else may be retried.
+A stream counts as delivered once its response's body is read. At first its first event was enough. But a response with several choices waits for all
+of theirs, so when one choice failed the others were cut short and paid for, with their prompts, and the retry bought them again.

@@ -179,15 +179,23 @@ impl Completion {
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
-        let (first, is_over) = self.step().await?;
-        let later = stream::unfold((!is_over).then_some(self), |completion| async {
-            let mut completion = completion?;
-            let step = completion.step().await;
+        let first = self.step().await?;
+        let events = stream::unfold(Some((self, Some(first))), |state| async {
+            let (mut completion, first) = state?;
+            let step = match first {
+                Some(first) => Ok(first),
+                None => completion.step().await,
+            };
             let (events, is_over) =
                 step.unwrap_or_else(|error| (vec![completion.reply.failure(&error)], true));
-            Some((events, (!is_over).then_some(completion)))
+            if is_over {
+                return Some((events, None));
+            }
+            // Not before, since a response is never sent if another of its choices fails first.
+            completion.hang_up.handle_delivery(&completion.dispatch);
+            Some((events, Some((completion, None))))
         });
-        let events = stream::iter([first]).chain(later).flat_map(stream::iter);
+        let events = events.flat_map(stream::iter);
         let events = events.map(|reply::Event { name, data }| {
             Ok::<_, Infallible>(name.into_iter().fold(Event::default(), Event::event).data(data))
         });
@@ -200,7 +208,6 @@ impl Completion {
             let text = self.text(&tokens);
             let events = self.reply.events(&text, None);
             if !events.is_empty() {
-                self.hang_up.handle_delivery(&self.dispatch);
                 return Ok((events, false));
             }
         }

@@ -190,6 +190,39 @@ async fn a_client_that_hangs_up_pays_for_the_tokens_made_by_then_and_never_gets_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_choice_of_a_stream_that_never_began_is_finished_for_its_retry() {
+    let (square, user, gateway, mut runs) = market().await;
+    let ask = || tokio::spawn(post(gateway.clone(), None, json!({"stream": true, "n": 2})));
+    let mut first = ask();
+    let mut run = Stepped::new(&square, runs.next().await);
+    run.made = 3;
+    run.send(0);
+    // The other choice fails, since each of its runs is dropped.
+    let failed = loop {
+        tokio::select! {
+            reply = &mut first => break reply.unwrap(),
+            _ = runs.next() => {}
+        }
+    };
+    assert_eq!(failed.status, 503);
+    square.client.overview().await;
+    assert_eq!(run.next(Instant::now()), Next::Run, "the order was shortened");
+    run.made = run.truth.len();
+    run.send(3);
+    run.finish(&run.job.order.task);
+    let id = run.job.id;
+    eventually("the claim", async || square.status(id).await == Some(Status::Pending)).await;
+
+    let retry = ask();
+    let other = runs.next().await;
+    runs.release(other);
+    let parts = retry.await.unwrap().parts;
+    let last = parts.iter().find(|it| it["receipt"].is_object() && it["id"] == id.to_string());
+    assert_eq!(last.unwrap()["receipt"]["tokens"], json!(run.truth));
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stream_with_an_idempotency_key_is_finished_for_its_retry() {
     let (square, user, gateway, mut runs) = market().await;
     let (mut run, events) = begin_stream(&square, &gateway, &mut runs, "key").await;
