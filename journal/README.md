@@ -3,7 +3,7 @@
 One file for each decision: what the problem was and how we knew, what was tried and with what numbers, what failed, and which
 guesses were wrong. A figure is of the code of its day; [the manual](../docs/performance.md) has the current ones.
 
-Older entries use older names for the code; [renames](renames.md) has the table. [benchmarks](benchmarks.md), [machines](machines.md), [capacity](capacity.md) and
+Older entries use older names for the code; [renames](renames.md) has the table, and [cost-of-the-refactoring](cost-of-the-refactoring.md) the timings. [benchmarks](benchmarks.md), [machines](machines.md), [capacity](capacity.md) and
 [known-issues](known-issues.md) were pages of the manual, and are kept here as they stood.
 
 Someone with half an hour should read [shared dissections](shared-dissections.md), [deadlines](deadlines.md), [log time](log-time.md)

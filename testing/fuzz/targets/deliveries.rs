@@ -33,7 +33,8 @@ fn hear(mut stream: &[u8]) {
             Some(Message::Delivery(Delivery::Excerpt(excerpt))) => {
                 let excerpt = SERVER.identity().sign(CLUSTER, excerpt.body);
                 let evidence = Equivocation::find(receipt.answer, &excerpt, &OUTPUT);
-                let is_evidence = evidence.is_some_and(|it| it.holds(receipt.output_root, 3));
+                let is_evidence =
+                    evidence.is_some_and(|it| it.holds(receipt.output_root, 3, false));
                 let was_true = OUTPUT.starts_with(&received.output);
                 if received.accept(&excerpt) && was_true {
                     assert_eq!(is_evidence, !OUTPUT.starts_with(&received.output));

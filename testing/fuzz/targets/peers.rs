@@ -184,7 +184,7 @@ struct Tap {
     /// Responses, with the replica that is to give each.
     forged: Mutex<Vec<(ReplicaId, Response)>>,
     /// By their form, their first field and their rough size.
-    heard: Option<Mutex<HashMap<(u8, Option<u8>, u32), Vec<u8>>>>,
+    heard: Option<Mutex<Heard>>,
 }
 
 impl Tap {
@@ -227,3 +227,6 @@ impl Network for Tapped {
         self.cable.exchange(peer, link, requests.boxed()).map(tamper).boxed()
     }
 }
+
+/// The first message of each kind.
+type Heard = HashMap<(u8, Option<u8>, u32), Vec<u8>>;

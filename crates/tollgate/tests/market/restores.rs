@@ -32,11 +32,14 @@ pub fn restore(local: &mut Local, backup: &Path) {
     local.json("operator wait");
 }
 
+/// Returns the bookmark's lines after the one that gives its version.
 pub fn wait_for_bookmark(local: &Local, frontier: &str) -> String {
     eventually("the bookmark has passed them", || {
         let files = std::fs::read_dir(&local.node("watcher-0").data).ok()?.flatten();
         let files = files.filter(|file| file.path().extension().is_none());
-        let mut texts = files.filter_map(|file| std::fs::read_to_string(file.path()).ok());
+        let texts = files.filter_map(|file| std::fs::read_to_string(file.path()).ok());
+        let mut texts =
+            texts.filter_map(|it| Some(it.strip_prefix("tollgate bookmark 1\n")?.to_owned()));
         texts.find(|text| text.lines().next() == Some(frontier))
     })
 }

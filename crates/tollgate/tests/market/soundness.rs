@@ -196,7 +196,7 @@ fn a_restarted_watcher_challenges_the_very_claims_of_its_finds_at_once_and_is_no
     local.restart("watcher-0", &[]);
     eventually("it has lost that game, or has passed both answers with none", || {
         let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
-        let has_passed = std::fs::read_to_string(&file).unwrap().starts_with("2\n");
+        let has_passed = std::fs::read_to_string(&file).unwrap().lines().nth(1) == Some("2");
         (log.contains("lost a game by") || has_passed).then_some(())
     });
     assert_eq!([other, same].map(|it| view(it.id).games.items.len()), [0, 1]);
