@@ -20,6 +20,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import checks
 import doctor
+import judge_faults  # noqa: F401 (it registers scenarios)
 import sdks  # noqa: F401 (it registers a scenario)
 from clients import Judge
 from market import BINARY, CREDITS, Market, Stuck, get, now, until
