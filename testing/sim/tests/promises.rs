@@ -83,6 +83,18 @@ fn parties_at_exactly_their_speed_outlast_a_siege_and_a_whole_allowance_of_outag
 }
 
 #[test]
+fn log_time_goes_on_after_the_server_and_both_watchers_were_silent_together() {
+    let campaign = Campaign {
+        seed: 146,
+        runs: 1,
+        kind: Some(Kind::Siege),
+        threads: cores(),
+        stops_early: true,
+    };
+    assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[Pause::PartiesAbsent.name()]);
+}
+
+#[test]
 fn log_time_goes_on_under_floods_and_hand_overs() {
     let events = ["batches sent elsewhere", "floods", "hand-overs", "rogue streams"];
     assert_holds_through(&conduct(Kind::Overload, 8, cores()), &events);

@@ -1,15 +1,16 @@
 //! A freeze is a span of true time in which log time gains less than a second.
 //!
-//! While three sound replicas can talk, only two things excuse a long one. Log time waits for the
-//! [work that the judge cannot put off](crate::scenario::Burden), and it pauses after a change of
-//! leader that the operator has asked for. How much more a flood sends excuses nothing.
+//! While three sound replicas can talk, only three things excuse a long one. Log time waits for the
+//! [work that the judge cannot put off](crate::scenario::Burden). It pauses after a change of leader
+//! that the operator has asked for, and while faults keep most bonded parties silent. How much more a
+//! flood sends excuses nothing, and nor does the reason that a leader gives.
 
 use std::collections::VecDeque;
 
 use tollgate_protocol::LogTime;
 
 use super::require;
-use crate::world::{Conditions, Node, World};
+use crate::world::{Conditions, Node, Outage, World};
 
 /// The longest with no excuse. It has room for an election after the last fault.
 const LONGEST_MS: u64 = 5000;
@@ -19,8 +20,10 @@ const HAND_OVER_MS: u64 = 600;
 #[derive(Default)]
 pub struct Freezes {
     pub longest_ms: u64,
-    /// The true time and the log time of each survey in the present freeze.
-    surveys: VecDeque<(u64, LogTime)>,
+    /// The true time, the log time and `silence_ms` at each survey in the present freeze.
+    surveys: VecDeque<(u64, LogTime, u64)>,
+    /// For how long in all most bonded parties have been silent.
+    silence_ms: u64,
     hand_overs_at_ms: Vec<u64>,
     /// Which replicas could send to which, at the last survey.
     links: Vec<bool>,
@@ -51,16 +54,23 @@ impl Freezes {
         if conditions.is_judge_impaired && !(is_steady && can_work(world, conditions, serving)) {
             self.surveys.clear();
         }
-        self.surveys.push_back((world.now_ms(), now));
-        while self.surveys.pop_front_if(|(_, then)| now.since(*then) >= 1000).is_some() {}
-        let began_at_ms = self.surveys[0].0;
+        if let Some((surveyed_at_ms, ..)) = self.surveys.back()
+            && are_most_silent(world, conditions)
+        {
+            self.silence_ms += world.now_ms() - surveyed_at_ms;
+        }
+        self.surveys.push_back((world.now_ms(), now, self.silence_ms));
+        while self.surveys.pop_front_if(|(_, then, _)| now.since(*then) >= 1000).is_some() {}
+        let (began_at_ms, _, earlier_silence_ms) = self.surveys[0];
         let freeze_ms = world.now_ms() - began_at_ms;
         self.longest_ms = self.longest_ms.max(freeze_ms);
 
         let burden = world.scenario.burden();
         self.hand_overs_at_ms.retain(|&at_ms| at_ms + HAND_OVER_MS >= began_at_ms);
         let hand_overs = self.hand_overs_at_ms.len() as u64;
-        let excused_ms = burden.log_second_ms + hand_overs * (HAND_OVER_MS + burden.reign_ms);
+        let excused_ms = burden.log_second_ms
+            + hand_overs * (HAND_OVER_MS + burden.reign_ms)
+            + (self.silence_ms - earlier_silence_ms);
         require!(
             world.history.lock().story,
             Pace,
@@ -68,6 +78,20 @@ impl Freezes {
             "log time has gained under a second in {freeze_ms} ms, of which {excused_ms} are excused"
         );
     }
+}
+
+/// Whether more bonded parties' machines are silent than can be heard. A killed process is neither,
+/// since its connections are closed.
+fn are_most_silent(world: &World, conditions: &Conditions) -> bool {
+    let others = [Node::CHEATER, Node::MOB, Node::ATTACKER, Node::STANDBY];
+    let hosts = Node::HONEST_PLAYERS.into_iter().chain(others).filter(|&host| {
+        conditions[host].outage != Some(Outage::Killed)
+            && !world.scenario.identities(host).is_empty()
+    });
+    let is_heard =
+        |&host: &Node| Node::REPLICAS.into_iter().any(|it| conditions.can_talk(host, it));
+    let (heard, silent): (Vec<_>, Vec<_>) = hosts.partition(is_heard);
+    silent.len() > heard.len()
 }
 
 /// Whether no replica is slow, and three that serve from good disks can all talk to each other.
