@@ -1,0 +1,70 @@
+# The fifteenth check
+
+The judge's clock governor, its choice of a leader, its queues, its connection slots, founding and recovery had all been rewritten. This check was made by a tester who wrote none of that.
+It compared the new manual with both lists of promises, added eleven scenarios to the outside check, and ran each scenario below on a fresh seed.
+
+## Two checks that were wrong
+
+**The outside check took an answer that had ended early for a wrong one.** `narrow-links`, seed 703966, broke `right-stands` and `wrong-falls` on purchase 536.
+That was a stream with no key, which its buyer closed after the first tokens. Its claim had 15 of 48 tokens, and exactly the root of `tollgate run --max-tokens 15`. The manual allows that.
+
+| Option | Verdict |
+|---|---|
+| Run the reference at whatever limit the claim has | A gateway that cut any answer short would pass |
+| Take any claim that is the start of the reference | It says nothing of the root |
+| **Use the claim's limit only where the record shows that such a stream was closed** | Chosen |
+
+The new check `early-ends` holds every other claim to its request's limit. `pays-once` leaves out a short answer only if its buyer had got tokens of it. Seventeen more ways to spoil a record are each caught.
+A buyer that closed a stream with nothing read may still have been sent tokens. Its claim may then be short, but only if it came within half a second, which is the rule that `pays-once` already had for a response that crosses a hang-up.
+
+A wrong guess: that 400 tokens would be long enough to cut. `tiny` makes that many between two reports, so only 6 answers ended early. With 1,200 tokens it was 16. No check here says how soon a run stops.
+
+**The simulator's check of pace did not know of the pause for absent parties.** In `siege`, seed 146, the server and both watchers are paused or cut off together for 4.4 s. The manual says that log time then waits, and the check counted that towards a freeze of 7.4 s.
+It now excuses the time for which the faults in force keep more bonded parties silent than heard. It excuses no grace after that, and never goes by the leader's own reason, which would excuse [a clock that waits in vain](bug-clock-waits-for-a-party-that-waits-for-it.md).
+In that run the next leader pauses for absent parties once more, just after all are back, and log time stands still for 1.4 s from the hand-over. That was not traced further.
+
+## The runs
+
+These were test builds, on 8 cores that other runs shared, of a 32-core machine. The load is that machine's, at the start and the end of each run. Workloads ran with `--history`.
+
+| Build | Scenario | Seed | Load | Result |
+|---|---|--:|---|---|
+| `33509b9b` | `early-ends` | 751087 | 83 to 88 | Held |
+| `33509b9b` | `narrow-links` | 463526 | 87 to 88 | Held |
+| `33509b9b` | `restore` | 172517 | 73 to 87 | Held |
+| `33509b9b` | `narrow-idle` | 590706 | 83 to 243 | Held |
+| `33509b9b` | `salvage` | 919275 | 73 to 282 | Held |
+| `33509b9b` | `narrow-failover` | 382935 | 243 to 323 | Held |
+| `33509b9b` | `stalling-leaders` | 913862 | 282 to 305 | Held |
+| `33509b9b` | `unmounted` | 229602 | 144 to 323 | Held |
+| `33509b9b` | `stand-ins` | 79961 | 148 to 305 | Held |
+| `33509b9b` | Workload `failover` | 915 | 144 to 144 | Held |
+| `33509b9b` | `narrow-all` | 22093 | 112 to 148 | Held |
+| `33509b9b` | `shifting-ways` | 555969 | 120 to 144 | Held |
+| `33509b9b` | `narrow-peers` | 844040 | 112 to 113 | Held |
+| `33509b9b` | `salvage-behind` | 208098 | 112 to 120 | Held |
+| `33509b9b` | `crowded-failover` | 552533 | 105 to 113 | Held |
+| `33509b9b` | Workload `amnesia` | 403106 | 85 to 112 | Held |
+| `33509b9b` | `nemesis` | 749610 | 69 to 105 | Held |
+| `33509b9b` | `storm` | 157969 | 39 to 85 | Held |
+| `33509b9b` | `deaf-leader` | 2231 | 39 to 69 | Held |
+| `33509b9b` | `amnesia` | 206742 | 39 to 89 | Held |
+| `33509b9b` | `gateways` | 367878 | 39 to 91 | Held |
+| `33509b9b` | `query-flood` | 316328 | 89 to 123 | Held |
+| `33509b9b` | Workload `peak-faults` | 542372 | 86 to 91 | **Failed** |
+| `33509b9b` | `early-ends` | 158840 | 123 to 124 | Held |
+| `33509b9b` | `unfinished-calls` | 347249 | 93 to 124 | Held |
+| `8cb295c5` | `salvage-behind` | 20267 | 93 to 116 | Held |
+| `8cb295c5` | `nemesis` | 585773 | 86 to 155 | Held |
+| `8cb295c5` | Workload `every-fault-in-play` | 648447 | 155 to 212 | Held |
+
+**`peak-faults` failed on a freeze of 11.7 s, where 10 are allowed, and on clock readings** ([T1](bug-T1-clock-readings.md)). All 6,400 lies fell, in 308,764 games, and no other check of its history failed.
+It was starved. Before any fault, log time ran at a third of its pace, for `slow_commits`, and the backlog went in at 1,100 claims a second.
+For 5 s of the freeze the leader was cut off while a wiped replica and a restored one were still catching up. The driver counts that as a majority, but nothing could be committed until one of the two had the log. The wiped one took over 20 s for it.
+That replica also logged a check that was billed 1.1 ms across a context switch.
+
+A few purchases with no key were paid twice. In the four that were read, the buyer had closed a stream after its first tokens, or had hung up after its answer was claimed. The manual admits both.
+
+## What was not checked
+
+No run here upgrades a judge, sends a stop string, calls a tool, or sets a key's limit. [The list](../testing/blackbox/promises.md#promised-since) says which promises have no outside check.
