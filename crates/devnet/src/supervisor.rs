@@ -104,7 +104,12 @@ impl Supervisor {
         let log = self.log(name);
         let mut child =
             spawn_tethered(command, &log).with_context(|| format!("cannot run {name}"))?;
+        let mut remind_at = Instant::now() + REMINDER;
         loop {
+            if Instant::now() > remind_at {
+                self.first_unready(is_ready).inspect(|node| self.remind(node));
+                remind_at += REMINDER;
+            }
             if let Err(ended) = self.check_none_has_ended() {
                 _ = child.kill();
                 _ = child.wait();
@@ -159,19 +164,25 @@ impl Supervisor {
         let (started, mut reminders) = (Instant::now(), 1);
         loop {
             self.check_none_has_ended()?;
-            let mut living = self.processes.iter().filter(|process| process.child.is_some());
-            let Some(Process { node, .. }) = living.find(|process| !is_ready(&process.node)) else {
-                return Ok(());
-            };
+            let Some(node) = self.first_unready(is_ready) else { return Ok(()) };
             if started.elapsed() > patience {
                 bail!("{} is not ready; see {}", node.name, self.log(&node.name).display());
             }
             if started.elapsed() > REMINDER * reminders {
-                eprintln!("waiting for {}: {}", node.name, last_line(&self.log(&node.name)));
+                self.remind(node);
                 reminders += 1;
             }
             std::thread::sleep(POLL);
         }
+    }
+
+    fn first_unready(&self, is_ready: impl Fn(&Node) -> bool) -> Option<&Node> {
+        let living = self.processes.iter().filter(|process| process.child.is_some());
+        living.map(|process| &process.node).find(|node| !is_ready(node))
+    }
+
+    fn remind(&self, node: &Node) {
+        eprintln!("waiting for {}: {}", node.name, last_line(&self.log(&node.name)));
     }
 
     fn check_none_has_ended(&mut self) -> anyhow::Result<()> {

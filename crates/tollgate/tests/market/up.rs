@@ -118,3 +118,20 @@ fn the_demo_shows_one_answer_final_and_one_overturned_and_stays_up() {
     );
     assert_eq!(local.chat("server-0")["provider"], "server-0");
 }
+
+/// A copy of a disk may be of any age, so its replicas wait for the operator.
+#[test]
+fn up_on_a_copy_of_a_market_says_what_its_replicas_wait_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let [market, copy, said] = ["market", "copy", "said"].map(|name| dir.path().join(name));
+    drop(Local::up(&market, "--servers 0 --watchers 0"));
+    let copied = Command::new("cp").arg("-a").args([&market, &copy]).status();
+    assert!(copied.unwrap().success());
+    let mut up = tollgate(&copy, "up --port 0");
+    let mut up = up.stderr(std::fs::File::create(&said).unwrap()).spawn().unwrap();
+    let said = eventually("it has said something", || {
+        std::fs::read_to_string(&said).ok().filter(|said| said.ends_with('\n'))
+    });
+    up.kill().and_then(|()| up.wait()).unwrap();
+    assert!(said.starts_with("waiting for judge-0") && said.contains("salvage"), "{said}");
+}
