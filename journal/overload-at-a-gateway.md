@@ -42,7 +42,7 @@ These are single runs at a machine load of 50 to 150. `4071d756` is a release bu
 | With eviction without a search, and the queue for busy servers | 4,000 | 662 | 358 | 54% | 1,819 | 0 |
 | The same | 200 | 744; 688 | 378; 408 | 51%; 59% | 0 | 0 |
 
-Nobody now pays for what was not delivered. The share misses its goal, and with 200 users it may be lower than before: the noise hides that, and a quiet run of two release builds is still to be made.
+Nobody now pays for what was not delivered. The share misses its goal, and with 200 users it may be lower than before: the noise hides that. The last section has quiet runs.
 
 **What failed.** With the listener's fix alone the share was 44% for 4,000 users and 34% for 500, against 22% before. That harness pinned a running gateway's eight workers to one core, so the figures are not comparable with the table's.
 I had made refusals dear: each waited for a thread that looked at the API keys, and a retry for two more, which read and wrote the log of calls. Now a refusal at a lone gateway changes no thread.
@@ -54,3 +54,30 @@ It landed with the cheap refusals, and neither was measured alone. `x-should-ret
 With 4,000 users, over half of the requests also need a new connection, since only about 1,700 idle ones fit. I guessed that the search for a victim was the cost. It was 3%.
 
 Not tried: a smaller charge for a plain HTTP/1.1 connection, which would let twice as many fit; and leaving the excess in the kernel's backlog, which costs nothing but lets one address keep others out.
+
+## Release builds on a quiet machine: still a miss
+
+`4071d756` and `8cb295c5` ran in turn, three times each, on 32 otherwise idle cores of an AMD EPYC. To save time the two user counts ran at once, 200 on cores 0-15 and 4,000 on cores 16-31.
+The halves were not equally fast, for no known reason, so compare only rows with the same users. The gateway used at least 93% of its core in every run.
+
+| Build | Users | Best, a second | In the overload | Share | 503s | Broken tries | Claimed and not delivered |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `4071d756` | 200 | 969 | 620 | 64% | 128,385 | 0 | 0 |
+| | | 912 | 510 | 56% | 124,796 | 0 | 0 |
+| | | 950 | 629 | 66% | 123,635 | 0 | 0 |
+| `8cb295c5` | 200 | 722 | 443 | 61% | 55,781 | 0 | 0 |
+| `4071d756` | 4,000 | 532 | 280 | 53% | 64,035 | 7,644 | 562 |
+| | | 546 | 143 | 26% | 72,245 | 11,827 | 2,689 |
+| | | 564 | 261 | 46% | 68,783 | 9,162 | 1,404 |
+| `8cb295c5` | 4,000 | 431 | 315 | 73% | 29,088 | 40 | 0 |
+| | | 392 | 293 | 75% | 25,381 | 87 | 0 |
+
+**Three of the six runs of `8cb295c5` have no figures**, two with 200 users and one with 4,000: I ended each run at 130 s. The old build takes 71 s, and I had forgotten that clients now sleep through two `Retry-After`s of up to 45 s. That probably explains it, but these runs do not rule out a hang.
+
+- The counts agree in all three whole runs of the new build: 121,865 answers. The old build paid for 4,655 that nobody got.
+- The share is 61 to 75%, against a goal of 90%. With 200 users it is no better than before.
+- **The best goodput has fallen by about a quarter** (medians 950 to 722, and 546 to 412). So with 200 users the new gateway delivers less in the overload than the old one did. The cause was not profiled. One suspect is the log of purchases, whose two writes for each purchase run on the same core.
+
+**Why 90% is far.** At that goal there are 1.1 refused calls for each purchase that the core could make. So a refusal may cost 9% of a purchase if nobody retries, and 3% if everyone tries three times.
+With 200 users a purchase took 1.4 ms, and the overload lost 39% of the core to between 1,000 and 1,860 refusals a second. That is 0.2 to 0.4 ms each, or 15 to 28% of a purchase, if purchases themselves got no dearer.
+A refusal still passes the router, the check of the keys' file and the notes that tell retries from new calls. No small change was clearly enough, so none was made.
