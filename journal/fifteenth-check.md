@@ -21,7 +21,19 @@ A wrong guess: that 400 tokens would be long enough to cut. `tiny` makes that ma
 
 **The simulator's check of pace did not know of the pause for absent parties.** In `siege`, seed 146, the server and both watchers are paused or cut off together for 4.4 s. The manual says that log time then waits, and the check counted that towards a freeze of 7.4 s.
 It now excuses the time for which the faults in force keep more bonded parties silent than heard. It excuses no grace after that, and never goes by the leader's own reason, which would excuse [a clock that waits in vain](bug-clock-waits-for-a-party-that-waits-for-it.md).
-In that run the next leader pauses for absent parties once more, just after all are back, and log time stands still for 1.4 s from the hand-over. That was not traced further.
+In that run the next leader pauses for absent parties once more, just after all are back, and log time stands still for 1.4 s from the hand-over. The first guess was stale presence, as in X19. Printing every headcount showed that it was not.
+
+| True time, s | Leader | Present | Absent | Log time |
+|---|---|---|---|---|
+| 5.22 to 6.80 | judge-0 | 2 | 3 | Paused |
+| 6.88 to 9.28 | judge-1 | 2 | 3 | Paused. judge-1 earns 2.4 s of grace |
+| 9.36 to 9.60 | judge-0 | 2 | 3 | Paused. judge-0 earns 0.3 s, having run out its earlier grace as a follower |
+| 9.60 to 9.92 | judge-0 | 3, then 4 | 2, then 1 | Paused for that grace |
+| 9.92 to 10.36 | judge-0 | 4, then 5 | 1, then 0 | Runs |
+| 10.44 to about 11.6 | judge-1 | 5 | 0 | Paused for the rest of judge-1's grace |
+
+After an outage, `OutageBudget` waits for the remaining parties for as long as it has paused, up to 3 s. Each replica keeps its own count, which also runs down while it follows. One leader throughout would have paused until 12.6 s, so the second pause is within the design.
+But grace does not pass from leader to leader. One that takes over just before an outage ends waits less: 0.3 s here, in place of 3 s. Parties that are slow to return then spend the difference from their allowance, as any minority that is cut off does.
 
 ## The runs
 
