@@ -68,14 +68,26 @@ These were test builds, on 8 cores that other runs shared, of a 32-core machine.
 | `33509b9b` | `unfinished-calls` | 347249 | 93 to 124 | Held |
 | `8cb295c5` | `salvage-behind` | 20267 | 93 to 116 | Held |
 | `8cb295c5` | `nemesis` | 585773 | 86 to 155 | Held |
+| `8cb295c5` | `rolling` | 759581 | 116 to 212 | Held |
 | `8cb295c5` | Workload `every-fault-in-play` | 648447 | 155 to 212 | Held |
+| `8cb295c5` | `hung-disk` | 978985 | 101 to 212 | Held |
+| `8cb295c5` | `narrow-in` | 405876 | 150 to 212 | Held |
+| `8cb295c5` | `sdks` | 51173 | 106 to 150 | Held |
+| `8cb295c5` | `narrow-out` | 283822 | 78 to 106 | Held |
+| `8cb295c5` | `same-name` | 509335 | 98 to 101 | Held |
+| `8cb295c5` | Workload `flood-transfers` | 937070 | 78 to 105 | **Failed** |
+| `8cb295c5` | `lose-two` | 565097 | 98 to 130 | Held |
+| `8cb295c5` | `move-back` | 750910 | 105 to 121 | Held |
+| `8cb295c5` | `replace` | 644310 | 106 to 130 | Held |
 
 **`peak-faults` failed on a freeze of 11.7 s, where 10 are allowed, and on clock readings** ([T1](bug-T1-clock-readings.md)). All 6,400 lies fell, in 308,764 games, and no other check of its history failed.
 It was starved. Before any fault, log time ran at a third of its pace, for `slow_commits`, and the backlog went in at 1,100 claims a second.
 For 5 s of the freeze the leader was cut off while a wiped replica and a restored one were still catching up. The driver counts that as a majority, but nothing could be committed until one of the two had the log. The wiped one took over 20 s for it.
 That replica also logged a check that was billed 1.1 ms across a context switch.
 
-A few purchases with no key were paid twice. In the four that were read, the buyer had closed a stream after its first tokens, or had hung up after its answer was claimed. The manual admits both.
+**`flood-transfers` failed on clock readings alone:** 8 checks over 1 ms in 31.7 s, against the control's 2 in 28.9 s. The dearest check was 704 us by the work meter. Neither failure was run again.
+
+A few purchases with no key were paid twice, each in a case that `pays-once` admits. In four that were read, the buyer had closed a stream after its first tokens, or had hung up after its answer was claimed. The manual admits both.
 
 ## What was not checked
 
