@@ -160,3 +160,7 @@ Old games, open or ended, are converted to dead assertions so that they stay rea
 - The judge keeps a row for each pair of a challenger and a volunteer that differ. So 1,000 false volunteers and 50,000 challengers cause 50 million steps of deferred work for 51,000 bonds (calculated). Each step is bounded, and other disputes take turns with them.
   If that matters, let a player owe at most 64 moves at one assertion at a time.
 - A fee prices delay at the server's speed. Accomplices that burden a slow false volunteer buy it up to 11 times cheaper at the default rates (calculated).
+
+## The first wiring
+
+The rules do not use the tree yet. A first wiring of it into the rules, the wire and the player is in the history, as the second parent of the commit "Keep the unfinished wiring of the game tree". That merge changes no file.

@@ -70,7 +70,7 @@ async fn with_long_ticks_a_leader_stays_140_ms_from_the_others() {
     assert_leader_stays_with_long_ticks(Duration::from_millis(140)).await;
 }
 
-/// X29.
+/// Expected to fail: docs/guarantees.md lists this among the open bugs and limits.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the leader does not stay")]
 async fn with_long_ticks_a_leader_stays_240_ms_from_the_others() {
