@@ -178,7 +178,7 @@ spoils("early-ends", "a delivered token is not claimed")(
 spoils("early-ends", "a retry gets the short answer as whole")(lambda r, events: events.append({**r.closed_streams(ended_early(r))[0], "outcome": "ok"}))
 for name in "right-stands", "wrong-falls":
     spoils(name, "a short claim has the root of the whole run")(
-        lambda r, events: next(e for e in r.of["census"] if e["id"] == ended_early(r)["id"]).update(root=r.whole_run(ended_early(r))["root"]))
+        lambda r, events: r.reads[(c := ended_early(r))["id"]][-1].update(root=r.whole_run(c)["root"]))
 
 
 @spoils("early-ends", "a stream is ended early long after it was closed with no token")
