@@ -37,7 +37,7 @@ But grace does not pass from leader to leader. One that takes over just before a
 
 ## The runs
 
-These were test builds, on 8 cores that other runs shared, of a 32-core machine. The load is that machine's, at the start and the end of each run. Workloads ran with `--history`.
+`613bc94b` is the last build. All ran on 8 cores that other runs shared, of a 32-core machine. The two earlier builds were test builds. The load is that machine's, at the start and the end of each run. Workloads ran with `--history`.
 
 | Build | Scenario | Seed | Load | Result |
 |---|---|--:|---|---|
@@ -79,13 +79,42 @@ These were test builds, on 8 cores that other runs shared, of a 32-core machine.
 | `8cb295c5` | `lose-two` | 565097 | 98 to 130 | Held |
 | `8cb295c5` | `move-back` | 750910 | 105 to 121 | Held |
 | `8cb295c5` | `replace` | 644310 | 106 to 130 | Held |
+| `8cb295c5` | `rotten-replicas` | 964243 | 86 to 121 | Held |
+| `8cb295c5` | `partitions` | 557385 | 77 to 106 | Held |
+| `8cb295c5` | `one-way` | 538594 | 63 to 86 | Held |
+| `8cb295c5` | `crowd` | 38499 | 58 to 77 | Held |
+| `8cb295c5` | `minority` | 112075 | 47 to 63 | Held |
+| `8cb295c5` | Workload `surge-faults` | 459551 | 58 to 157 | Held |
+| `613bc94b` | `chaos` | 276928 | 47 to 110 | Held |
+| `613bc94b` | Workload `peak-faults` | 151298 | 67 to 110 | Held |
+| `613bc94b` | `nemesis` | 75299 | 71 to 157 | Held |
+| `613bc94b` | `storm` | 538062 | 24 to 71 | Held |
+| `613bc94b` | `replicas` | 908522 | 22 to 67 | Held |
+| `613bc94b` | `early-ends` | 636590 | 24 to 36 | Held |
+| `613bc94b` | `salvage` | 464039 | 21 to 32 | Held |
+| `613bc94b` | `false-auditor` | 209096 | 34 to 36 | Held |
+| `613bc94b` | `shifting-ways` | 508414 | 13 to 32 | Held |
+| `613bc94b` | `narrow-idle` | 500854 | 13 to 34 | Held |
+| `613bc94b` | `amnesia` | 591550 | 13 to 14 | Held |
+| `613bc94b` | `gateways` | 93641 | 13 to 14 | Held |
+| `613bc94b` | `stalling-leaders` | 157684 | 14 to 18 | Held |
+| `613bc94b` | `servers` | 166242 | 14 to 20 | Held |
+| `613bc94b` | Workload `failover` | 711614 | 18 to 24 | Held |
+| `613bc94b` | `sdks` | 109574 | 20 to 23 | Held |
+| `613bc94b` | `unmounted` | 851248 | 24 to 108 | Held |
+| `613bc94b` | `crowded-failover` | 73744 | 23 to 42 | Held |
+| `613bc94b` | Workload `amnesia` | 668540 | 48 to 108 | Held |
+| `613bc94b` | `restore` | 657824 | 25 to 48 | Held |
+| `613bc94b` | `narrow-links` | 390364 | 26 to 42 | Held |
+| `613bc94b` | `query-flood` | 710720 | 22 to 26 | Held |
+| `613bc94b` | `stand-ins` | 931986 | 24 to 25 | Held |
 
 **`peak-faults` failed on a freeze of 11.7 s, where 10 are allowed, and on clock readings** ([T1](bug-T1-clock-readings.md)). All 6,400 lies fell, in 308,764 games, and no other check of its history failed.
 It was starved. Before any fault, log time ran at a third of its pace, for `slow_commits`, and the backlog went in at 1,100 claims a second.
 For 5 s of the freeze the leader was cut off while a wiped replica and a restored one were still catching up. The driver counts that as a majority, but nothing could be committed until one of the two had the log. The wiped one took over 20 s for it.
 That replica also logged a check that was billed 1.1 ms across a context switch.
 
-**`flood-transfers` failed on clock readings alone:** 8 checks over 1 ms in 31.7 s, against the control's 2 in 28.9 s. The dearest check was 704 us by the work meter. Neither failure was run again.
+**`flood-transfers` failed on clock readings alone:** 8 checks over 1 ms in 31.7 s, against the control's 2 in 28.9 s. The dearest check was 704 us by the work meter. Neither seed was run again. `peak-faults` held on a fresh seed at the last build, with a freeze of 6.2 s.
 
 A few purchases with no key were paid twice, each in a case that `pays-once` admits. In four that were read, the buyer had closed a stream after its first tokens, or had hung up after its answer was claimed. The manual admits both.
 
