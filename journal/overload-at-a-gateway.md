@@ -81,3 +81,15 @@ The halves were not equally fast, for no known reason, so compare only rows with
 **Why 90% is far.** At that goal there are 1.1 refused calls for each purchase that the core could make. So a refusal may cost 9% of a purchase if nobody retries, and 3% if everyone tries three times.
 With 200 users a purchase took 1.4 ms, and the overload lost 39% of the core to between 1,000 and 1,860 refusals a second. That is 0.2 to 0.4 ms each, or 15 to 28% of a purchase, if purchases themselves got no dearer.
 A refusal still passes the router, the check of the keys' file and the notes that tell retries from new calls. No small change was clearly enough, so none was made.
+
+## A second benchmark
+
+`4071d756` and `bbceb702` took turns again, with the two user counts one after the other, and no run cut short. Each cell is the best goodput, the goodput in the overload, and the share.
+
+| Users | `4071d756` | `bbceb702` |
+|--:|---|---|
+| 200 | 850, 566, 67%; 646, 559, 86%; 616, 403, 65% | 366, 372, 102%; 376, 369, 98%; 588, 454, 77% |
+| 4,000 | 844, 106, 13%; 770, 122, 16%; 655, 394, 60% | 664, 416, 63%; 642, 434, 68%; 583, 372, 64% |
+
+**The 102% and the 98% are no passes.** Those runs measured a best of about 370 a second, where the others had 583 to 664, so they were probably not offered twice their capacity. The script passes falsely whenever it measures too low a best.
+The ledger equalled the clients' count in all nine whole runs of the new build. Over both benchmarks the best goodput has fallen by about 18 to 25%, with noise. That was not profiled; the purchase log's writes share the core.
