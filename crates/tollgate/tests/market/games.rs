@@ -5,7 +5,7 @@ use tollgate_model_import::{Catalog, Error, ModelName};
 use tollgate_protocol::Turn;
 
 use crate::by_hand::Hand;
-use crate::local::Local;
+use crate::local::{Local, eventually};
 use crate::restores::wait_for_bookmark;
 
 /// The answer's status, and who won its only game and how.
@@ -114,7 +114,11 @@ fn a_restarted_watcher_that_has_games_turns_to_its_finds_before_the_rest_of_its_
     wait_for_bookmark(&local, "1 0");
     local.kill("watcher-0");
     local.restart("watcher-0", &[]);
-    let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+    // It is ready just before it logs that its start is over.
+    let log = eventually("both of its starts are in the log", || {
+        let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+        (log.matches("watching, at").count() == 2).then_some(log)
+    });
     let (_, rest) = log.rsplit_once("challenging what it had found").expect("it has no finds");
     assert!(rest.contains("watching, at"), "{log}");
 }
