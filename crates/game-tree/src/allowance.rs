@@ -16,8 +16,8 @@ impl Allowance {
     /// It grows back by one millisecond for every this many.
     pub const REFILL_RATIO: u64 = 100;
 
-    /// What an answer has when a standby takes it over.
-    pub fn of_standby(params: &GameParams, now: LogTime) -> Self {
+    /// What a volunteer or a standby starts with.
+    pub fn half(params: &GameParams, now: LogTime) -> Self {
         Self { spent_ms: params.allowance_ms - params.standby_allowance_ms(), spent_at: now }
     }
 

@@ -64,6 +64,11 @@ impl Assertion {
         self.reply.map(|reply| reply.to)
     }
 
+    /// The newest reply to it.
+    pub fn last_child(&self) -> Option<AssertionNo> {
+        self.last_child
+    }
+
     /// Names its dissection, if it has one.
     pub fn dissection(&self) -> Option<DissectionHash> {
         self.reply?.dissection

@@ -66,10 +66,17 @@ pub trait Host {
 
     /// An assertion that the tree has stored.
     fn assertion(&self, no: AssertionNo) -> Result<Assertion, Self::Error>;
-    /// The newest assertion that this reply has made.
+    /// Gets ready for [`add_assertion`](Self::add_assertion), from this number on. It counts as a read.
+    fn make_room(&self, next: AssertionNo) -> Result<(), Self::Error>;
+    /// The newest assertion that this reply has made. If that is dead, any dead one will do, or none.
     fn made_by(&self, reply: Reply) -> Result<Option<Assertion>, Self::Error>;
-    /// A dissection that has been posted on this answer.
-    fn dissection(&self, hash: DissectionHash) -> Result<Option<Arc<[Fingerprint]>>, Self::Error>;
+    /// The dissection of an assertion that the tree has stored.
+    fn dissection(&self, hash: DissectionHash) -> Result<Arc<[Fingerprint]>, Self::Error>;
+    /// The same for a hash that a player names, which may be of none on this answer.
+    fn find_dissection(
+        &self,
+        hash: DissectionHash,
+    ) -> Result<Option<Arc<[Fingerprint]>>, Self::Error>;
     /// A player that the tree has stored, or a backup challenger that the host keeps.
     fn player(&self, id: PlayerId) -> Result<Option<Player<Self::Deposit>>, Self::Error>;
     /// Any backup challenger that has not started.

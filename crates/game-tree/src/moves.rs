@@ -52,18 +52,25 @@ impl Tree {
         if stance.debt.is_some_and(|debt| host.is_late(debt)) {
             return Err(Foul::Late.into());
         }
-        let twin = host.made_by(resolved.reply)?.filter(Assertion::is_live);
+        let twin = target.last_child.map(|_| host.made_by(resolved.reply)).transpose()?;
+        let twin = twin.flatten().filter(Assertion::is_live);
         let no = twin.map_or(self.next_assertion(), |twin| twin.no);
+        if twin.is_none() {
+            host.make_room(no)?;
+        }
         host.stance(id, no)?;
-        let parent = host.assertion(target.parent().ok_or(Foul::OutOfTurn)?)?;
+        let mut challenge = None;
+        if player.standing == Standing::Backup {
+            challenge = Some(host.assertion(contest.challenge())?);
+        }
 
         if let Some(debt) = stance.debt.take() {
             host.settle(&mut player, debt, Settlement::Met);
         }
         host.put_stance(Stance { reply: Some(no), ..stance });
-        if player.standing == Standing::Backup {
+        if let Some(challenge) = challenge {
             player.standing = Standing::Playing;
-            back(host, &player, parent);
+            back(host, &player, challenge);
         }
         match twin {
             Some(twin) => back(host, &player, twin),
@@ -133,7 +140,8 @@ fn check_turn<H: Host>(
 ) -> Result<(), H::Error> {
     let id = player.id;
     let parent = target.parent().ok_or(Foul::OutOfTurn)?;
-    let has_stance = host.stance(id, parent)?.is_some();
+    // Only the parent's backers come to have a stance on an opposing child.
+    let has_stance = host.stance(id, target.no)?.is_some() || host.stance(id, parent)?.is_some();
     let starts = player.standing == Standing::Backup && parent == contest.challenge();
     let backs_parent = target.side() != id.side && (has_stance || starts);
     // A cheater's accomplices could otherwise burden its challengers while it misses no deadline.
@@ -148,7 +156,7 @@ fn check_turn<H: Host>(
 fn resolve<H: Host>(host: &H, target: &Assertion, made: &Move) -> Result<Resolved, H::Error> {
     let bisection = host.bisection();
     let picked_from = match target.dissection() {
-        Some(hash) => host.dissection(hash)?.ok_or(Foul::Moot)?,
+        Some(hash) => host.dissection(hash)?,
         None => Arc::default(),
     };
     let span = target.span.segment(bisection, &picked_from, made.segment);
@@ -159,7 +167,7 @@ fn resolve<H: Host>(host: &H, target: &Assertion, made: &Move) -> Result<Resolve
 
     let fingerprints = match &made.dissection {
         Dissection::Stated(fingerprints) => fingerprints.clone(),
-        Dissection::Named(hash) => host.dissection(*hash)?.ok_or(Foul::UnknownDissection)?,
+        Dissection::Named(hash) => host.find_dissection(*hash)?.ok_or(Foul::UnknownDissection)?,
     };
     if fingerprints.len() != bisection.cuts(span.interval).count() {
         return Err(Foul::WrongLength.into());

@@ -101,6 +101,7 @@ impl Tree {
             host.stance(id, contest.challenge())?;
         }
         host.stance(server.id, contest.claim)?;
+        host.make_room(contest.claim)?;
 
         let claim = Assertion {
             no: contest.claim,

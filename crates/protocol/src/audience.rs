@@ -1,7 +1,7 @@
 //! Which challengers are told of a game's rounds, and when.
 //!
-//! A follower owes nothing until it is called, and has no use for the dissections of a game that is
-//! soon won without it. So the demands and dissections of a young dispute go only to its *insiders*:
+//! A follower owes nothing until it is called, and has no use for the assertions of a game that is
+//! soon won without it. So the assertions of a young dispute go only to its *insiders*:
 //! its first few challengers, and any other that has a game of its own. One that joins them is sent
 //! what it has missed. So is everybody else once the dispute is made *public*, which happens when
 //!
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{AnswerNo, Event, GameParams, LogTime, PartyKey, Root, Topics};
+use crate::{AnswerNo, Event, Fingerprint, GameParams, LogTime, PartyKey, Side, Topics};
 
 /// The leader, and the followers that would step in for it one after another.
 pub const FIRST_CHALLENGERS: u32 = 4;
@@ -63,8 +63,9 @@ fn bit(key: &PartyKey) -> u64 {
 
 /// The memory that `event` holds, apart from a claim's tokens.
 fn size(event: &Event) -> usize {
-    let roots = if let Event::Dissected { roots, .. } = event { roots.len() } else { 0 };
-    size_of::<Event>() + roots * size_of::<Root>()
+    let cuts =
+        if let Event::Asserted { assertion, .. } = event { assertion.dissection.len() } else { 0 };
+    size_of::<Event>() + cuts * size_of::<Fingerprint>()
 }
 
 impl Addressed {
@@ -115,17 +116,15 @@ struct Dispute {
     audience: Audience,
     is_public: bool,
     /// Those that were made while it was private.
-    dissections: Vec<Event>,
-    /// The latest, if the server still owes it.
-    demand: Option<Event>,
+    assertions: Vec<Event>,
     stalls_at: Option<LogTime>,
 }
 
-/// Those of one rank are still to be sent a dispute's first `dissections`.
+/// Those of one rank are still to be sent a dispute's first `assertions`.
 struct Repeat {
     answer: AnswerNo,
     rank: u8,
-    dissections: usize,
+    assertions: usize,
 }
 
 impl Audiences {
@@ -172,8 +171,13 @@ impl Audiences {
         if is_leader {
             let audience =
                 Audience { insiders: [challenger].into(), bits: bit(&challenger), ranks: 0..1 };
-            let (is_public, dissections, demand, stalls_at) = Default::default();
-            let dispute = Dispute { audience, is_public, dissections, demand, stalls_at };
+            let dispute =
+                Dispute { audience, is_public: false, assertions: Vec::new(), stalls_at: None };
+            // A repeat from an earlier contest would be taken for this one's.
+            if self.disputes.contains_key(&answer) {
+                self.forget(answer);
+                self.repeats.retain(|repeat| repeat.answer != answer);
+            }
             self.disputes.insert(answer, dispute);
             return self.ages.push_back((now.after(self.window_ms), answer));
         }
@@ -185,9 +189,9 @@ impl Audiences {
         if insiders.len() == MOST_INSIDERS {
             return self.make_public(answer);
         }
-        if dispute.demand.is_some() || !dispute.dissections.is_empty() {
-            let dissections = dispute.dissections.len();
-            self.repeats.push_back(Repeat { answer, rank: ranks.end, dissections });
+        if !dispute.assertions.is_empty() {
+            let assertions = dispute.assertions.len();
+            self.repeats.push_back(Repeat { answer, rank: ranks.end, assertions });
         }
         *insiders = insiders.iter().copied().chain([challenger]).collect();
         *bits |= bit(&challenger);
@@ -197,27 +201,17 @@ impl Audiences {
     fn note(&mut self, now: LogTime, event: &Event) -> Option<Audience> {
         let answer = event.answer();
         match event {
-            Event::Demanded { .. } => {
-                let dispute = self.disputes.get_mut(&answer)?;
-                dispute.demand = Some(event.clone());
-                dispute.stalls_at = None;
-                (!dispute.is_public).then(|| dispute.audience.clone())
-            }
-            Event::Dissected { interval, .. } => {
+            Event::Asserted { assertion, .. } => {
                 if self.held_bytes > MOST_HELD_BYTES {
                     self.make_public(answer);
                 }
-                let dispute = self.disputes.get_mut(&answer)?;
-                dispute.demand.take_if(
-                    |it| matches!(it, Event::Demanded { interval: owed, .. } if owed == interval),
-                );
-                if dispute.is_public {
-                    return None;
-                }
+                let dispute = self.disputes.get_mut(&answer).filter(|it| !it.is_public)?;
                 self.held_bytes += size(event);
-                dispute.dissections.push(event.clone());
-                let stalls_at = *dispute.stalls_at.insert(now.after(self.window_ms / 10));
-                self.stalls.push_back((stalls_at, answer));
+                dispute.assertions.push(event.clone());
+                let awaits_challenger =
+                    assertion.side == Side::Server || assertion.interval.lone_step().is_some();
+                dispute.stalls_at = awaits_challenger.then(|| now.after(self.window_ms / 10));
+                self.stalls.extend(dispute.stalls_at.map(|stalls_at| (stalls_at, answer)));
                 Some(dispute.audience.clone())
             }
             Event::Called { .. } => {
@@ -229,6 +223,8 @@ impl Audiences {
                 None
             }
             Event::Claimed(_)
+            | Event::Demanded { .. }
+            | Event::ServerLate { .. }
             | Event::Refunded { .. }
             | Event::Audit { .. }
             | Event::Dismissed { .. }
@@ -239,16 +235,16 @@ impl Audiences {
     fn make_public(&mut self, answer: AnswerNo) {
         if let Some(dispute) = self.disputes.get_mut(&answer).filter(|it| !it.is_public) {
             dispute.is_public = true;
-            let (rank, dissections) = (dispute.audience.ranks.end, dispute.dissections.len());
-            self.repeats.push_back(Repeat { answer, rank, dissections });
+            let (rank, assertions) = (dispute.audience.ranks.end, dispute.assertions.len());
+            self.repeats.push_back(Repeat { answer, rank, assertions });
         }
     }
 
     /// Says how many bytes it has added to `told`.
     fn repeat(&mut self, repeat: Repeat, told: &mut Vec<Addressed>) -> usize {
-        let Repeat { answer, rank, dissections } = repeat;
+        let Repeat { answer, rank, assertions } = repeat;
         let Some(dispute) = self.disputes.get(&answer) else { return 0 };
-        let missed = dispute.dissections[..dissections].iter().chain(&dispute.demand);
+        let missed = dispute.assertions.iter().take(assertions);
         let audience = Some(Audience { ranks: rank..rank + 1, ..dispute.audience.clone() });
         let address =
             |event: &Event| Addressed { event: event.clone(), audience: audience.clone() };
@@ -262,7 +258,7 @@ impl Audiences {
 
     fn forget(&mut self, answer: AnswerNo) {
         if let Some(dispute) = self.disputes.remove(&answer) {
-            self.held_bytes -= dispute.dissections.iter().map(size).sum::<usize>();
+            self.held_bytes -= dispute.assertions.iter().map(size).sum::<usize>();
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::transaction::BATCH_ROOM;
 use crate::{MAX_TRANSACTION_BYTES, Refusal, TrafficClass, Transaction, encoded_len};
 
 /// Transactions that are done in order. Each is done or refused by itself.
@@ -17,7 +16,7 @@ pub struct Batch {
 
 impl Batch {
     /// What the transactions of one batch may [take](Self::room_for) between them.
-    pub const ROOM: usize = BATCH_ROOM;
+    pub const ROOM: usize = 8 * MAX_TRANSACTION_BYTES;
 
     /// What checking one signature adds to a batch's [cost](Self::cost).
     pub const SIGNATURE_COST: u64 = 8 << 10;

@@ -139,7 +139,7 @@ impl<'a> Bisection<'a> {
         bounds.map(|bound| bound.at(last)).max().unwrap_or(0)
     }
 
-    /// The most rounds, each a dissection and a pick, that a game on such an answer can last.
+    /// The most rounds, each with one dissection, that a game on such an answer can last.
     pub fn round_bound(&self, lengths: Lengths) -> u8 {
         let sizes =
             [lengths.positions(), self.graph.nodes_per_position(), self.most_steps(lengths)];

@@ -1,7 +1,7 @@
 //! What the judge tells those who follow its feed.
 //!
-//! Challenges and picks are not events. A storm has millions of them, and their senders learn what
-//! became of them from the acknowledgement; everyone else needs only what they lead to.
+//! A challenge or a move that only backs what is there already is no event. A storm has millions of
+//! them, and their senders learn what became of them from the acknowledgement.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    AnswerId, AnswerNo, AuditView, By, Interval, Lengths, LogTime, PartyKey, Root, SequenceNo,
-    Status, Task, Token,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, Lengths, LogTime, PartyKey,
+    Root, SequenceNo, Side, Status, Task, Token,
 };
 
 /// Something that an entry in the log brought about.
@@ -18,44 +18,49 @@ use crate::{
 pub enum Event {
     /// A claim is complete, and its window is open.
     Claimed(Arc<Transcript>),
-    /// A game has reached an interval that none had before, and the server owes its dissection.
+    /// A challenge has opened a contest, or a move has made a new assertion.
+    Asserted {
+        /// The answer.
+        answer: AnswerNo,
+        /// Its server.
+        server: PartyKey,
+        /// What is asserted.
+        assertion: AssertionView,
+    },
+    /// A player's clock has started for a reply to an assertion, or for the proof of its step.
     Demanded {
         /// The answer.
         answer: AnswerNo,
         /// Its server.
         server: PartyKey,
-        /// What to dissect.
-        interval: Interval,
-        /// The last moment at which the dissection is accepted.
+        /// Who owes the move. In a standby's game, that is the server.
+        party: PartyKey,
+        /// The side that it plays.
+        side: Side,
+        /// Whether it is owed in a standby's game.
+        is_standbys: bool,
+        /// Where the move is owed.
+        assertion: AssertionNo,
+        /// The last moment at which it is accepted.
         deadline: LogTime,
-        /// From when a standby should work the dissection out, if it has not been made.
-        standby_at: LogTime,
-        /// What is added to the deadline if it is missed, with a standby that has not lodged it.
-        grace_ms: u64,
-        /// Where the dissection stands among the moves that are owed.
+        /// Where it stands among the moves that are owed.
         sequence: SequenceNo,
     },
-    /// The server has dissected an interval. Every game that is there, or gets there, owes a pick.
-    Dissected {
+    /// The server has only half an allowance left for a move. Whoever would defend the answer must
+    /// [volunteer](crate::Transaction::Volunteer) before it misses a deadline. A contest has this once.
+    ServerLate {
         /// The answer.
         answer: AnswerNo,
-        /// Its server, even if the dissection is its standby's.
+        /// Its server.
         server: PartyKey,
-        /// What was dissected.
-        interval: Interval,
-        /// The server's roots at the cuts.
-        roots: Arc<[Root]>,
-        /// Where the pick stands among the moves that are owed, for the games that are there. One
-        /// that comes later is told its own in [`Effect::Arrived`](crate::Effect::Arrived).
-        sequence: SequenceNo,
+        /// The claim at the top of the contest.
+        contest: AssertionNo,
     },
-    /// The first challenger has lost, or is slow. Each of its [followers](crate::Effect::Following)
-    /// now owes its pick in round 0.
+    /// The lead is slow or out, or the server is out. Each [backup](crate::Effect::Following) is about
+    /// to be started.
     Called {
         /// The answer.
         answer: AnswerNo,
-        /// Where those picks stand among the moves that are owed.
-        sequence: SequenceNo,
     },
     /// A challenger has bought the purchase, so the user's balance holds the price again.
     Refunded {
@@ -66,16 +71,23 @@ pub enum Event {
         /// Who paid.
         challenger: PartyKey,
     },
-    /// A challenger has lost its game.
+    /// A player has lost its game.
     Dismissed {
         /// The answer.
         answer: AnswerNo,
+        /// Its server.
+        server: PartyKey,
         /// Who lost.
-        challenger: PartyKey,
+        party: PartyKey,
+        /// The side that it played.
+        side: Side,
+        /// Which of its games it was: see [`GameView::serial`](crate::GameView::serial).
+        serial: u32,
         /// How.
         by: By,
     },
-    /// The last open game on an answer has been lost. Others may start while its window is open.
+    /// The last challenger of an answer is out, and its volunteers have won. Another contest may
+    /// start while its window is open.
     Cleared {
         /// The answer.
         answer: AnswerNo,
@@ -111,7 +123,8 @@ impl Event {
         match *self {
             Self::Claimed(ref transcript) => transcript.answer,
             Self::Demanded { answer, .. }
-            | Self::Dissected { answer, .. }
+            | Self::Asserted { answer, .. }
+            | Self::ServerLate { answer, .. }
             | Self::Called { answer, .. }
             | Self::Refunded { answer, .. }
             | Self::Dismissed { answer, .. }
@@ -125,14 +138,14 @@ impl Event {
     pub fn server(&self) -> Option<PartyKey> {
         match *self {
             Self::Demanded { server, .. }
-            | Self::Dissected { server, .. }
+            | Self::Asserted { server, .. }
+            | Self::ServerLate { server, .. }
+            | Self::Dismissed { server, .. }
             | Self::Cleared { server, .. }
             | Self::Settled { server, .. } => Some(server),
-            Self::Claimed(_)
-            | Self::Called { .. }
-            | Self::Refunded { .. }
-            | Self::Audit { .. }
-            | Self::Dismissed { .. } => None,
+            Self::Claimed(_) | Self::Called { .. } | Self::Refunded { .. } | Self::Audit { .. } => {
+                None
+            }
         }
     }
 }
@@ -172,9 +185,9 @@ impl Transcript {
 pub struct Topics {
     /// Every claim, with its tokens.
     pub claims: bool,
-    /// What a challenger needs: every demand, dissection, call, dismissal, clearing and overturning.
+    /// What a challenger needs: every assertion, demand, call, dismissal, clearing and overturning.
     pub games: bool,
-    /// Narrows `games`, unless it is empty. These challengers are sent only their own dismissals. They
+    /// Narrows `games`, unless it is empty. These parties are sent only their own demands and dismissals. They
     /// hear of a dispute's rounds late or never, unless they are among its [insiders](crate::Insider).
     pub challengers: BTreeSet<PartyKey>,
     /// Every answer that is settled, either way.
@@ -187,10 +200,11 @@ pub struct Topics {
     pub audits: bool,
     /// Every change to an audit that one of these parties holds, the one that takes it away included.
     pub auditors: BTreeSet<PartyKey>,
-    /// What these servers need: demands on their answers, and their clearing and settling.
+    /// What these servers and their standbys need: the challengers' assertions on their answers, their
+    /// own demands and dismissals, their lateness, and the clearing and settling of those answers.
     pub servers: BTreeSet<PartyKey>,
-    /// What their standby needs beside that: the dissections of those servers' answers.
-    pub dissections: bool,
+    /// What a volunteer needs beside `games`: every server that is late.
+    pub late_servers: bool,
     /// Few heartbeats are wanted, since nothing waits for the time. Events are not delayed.
     pub resting: bool,
 }
@@ -202,6 +216,7 @@ impl Topics {
             *self;
         let audits = audits || !self.auditors.is_empty();
         let is_wider = claims
+            || self.late_servers
             || games
             || settlements
             || overturnings
@@ -215,12 +230,14 @@ impl Topics {
     pub fn include(&self, event: &Event) -> bool {
         match event {
             Event::Claimed(_) => self.claims,
-            Event::Demanded { .. } | Event::Dissected { .. } | Event::Cleared { .. } => {
+            Event::Asserted { .. } | Event::Cleared { .. } => {
                 self.games || self.include_for_servers(event)
             }
+            Event::ServerLate { .. } => self.late_servers || self.include_for_servers(event),
             Event::Called { .. } => self.games,
-            Event::Dismissed { challenger, .. } => {
-                self.games && (self.challengers.is_empty() || self.challengers.contains(challenger))
+            Event::Demanded { party, .. } | Event::Dismissed { party, .. } => {
+                let is_own = self.challengers.is_empty() || self.challengers.contains(party);
+                (self.games && is_own) || self.include_for_servers(event)
             }
             Event::Refunded { .. } => self.refunds,
             Event::Audit { audit, .. } => {
@@ -236,8 +253,13 @@ impl Topics {
 
     /// Whether `event` is wanted for the sake of one of the `servers`.
     pub(crate) fn include_for_servers(&self, event: &Event) -> bool {
-        !self.servers.is_empty()
-            && (self.dissections || !matches!(event, Event::Dissected { .. }))
-            && event.server().is_some_and(|server| self.servers.contains(&server))
+        let is_for_others = if let Event::Demanded { server, party, side, .. }
+        | Event::Dismissed { server, party, side, .. } = event
+        {
+            party != server || *side == Side::Challenger
+        } else {
+            matches!(event, Event::Asserted { assertion, .. } if assertion.side == Side::Server)
+        };
+        !is_for_others && event.server().is_some_and(|server| self.servers.contains(&server))
     }
 }

@@ -58,14 +58,14 @@ pub use fingerprint::{Cut, Fingerprint};
 pub use lengths::Lengths;
 pub use logprobs::{Logprob, WantedLogprobs};
 pub use manifest::{FloorSpeed, Manifest};
-pub use moves::{AssertionNo, Dissection, DissectionHash, Move};
+pub use moves::{AssertionNo, AssertionView, Dissection, DissectionHash, Move};
 pub use name::{AnswerId, BadName, ClusterId, PartyKey};
 pub use order::{Order, PlacedOrder};
 pub use outcome::{Effect, Outcome};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
-    Obligation, Overview, Page, PendingMove, PurchaseView, Query, RecentSales, Record, Reply,
-    Scope, Turn,
+    LateServer, Obligation, Overview, Page, PendingMove, PurchaseView, Query, RecentSales, Record,
+    Reply, Scope, Turn,
 };
 pub use refusal::{Fund, Refusal};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery};

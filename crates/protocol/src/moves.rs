@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::Domain;
 
-use crate::{AnswerNo, Fingerprint, Root};
+use crate::{AnswerNo, Fingerprint, Interval, Root, Side};
 
 const DISSECTION: Domain = Domain::new("tollgate dissection");
 
@@ -54,6 +54,23 @@ pub enum Dissection {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct DissectionHash(pub Root);
+
+/// All that a player needs in order to reply to an assertion, or to tell whether it would back it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct AssertionView {
+    /// Its number.
+    pub no: AssertionNo,
+    /// The assertion that it replies to. That of a challenge is the claim, which names the contest.
+    pub parent: AssertionNo,
+    /// The segment of that which it has picked.
+    pub segment: u8,
+    /// The side that backs it.
+    pub side: Side,
+    /// What that segment covers.
+    pub interval: Interval,
+    /// Its fingerprints at the cuts of that. A challenge and a single step have none.
+    pub dissection: Arc<[Fingerprint]>,
+}
 
 impl Move {
     /// What a move takes beside its fingerprints, with the byte that says it is a move.

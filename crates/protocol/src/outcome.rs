@@ -5,7 +5,7 @@ use std::io;
 use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ClusterId, Identity, Receipt, Refusal, SequenceNo, Signed};
+use crate::{AssertionNo, ClusterId, Identity, Receipt, Refusal, Signed};
 
 /// What became of one transaction, as a party gets it.
 pub type Outcome = Result<Effect<Signed<Receipt>>, Refusal>;
@@ -20,20 +20,20 @@ pub enum Effect<R: Clone = Receipt> {
     Partial,
     /// The claim is complete. Every retry gets the same receipt, though another replica may sign it.
     Claimed(Box<R>),
-    /// A challenge or a pick has brought its game to an interval.
-    Arrived {
-        /// How many games got there first. One step proof serves them all, so all but the first
+    /// A challenge or a move has made its player back an assertion. Each move that it then owes is
+    /// [demanded](crate::Event::Demanded) of it.
+    Backed {
+        /// The assertion.
+        assertion: AssertionNo,
+        /// How many others came there first. One step proof serves them all, so all but the first
         /// may wait a moment before they send theirs.
         ahead: u32,
-        /// Where the game's next move stands among those that are owed. None if it has no move to
-        /// make yet; the dissection's event will then say.
-        sequence: Option<SequenceNo>,
     },
-    /// The standby's dissection is held. It counts only if the server misses the deadline.
-    Lodged,
-    /// The challenger is a *follower*. Its bond is locked, and it wins if the answer falls. It owes no
-    /// move until it makes a pick of its own accord, or is [called](crate::Event::Called).
+    /// The challenger is a *backup*. Its bond is locked, and it wins if the answer falls. It owes no
+    /// move until it makes one of its own accord, or is [called](crate::Event::Called).
     Following {
+        /// The assertion that all the contest's challengers back.
+        challenge: AssertionNo,
         /// How many challenges came first.
         ahead: u32,
     },
@@ -48,7 +48,7 @@ pub enum Effect<R: Clone = Receipt> {
 fn read_parts<R: Clone + BorshDeserialize>(
     reader: &mut impl io::Read,
 ) -> io::Result<Vec<Result<Effect<R>, Refusal>>> {
-    const EACH: u8 = 6;
+    const EACH: u8 = 5;
     struct Part<R: Clone>(Effect<R>);
     impl<R: Clone + BorshDeserialize> BorshDeserialize for Part<R> {
         fn deserialize_reader<T: io::Read>(reader: &mut T) -> io::Result<Self> {
@@ -72,10 +72,9 @@ impl Effect {
         match self {
             Self::Accepted => Effect::Accepted,
             Self::Partial => Effect::Partial,
-            Self::Lodged => Effect::Lodged,
             Self::Claimed(receipt) => Effect::Claimed(Box::new(replica.sign(cluster, *receipt))),
-            Self::Arrived { ahead, sequence } => Effect::Arrived { ahead, sequence },
-            Self::Following { ahead } => Effect::Following { ahead },
+            Self::Backed { assertion, ahead } => Effect::Backed { assertion, ahead },
+            Self::Following { challenge, ahead } => Effect::Following { challenge, ahead },
             Self::Each(parts) => {
                 let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, replica));
                 Effect::Each(parts.into_iter().map(seal).collect())
@@ -88,7 +87,7 @@ impl Effect {
 fn outcomes_do_not_nest_so_none_can_overflow_the_stack_of_whoever_decodes_it() {
     let each = |done| Effect::<Receipt>::Each(vec![Ok(done), Err(Refusal::Late)]);
     let decode = |bytes: &[u8]| borsh::from_slice::<Effect>(bytes).ok();
-    let flat = each(Effect::Following { ahead: 1 });
+    let flat = each(Effect::Following { challenge: AssertionNo(1), ahead: 1 });
     assert_eq!(decode(&crate::encode(&flat)), Some(flat.clone()));
 
     let mut level = crate::encode(&Effect::<Receipt>::Each(vec![Ok(Effect::Accepted)]));

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, AuditView, Credits, Economics, GameParams, Interval, Lengths, LogTime,
-    Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView, SequenceNo, Speed, Staffing,
-    Status, Total, Transcript, Verdict, Work,
+    AnswerId, AnswerNo, AssertionNo, AuditView, Credits, Economics, Fingerprint, GameParams,
+    Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView,
+    SequenceNo, Side, Span, Speed, Staffing, Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -45,7 +45,7 @@ pub enum Query {
     GameHistory {
         /// The answer.
         answer: AnswerNo,
-        /// Whose game.
+        /// Whose game. Of several, the latest is given.
         challenger: PartyKey,
     },
     /// The transcripts that have not been pruned, in log order. That of a settled answer whose window
@@ -54,6 +54,9 @@ pub enum Query {
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
     /// transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
+    /// The contests, on this answer and later ones, whose server has been [late](crate::Event::ServerLate)
+    /// and is still in play. A page's `next` is the number to go on from.
+    LateServers(AnswerNo),
     /// Where a party's open games stand, on either side, and the audits that it owes.
     PendingMoves {
         /// The party.
@@ -77,6 +80,7 @@ pub enum Reply {
     GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
     Overturned(Page<AnswerNo>),
+    LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
 }
 
@@ -100,6 +104,7 @@ impl Query {
             | Self::GameHistory { .. }
             | Self::Transcripts(_)
             | Self::Overturned(_)
+            | Self::LateServers(_)
             | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,
         }
     }
@@ -225,7 +230,7 @@ pub struct AccountView {
     pub offer_expires_at: LogTime,
     /// How many of its latest answers are under challenge.
     pub recent: RecentSales,
-    /// The key that may lodge dissections for it.
+    /// The key that may volunteer for it with no bond.
     pub standby: Option<PartyKey>,
     /// The version of its last naming of a standby.
     pub standby_version: u64,
@@ -251,7 +256,7 @@ pub struct Obligation {
     pub model: Root,
     /// The answers that it has claimed and that are not settled.
     pub answers: u64,
-    /// The games that it has started as a challenger and that are not over, and the audits that it owes.
+    /// The games that it has started as a challenger or a volunteer and that are not over, and the audits that it owes.
     pub games: u64,
     /// Only an auditor can challenge one of those answers from then on. Games may go on for longer.
     pub last_window_closes_at: LogTime,
@@ -319,7 +324,7 @@ pub struct AnswerView {
     pub audit: Option<AuditView>,
     /// The log time at which all this was so.
     pub now: LogTime,
-    /// Its games.
+    /// The games of its challengers, its volunteers and its standby.
     pub games: Page<GameView>,
     /// Whether any games that it had have been [pruned](crate::Transaction::Prune). A mirror keeps
     /// them.
@@ -338,76 +343,89 @@ impl AnswerView {
 /// One game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GameView {
-    /// Whose it is.
-    pub challenger: PartyKey,
-    /// How many picks it has made.
-    pub rounds: u8,
-    /// Where it has got to.
+    /// Whose it is. A standby's game is its server's.
+    pub party: PartyKey,
+    /// The side that it plays.
+    pub side: Side,
+    /// Tells the party's games on that side apart. A challenger's count from 0.
+    pub serial: u32,
+    /// How many moves of either side lead to the newest assertion that it has come to.
+    pub moves: u8,
+    /// That assertion's.
     pub interval: Interval,
-    /// None while it is open.
+    /// None while it is open, and for a volunteer that was excused. It never changes.
     pub verdict: Option<Verdict>,
-    /// What it has paid in fees since it began or was last resumed, before any repayment.
+    /// Whether it is a volunteer's, and the answer fell by the server's own step or signature.
+    pub is_excused: bool,
+    /// What it has paid in fees, before any repayment.
     pub fees: Credits,
-    /// How often it has been lost by timeout and then resumed, up to 255. Each of those losses stands,
-    /// and `verdict` is that of the play since.
-    pub resumptions: u8,
 }
 
-/// One game, from the whole run down to where it has got to.
+/// One game, from the challenge down to the newest assertion that it has come to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GameHistory {
     /// The game.
     pub game: GameView,
-    /// Each interval that it has been at, the present one last.
+    /// The root that the run starts with, to which every fingerprint is bound.
+    pub start_root: Root,
+    /// The assertions on the way.
     pub rounds: Vec<HistoryRound>,
-    /// The step proof, if the last interval is a step that has been proven.
+    /// The step proof, if the last is a step that has been proven.
     pub proof: Option<Arc<[u8]>>,
 }
 
-/// An interval, and what the server holds to be its two ends.
+/// One assertion of a game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryRound {
-    /// The interval.
-    pub interval: Interval,
-    /// The state at its start, which the challenger accepts.
-    pub agreed: Root,
-    /// The state at its end, which the challenger rejects.
-    pub disputed: Root,
+    /// The side that made it.
+    pub side: Side,
+    /// What it picked.
+    pub span: Span,
+    /// The side that stands by the end of that.
+    pub end_asserted_by: Side,
+}
+
+/// A contest that may need volunteers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LateServer {
+    /// The answer.
+    pub answer: AnswerNo,
+    /// Its server.
+    pub server: PartyKey,
+    /// The claim at the top of the contest.
+    pub contest: AssertionNo,
 }
 
 /// What a party must do next in an open game. With the answer's transcript, it is all that a player
-/// needs.
+/// needs. A player may owe several moves on one answer, one for each opponent that differs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PendingMove {
     /// The answer.
     pub answer: AnswerNo,
-    /// Where the game is.
+    /// The side that the party plays.
+    pub side: Side,
+    /// Where the move is to be made.
+    pub assertion: AssertionNo,
+    /// That assertion's.
     pub interval: Interval,
-    /// How many picks lead there.
-    pub round: u8,
     /// What is to be done.
     pub turn: Turn,
     /// The last moment for it; none while this party's clock is not running.
     pub deadline: Option<LogTime>,
     /// Where it stands among the moves that are owed; none while the party owes no move here.
     pub sequence: Option<SequenceNo>,
-    /// What is yet to be added to a dissection's deadline if it is missed, with a standby that has not lodged it.
-    pub grace_ms: u64,
-    /// Whether it is a dissection that the server's present standby has lodged.
-    pub is_lodged: bool,
-    /// Whether the party is a [follower](crate::Effect::Following), which may move but need not.
-    pub is_following: bool,
+    /// The contest's challenge, if the party has not been called: as a
+    /// [backup challenger](crate::Effect::Following), which may move but need not, or as a volunteer.
+    pub following: Option<AssertionNo>,
 }
 
 /// The next move.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Turn {
-    /// The server must dissect.
-    Dissect,
-    /// The challenger waits for that.
+    /// The party is in play, and owes nothing.
     Wait,
-    /// The challenger must pick among the segments between these roots.
-    Pick(Arc<[Root]>),
+    /// It must reply to the assertion that has this dissection.
+    Reply(Arc<[Fingerprint]>),
     /// The challenger must see that the step is proven.
     Prove,
     /// The auditor must pass the answer or challenge it.

@@ -71,8 +71,8 @@ pub enum Refusal {
     /// The answer is settled, and nothing can change that.
     #[error("the answer is {0} already")]
     Settled(Status),
-    /// The signer's game on this answer is over, and it gets no other.
-    #[error("this challenger has lost its game on this answer")]
+    /// The signer's game on this answer is over.
+    #[error("this key's game on this answer is over")]
     GameOver,
     /// The move is not one that is owed, or not by this signer.
     #[error("this move is not due; ask the judge for your duties")]
@@ -128,6 +128,20 @@ pub enum Refusal {
     /// effect.
     #[error("the judge cannot tell whether this was done before; look at the account")]
     Forgotten,
+    /// The contest is over, or nobody backs the assertion any more. The move is not needed.
+    #[error("nothing is owed there any more; drop the move")]
+    Moot,
+    /// A move names a dissection that has not been stated on its answer.
+    #[error("no dissection on this answer has that hash; send its fingerprints")]
+    UnknownDissection,
+    /// The challenger's last game on this answer has timed out, and it may start another.
+    #[error(
+        "this challenger has timed out on this answer; challenge again, with serial {next_serial}"
+    )]
+    TimedOut {
+        /// For [`ChallengeAgain`](crate::Transaction::ChallengeAgain).
+        next_serial: u32,
+    },
 }
 
 impl Refusal {

@@ -45,7 +45,7 @@ pub struct GameParams {
     pub challenge_window_ms: u64,
     /// The least time given for a move.
     pub response_window_ms: u64,
-    /// The longest cut-off that a party survives: in all its challenges, or on any one answer.
+    /// The longest cut-off that a party survives: in all its challenges, or in any one contest over its answers.
     pub allowance_ms: u64,
     /// The most that one tick adds to log time.
     pub max_tick_ms: u64,
@@ -128,7 +128,7 @@ impl GameParams {
         Work(tick_us.max(tick_us.saturating_mul(cost).div_ceil(Batch::GUARANTEED_COST)))
     }
 
-    /// How long a standby may be away in all, on each answer: half of a server's allowance.
+    /// How long a volunteer or a standby may be away in all, in each contest: half of a server's allowance.
     pub fn standby_allowance_ms(&self) -> u64 {
         self.allowance_ms / 2
     }

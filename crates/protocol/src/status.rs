@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum Side {
-    /// Defends its claim, by dissecting.
+    /// Defends the claim: the server, its standby or a volunteer.
     Server,
-    /// Attacks it, by picking and at last by proving a step.
+    /// Attacks it, and at last proves a step.
     Challenger,
 }
 

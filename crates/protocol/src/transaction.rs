@@ -3,28 +3,25 @@
 //! Each transaction names the state that it leads to, never an increment, so doing it twice is the
 //! same as doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
 
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Answers, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics, Equivocation,
-    Interval, LogTime, Manifest, NodeIndex, PartyKey, Permit, Refusal, Root, Speed, StepIndex,
-    Stream, Tariff, Token, encoded_len,
+    AnswerNo, Answers, AssertionNo, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics,
+    Equivocation, Manifest, Move, PartyKey, Permit, Refusal, Root, Speed, Stream, Tariff, Token,
+    encoded_len,
 };
 
 /// The most that one transaction, and so any one check, may take up.
 pub const MAX_TRANSACTION_BYTES: usize = 4096;
-/// See [`Batch::ROOM`](crate::Batch::ROOM).
-pub(crate) const BATCH_ROOM: usize = 8 * MAX_TRANSACTION_BYTES;
 
 /// One thing for the judge to check and do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Transaction {
     /// A server files a claim, or part of one.
     Claim(Box<ClaimPart>),
-    /// A bonded party starts its one game on an answer.
+    /// A bonded party starts its first game on an answer.
     Challenge {
         /// The answer.
         answer: AnswerNo,
@@ -34,35 +31,23 @@ pub enum Transaction {
         /// auditor offers the same for an ordered audit.
         refunds: bool,
     },
-    /// A server states roots inside an interval, for every game that is there or arrives later.
-    /// Its standby may sign this too: see [`Effect::Lodged`](crate::Effect::Lodged).
-    Dissect {
+    /// A player of either side replies to an opposing assertion. A server's standby signs for the
+    /// game that it has [volunteered](Self::Volunteer) for, and so may the server.
+    Move(Move),
+    /// A bonded party backs the claim, and will defend it if its server misses a deadline. The
+    /// server's standby may do so with no bond.
+    Volunteer {
         /// The answer.
         answer: AnswerNo,
-        /// An interval that a game has reached.
-        interval: Interval,
-        /// One for each of the [`cuts`](crate::Bisection::cuts).
-        #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
-        roots: Arc<[Root]>,
-    },
-    /// A challenger chooses the first segment whose end it rejects.
-    Pick {
-        /// The answer.
-        answer: AnswerNo,
-        /// How many picks it has made in this game. Dissections never change, so its own earlier
-        /// picks fix the position that this one is for.
-        round: u8,
-        /// The segment, counted from 0.
-        segment: u8,
+        /// The claim at the top of the contest, as [`ServerLate`](crate::Event::ServerLate) gives it.
+        contest: AssertionNo,
     },
     /// Anyone shows what one disputed step really does.
     Prove {
         /// The answer.
         answer: AnswerNo,
-        /// The node.
-        node: NodeIndex,
-        /// The step of its routine.
-        step: StepIndex,
+        /// An assertion about a single step.
+        assertion: AssertionNo,
         /// The parts of the machine that the step touches.
         proof: Arc<[u8]>,
     },
@@ -109,7 +94,7 @@ pub enum Transaction {
         /// The new speed.
         speed: Speed,
     },
-    /// A server names the key that may lodge dissections for it, on old answers and new.
+    /// A server names the key that may volunteer for it with no bond, on old answers and new.
     NameStandby {
         /// Higher than that of its last naming.
         version: u64,
@@ -166,16 +151,15 @@ pub enum Transaction {
         /// The model's root. With none, every new claim is refused.
         model: Option<Root>,
     },
-    /// A challenger that has timed out takes its game up again where it stood. That needs all that a
-    /// [`Challenge`](Self::Challenge) would, a new bond included.
-    Resume {
+    /// A challenger that has timed out starts a new game. That needs all that a
+    /// [`Challenge`](Self::Challenge) would, a new bond included. The old game's verdict stands.
+    ChallengeAgain {
         /// The answer.
         answer: AnswerNo,
         /// As for a challenge.
         refunds: bool,
-        /// A log time from the loss of the game up to the present. So this transaction cannot undo
-        /// a later loss.
-        at: LogTime,
+        /// How many games it has had on this answer. So a copy of this starts no further one.
+        serial: u32,
     },
     /// A [`Stake`](Self::Stake), an [`Unstake`](Self::Unstake) or an [`Issue`](Self::Issue) of an exact
     /// amount. It is taken only while the total stands at `from`. After that it is
@@ -210,22 +194,6 @@ impl Total {
     pub fn owner(self, signer: PartyKey) -> PartyKey {
         if let Self::Issued(party) = self { party } else { signer }
     }
-}
-
-/// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
-fn write_roots(roots: &[Root], writer: &mut impl io::Write) -> io::Result<()> {
-    u32::try_from(roots.len()).map_err(io::Error::other)?.serialize(writer)?;
-    writer.write_all(bytemuck::cast_slice(roots))
-}
-
-fn read_roots(reader: &mut impl io::Read) -> io::Result<Arc<[Root]>> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > BATCH_ROOM / size_of::<Root>() {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    let mut roots = Arc::from_iter(std::iter::repeat_n(Root::from([0; 32]), count));
-    reader.read_exact(bytemuck::cast_slice_mut(Arc::make_mut(&mut roots)))?;
-    Ok(roots)
 }
 
 /// A server's listing, by which gateways find it.
@@ -280,12 +248,12 @@ impl Transaction {
     /// The queue that it waits in.
     pub fn lane(&self) -> TrafficClass {
         match self {
-            Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } | Self::Pass { .. } => {
+            Self::Move(_) | Self::Volunteer { .. } | Self::Prove { .. } | Self::Pass { .. } => {
                 TrafficClass::Moves
             }
             Self::Challenge { .. }
             | Self::ChallengeMany { .. }
-            | Self::Resume { .. }
+            | Self::ChallengeAgain { .. }
             | Self::Contradict(_) => TrafficClass::Challenges,
             Self::Claim(_) => TrafficClass::Claims,
             Self::Stake { .. }
@@ -309,10 +277,10 @@ impl Transaction {
         match self {
             Self::Claim(_) | Self::Contradict(_) => 1,
             Self::Challenge { .. }
-            | Self::Resume { .. }
+            | Self::ChallengeAgain { .. }
             | Self::ChallengeMany { .. }
-            | Self::Dissect { .. }
-            | Self::Pick { .. }
+            | Self::Move(_)
+            | Self::Volunteer { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
@@ -346,9 +314,9 @@ impl Transaction {
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {
             Self::Challenge { answer, .. }
-            | Self::Resume { answer, .. }
-            | Self::Dissect { answer, .. }
-            | Self::Pick { answer, .. }
+            | Self::ChallengeAgain { answer, .. }
+            | Self::Move(Move { answer, .. })
+            | Self::Volunteer { answer, .. }
             | Self::Pass { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
@@ -393,10 +361,10 @@ impl Transaction {
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }
-            | Self::Resume { .. }
+            | Self::ChallengeAgain { .. }
             | Self::ChallengeMany { .. }
-            | Self::Dissect { .. }
-            | Self::Pick { .. }
+            | Self::Move(_)
+            | Self::Volunteer { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }

@@ -13,7 +13,7 @@ mod toy;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tollgate_protocol::{AnswerNo, Answers, GameParams, Transaction, encoded_len};
+use tollgate_protocol::{AnswerNo, Answers, GameParams, Move, Transaction, encoded_len};
 
 use crate::harness::{Harness, Party, SERVER, SETTINGS, WATCHER};
 use crate::toy::Run;
@@ -36,10 +36,10 @@ fn main() {
         let mut tallies = BTreeMap::<_, Tally>::new();
         let mut next = Some(Transaction::challenge(AnswerNo(0)));
         while let Some(transaction) = next {
+            let is_servers = room.account(SERVER).owed_moves > 0;
             let (kind, party) = match transaction {
                 Transaction::Challenge { .. } => ("challenge", WATCHER),
-                Transaction::Dissect { .. } => ("dissect", SERVER),
-                Transaction::Pick { .. } => ("pick", WATCHER),
+                Transaction::Move(_) => ("move", if is_servers { SERVER } else { WATCHER }),
                 _ => ("prove", WATCHER),
             };
             for_every_answer(&mut room, party, transaction, tallies.entry(kind).or_default());
@@ -81,8 +81,7 @@ fn for_every_answer(
     let (key, started) = (party.key(), Instant::now());
     for no in 0..ANSWERS {
         if let Transaction::Challenge { answer, .. }
-        | Transaction::Dissect { answer, .. }
-        | Transaction::Pick { answer, .. }
+        | Transaction::Move(Move { answer, .. })
         | Transaction::Prove { answer, .. } = &mut transaction
         {
             *answer = AnswerNo(no);

@@ -17,14 +17,11 @@
 //! That holds only if it takes them in the order in which they were counted, since a deadline allows
 //! for no move that came later. So each is given a sequence number, which the party is told.
 //!
-//! The clocks of a crowd are started by deferred steps, after the feed has told it what to do.
-//! Until then, every challenger's new deadlines count that work too: see `State::unclocked`.
-//!
-//! A challenger has one allowance for all its games. A server has one for each answer, since each has
+//! A challenger has one allowance for all its games. A defender has one for each contest, since each has
 //! its own verdict: to stall on a wrong one must not cost it a right one. Answers are disputed side
 //! by side, so none waits any longer for that.
 //!
-//! A server's deadline is the sooner of this and one that follows from its [`schedule`].
+//! A defender's deadline is the sooner of this and one that follows from its [`schedule`].
 
 mod schedule;
 
@@ -59,7 +56,7 @@ pub(crate) struct Backlog {
     pub largest: Work,
 }
 
-/// What one answer's server has in hand against being cut off.
+/// What a defender has in hand, in one contest, against being cut off.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct AnswerAllowance {
@@ -73,6 +70,12 @@ pub(crate) struct AnswerAllowance {
 pub(crate) struct Debt {
     pub deadline: LogTime,
     pub effort: Effort,
+}
+
+impl AnswerAllowance {
+    pub fn new(allowance: Allowance) -> Self {
+        Self { allowance, lag: Lag::default() }
+    }
 }
 
 impl Backlog {
@@ -142,8 +145,8 @@ impl Clock {
         Debt { deadline, effort }
     }
 
-    /// A server comes to [`owe`](Self::owe) a move on the answer that has this `slack`.
-    pub fn owe_dissection(
+    /// A defender comes to [`owe`](Self::owe) a move on the answer that has this `slack`.
+    pub fn owe_defence(
         &mut self,
         settings: &GameParams,
         now: LogTime,
@@ -157,23 +160,20 @@ impl Clock {
         Debt { deadline: debt.deadline.min(scheduled), ..debt }
     }
 
-    /// A dissection that was due at `deadline` has come, on the answer that has this `slack`.
-    pub fn spend_slack(
+    /// A move that was due at `deadline` has come, on the answer that has this `slack`.
+    pub fn spend_on_answer(
         &self,
         settings: &GameParams,
         now: LogTime,
         deadline: LogTime,
         slack: &mut AnswerAllowance,
-        has_standby: bool,
     ) {
         let had_ms = slack.allowance.left_ms(settings, now);
         slack.allowance.spend(settings, now, deadline);
         // No server is further behind than all that it owes.
         let owed_ms = self.backlog.total(self.speed).ms();
         let at_most_ms = owed_ms.saturating_add(slack.allowance.left_ms(settings, now));
-        // But a standby may be, since it has yet to start on the moves that it is leaving to its server.
-        let behind_ms = if has_standby { had_ms } else { had_ms.min(at_most_ms) };
-        self.schedule.fall_behind(now, behind_ms, &mut slack.lag);
+        self.schedule.fall_behind(now, had_ms.min(at_most_ms), &mut slack.lag);
     }
 
     /// The party makes the move.

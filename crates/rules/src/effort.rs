@@ -1,10 +1,13 @@
 //! What moves take in time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Bisection, GameParams, Interval, Lengths, Manifest, Root, Side, Work};
+use tollgate_game_tree::Assertion;
+use tollgate_protocol::{
+    Bisection, Fingerprint, GameParams, Interval, Lengths, Manifest, Root, Side, Work,
+};
 use tollgate_vm::MAX_PROOF_BYTES;
 
-/// More than any move takes beside its roots or its proof.
+/// More than any move takes beside its fingerprints or its proof.
 pub(crate) const FRAMING_BYTES: usize = 28;
 
 /// What one move takes. A faster party computes it sooner, but cannot deliver it sooner.
@@ -18,30 +21,25 @@ pub(crate) struct Effort {
 }
 
 impl Effort {
-    /// That of `side`'s move at `interval`.
+    /// That of `side`'s reply to an assertion, or of the proof of its step.
     pub fn of_move(
         settings: &GameParams,
         manifest: &Manifest,
         lengths: Lengths,
         side: Side,
-        interval: Interval,
+        at: &Assertion,
     ) -> Self {
-        let steps = match interval {
-            Interval::Nodes { .. } => 0,
-            Interval::Steps { end, .. } => end.0,
+        let bisection = Bisection::new(&manifest.graph, settings.arity);
+        // The first segment is among the shortest, so if any is a single node, it is.
+        let may_hand_over = at.dissection().is_some()
+            && matches!(bisection.segment(at.span.interval, 0), Some(Interval::Steps { .. }));
+        let computing = match at.span.interval {
+            Interval::Nodes { .. } if may_hand_over => manifest.worst_move(side, lengths),
+            Interval::Nodes { .. } => manifest.floor.work(side, lengths, 0),
+            Interval::Steps { end, .. } => manifest.floor.work(side, lengths, end.0),
         };
-        let payload_bytes = match side {
-            Side::Server => {
-                let cuts = Bisection::new(&manifest.graph, settings.arity).segments(interval) - 1;
-                usize::from(cuts) * size_of::<Root>()
-            }
-            Side::Challenger if interval.lone_step().is_some() => MAX_PROOF_BYTES,
-            Side::Challenger => 0,
-        };
-        Self {
-            computing: manifest.floor.work(side, lengths, steps),
-            delivery: settings.delivery(FRAMING_BYTES + payload_bytes),
-        }
+        let payload_bytes = if at.is_step() { MAX_PROOF_BYTES } else { dissection_bytes(settings) };
+        Self { computing, delivery: settings.delivery(FRAMING_BYTES + payload_bytes) }
     }
 
     /// That of an auditor's replay, and of its pass or challenge.
@@ -55,7 +53,7 @@ impl Effort {
     /// No move of `side`'s on an answer of these lengths takes more.
     pub fn worst(settings: &GameParams, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
         let payload_bytes = match side {
-            Side::Server => usize::from(settings.arity - 1) * size_of::<Root>(),
+            Side::Server => dissection_bytes(settings),
             Side::Challenger => MAX_PROOF_BYTES,
         };
         Self {
@@ -68,4 +66,9 @@ impl Effort {
     pub fn total(self) -> Work {
         Work(self.computing.0.saturating_add(self.delivery.0))
     }
+}
+
+/// The most that the fingerprints of one move take.
+fn dissection_bytes(settings: &GameParams) -> usize {
+    usize::from(settings.arity - 1) * size_of::<Fingerprint>()
 }

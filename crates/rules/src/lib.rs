@@ -3,10 +3,10 @@
 //! It has no clock, socket, thread or randomness, and knows nothing of transformers: to it a model
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
-//! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `followers` (by many), `verdict` (it is
-//! settled), `payout` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
-//! `tariff` and `ledger` the money, `standby` what saves a server that is lost, and `audit` the
-//! replays that the judge demands.
+//! To follow an answer, read `claim` (it is filed), `entry` and `game` (it is disputed), `verdict` (it
+//! is settled), `payout` (bonds go back) and `tick` (time passes). The game itself is the crate
+//! `game-tree`, which `tree_host` gives its rows, clocks and money. `clock` has the deadlines, `quote`,
+//! `tariff` and `ledger` the money, and `audit` the replays that the judge demands.
 //! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
@@ -24,14 +24,15 @@
 mod admin;
 mod answer;
 mod audit;
+mod backups;
 mod blocks;
 mod claim;
 mod clock;
 mod dispute;
 mod drafts;
 mod effort;
+mod entry;
 mod event_buffer;
-mod followers;
 mod game;
 mod inline_vec;
 mod ledger;
@@ -40,17 +41,17 @@ mod outlook;
 mod packed;
 mod paging;
 mod payout;
+mod players;
 mod pruning;
 mod query;
 mod quote;
 mod raises;
 mod recent;
 mod retention;
-mod standby;
 mod state;
-mod subgame;
 mod tariff;
 mod tick;
+mod tree_host;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -62,8 +63,8 @@ use tollgate_protocol::{
 pub use crate::outlook::Outlook;
 use crate::paging::DisputeCache;
 pub use crate::paging::{
-    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, GRACE, MemoryStore, Observer, PREFETCHED_CHECKS,
-    ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
+    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, GRACE, MAX_KEY_BYTES, MemoryStore, Observer,
+    PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
 };
 pub use crate::quote::{Quote, audit_price, seat_bond};
 use crate::state::State;
@@ -185,25 +186,24 @@ impl<S: Store> Rules<S> {
             }
             Transaction::Challenge { answer, refunds } => {
                 return self
-                    .play(*answer, observer, |state, d| state.challenge(d, party, *refunds));
+                    .play(*answer, observer, |state, d| state.challenge(d, party, *refunds, 0));
             }
-            Transaction::Resume { answer, refunds, at } => {
+            &Transaction::ChallengeAgain { answer, refunds, serial } => {
                 return self
-                    .play(*answer, observer, |state, d| state.resume(d, party, *refunds, *at));
+                    .play(answer, observer, |state, d| state.challenge(d, party, refunds, serial));
             }
             Transaction::ChallengeMany { answers, refunds } => {
                 return Ok(self.challenge_many(party, answers, *refunds, observer));
             }
-            Transaction::Pick { answer, round, segment } => {
+            Transaction::Move(made) => {
                 return self
-                    .play(*answer, observer, |state, d| state.pick(d, party, *round, *segment));
+                    .play(made.answer, observer, |state, d| state.make_move(d, party, made));
             }
-            Transaction::Dissect { answer, interval, roots } => {
-                return self
-                    .play(*answer, observer, |state, d| state.dissect(d, party, *interval, roots));
+            Transaction::Volunteer { answer, contest } => {
+                self.play(*answer, observer, |state, d| state.volunteer(d, party, *contest))
             }
-            Transaction::Prove { answer, node, step, proof } => {
-                self.play(*answer, observer, |state, d| state.prove(d, *node, *step, proof))
+            Transaction::Prove { answer, assertion, proof } => {
+                self.play(*answer, observer, |state, d| state.prove(d, *assertion, proof))
             }
             Transaction::Contradict(evidence) => {
                 self.play(evidence.answer, observer, |state, d| state.contradict(d, evidence))

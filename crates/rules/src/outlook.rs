@@ -17,7 +17,8 @@ pub struct Outlook {
     pub silent_ms: u64,
     /// If it makes every move at the last moment.
     pub stalling_ms: u64,
-    /// If it also has a standby take over, and spends the standby's allowance too.
+    /// If it then misses its last move, and its standby stalls through the game again. False volunteers
+    /// as fast as the server add the same, however many they are, and each loses a bond.
     pub through_standby_ms: u64,
 }
 
@@ -45,16 +46,17 @@ impl Outlook {
             largest: computing,
         };
         let round_ms = backlog.time_ms(settings, speed, manifest.longest_stretch());
-        let rounds = Bisection::new(&manifest.graph, settings.arity).round_bound(lengths);
+        let rounds = Bisection::new(&manifest.graph, settings.arity).defender_move_bound(lengths);
         // A move is missed in the first tick after its deadline.
         let once_ms = settings.allowance_ms.saturating_add(settings.max_tick_ms);
-        let stalling_ms = round_ms.saturating_mul(rounds.into()).saturating_add(once_ms);
-        let takeover_ms = settings.standby_allowance_ms().saturating_add(settings.max_tick_ms);
+        let game_ms = round_ms.saturating_mul(rounds.into());
+        let stalling_ms = game_ms.saturating_add(once_ms);
+        let again_ms = settings.standby_allowance_ms().saturating_add(settings.max_tick_ms);
         Ok(Self {
             speed,
             silent_ms: round_ms.saturating_add(once_ms),
             stalling_ms,
-            through_standby_ms: stalling_ms.saturating_add(takeover_ms),
+            through_standby_ms: stalling_ms.saturating_add(game_ms).saturating_add(again_ms),
         })
     }
 }

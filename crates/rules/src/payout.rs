@@ -11,15 +11,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{Credits, Refusal, Side};
+use tollgate_protocol::{AssertionNo, Credits, Refusal, Side};
 
-use crate::dispute::{Deposit, Dispute, Game};
+use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
+use crate::players::{Deposit, Player, Risk, account};
 use crate::state::State;
-use crate::subgame::{SubgameNo, SubgameState};
 
 /// They need no rows, so one deferred step can release several.
-const FOLLOWERS_A_DEFERRED_WORK: u32 = 32;
+const BACKUPS_A_STEP: u32 = 32;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payout {
@@ -33,12 +33,10 @@ pub(crate) struct Payout {
     auditor: Option<AccountNo>,
     /// Otherwise, the finder among the games released so far, after its number of earlier games.
     finder: Option<(u32, AccountNo)>,
-    /// How many followers have had their bonds back. They come first.
-    followers_done: u32,
-    /// Every game's challenger before this one has had its bond back.
-    games_from: AccountNo,
-    /// How many subgames have been cleared away. They come after the games.
-    subgames_done: u32,
+    /// How many backups have had their bonds back. The tree has released every other player before them.
+    backups_done: u32,
+    /// How many assertions' dissections have been cleared away. They come last.
+    assertions_done: u32,
 }
 
 impl Payout {
@@ -57,7 +55,7 @@ impl Payout {
 impl Dispute {
     /// Whether its answer is settled and nothing is left to undo.
     pub fn is_closed(&self) -> bool {
-        self.payout.as_ref().is_some_and(|left| left.subgames_done == self.subgames.len())
+        self.payout.as_ref().is_some_and(|left| left.assertions_done == self.assertions.len())
     }
 
     fn left(&mut self) -> &mut Payout {
@@ -68,89 +66,68 @@ impl Dispute {
 impl State {
     /// Ends every game on a settled answer at a stroke.
     pub fn close(&mut self, dispute: &mut Dispute, reward: Credits, auditor: Option<AccountNo>) {
-        if dispute.open_games > 0 {
+        if dispute.open_games() > 0 {
             self.ledger[dispute.answer.server].recent.clear(dispute.answer.no);
         }
-        self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
+        self.head.counts.open_games -= u64::from(dispute.open_games());
         let four_games = dispute.deposits.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
         let for_fees = reward - (reward - four_games.min(reward)).percent(50);
         dispute.payout = Some(Payout { reward, for_fees, auditor, ..Payout::default() });
     }
 
-    /// Does the next deferred step of a dispute that is closing: first its followers, then its
-    /// games, then its subgames. Gives its cost.
+    /// Does the next step of a dispute that is closing, and whose tree has no task left. Gives its cost.
     pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<u32, Refusal> {
-        let done = dispute.left().followers_done;
-        if let count @ 1.. = (dispute.followers.len() - done).min(FOLLOWERS_A_DEFERRED_WORK) {
+        let done = dispute.left().backups_done;
+        if let count @ 1.. = (dispute.backups.len() - done).min(BACKUPS_A_STEP) {
             charge(Unit::Step, count as usize);
-            dispute.left().followers_done += count;
-            (done..done + count)
-                .for_each(|place| self.repay(dispute, dispute.followers.get(place)));
+            dispute.left().backups_done += count;
+            for place in done..done + count {
+                let backup = dispute.backups.get(place).expect("the list is so long");
+                self.release(dispute, &backup);
+            }
             return Ok(count);
         }
-        let games_from = dispute.left().games_from;
-        match dispute.games.first_from(games_from.0)?.copied() {
-            Some(game) => self.release(dispute, game)?,
-            None => self.clear_subgame(dispute)?,
-        }
-        Ok(1)
-    }
-
-    fn release(&mut self, dispute: &mut Dispute, game: Game) -> Result<(), Refusal> {
-        let challenger = game.challenger;
-        dispute.subgames.fetch(game.subgame.0)?;
-        dispute.left().games_from = AccountNo(challenger.0 + 1);
-        if game.lost().is_some() {
-            return Ok(());
-        }
-        if let Some(debt) = dispute.debt(game) {
-            self.ledger[challenger].clock.waive(debt);
-        }
-        self.repay(dispute, game);
-        Ok(())
-    }
-
-    /// Gives a challenger that was still in play what it had at risk, and its fees.
-    fn repay(&mut self, dispute: &mut Dispute, game: Game) {
-        let challenger = game.challenger;
-        let Deposit { bond, reserve, .. } = dispute.deposit(game);
-        self.ledger.unlock(challenger, bond + reserve);
-        if game.is_backed_by_seat {
-            self.win_seat_game(challenger, dispute.answer.model);
-        }
-        self.ledger[challenger].record.challenges_won += 1;
-        self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
-        let (fees, total) = (dispute.fees_of(game), dispute.fees_advanced);
-        let left = dispute.left();
-        let repaid = left.repayment(fees, total);
-        left.repaid += repaid;
-        let rank = (game.earlier_games, challenger);
-        left.finder = Some(left.finder.map_or(rank, |finder| finder.min(rank)));
-        self.ledger.reward(dispute.answer.server, challenger, repaid);
-    }
-
-    fn clear_subgame(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
-        let subgame = SubgameNo(dispute.left().subgames_done);
-        match dispute.subgames.fetch(subgame.0)?.state {
-            SubgameState::Demanded(debt) => {
-                self.ledger[dispute.answer.server].clock.waive(debt);
-                self.drop_lodged(dispute, subgame);
-            }
-            SubgameState::Dissected => {
-                self.discard(dispute, subgame);
-            }
-            SubgameState::Unproven | SubgameState::Upheld => {}
+        let no = AssertionNo(dispute.left().assertions_done);
+        if let Some(hash) = dispute.assertion(no)?.dissection() {
+            self.discard_dissection(dispute, hash);
         }
         let server = dispute.answer.server;
         let left = dispute.left();
-        if subgame == SubgameNo::TOP {
+        if left.assertions_done == 0 {
             let rest = left.reward - left.repaid;
             match left.auditor.or(left.finder.map(|(_, finder)| finder)) {
                 Some(finder) => self.ledger.reward(server, finder, rest),
                 None => self.ledger.burn(server, rest),
             }
         }
-        left.subgames_done += 1;
-        Ok(())
+        left.assertions_done += 1;
+        Ok(1)
+    }
+
+    /// Gives a player that was in play when its contest ended what it had at risk, and its fees.
+    pub fn release(&mut self, dispute: &mut Dispute, player: &Player) {
+        let party = account(player.id);
+        let challenge = match player.deposit {
+            Risk::Challenge(challenge) => challenge,
+            Risk::Defence(_) if party == dispute.answer.server => return,
+            Risk::Defence(defence) => {
+                self.ledger.unlock(party, defence.bond);
+                return self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
+            }
+        };
+        let Deposit { bond, reserve, .. } = dispute.deposit(challenge, player.fees_left);
+        self.ledger.unlock(party, bond + reserve);
+        if challenge.is_backed_by_seat {
+            self.win_seat_game(party, dispute.answer.model);
+        }
+        self.ledger[party].record.challenges_won += 1;
+        self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
+        let (fees, total) = (dispute.fees_of(player), dispute.fees_advanced);
+        let left = dispute.left();
+        let repaid = left.repayment(fees, total);
+        left.repaid += repaid;
+        let rank = (challenge.rank, party);
+        left.finder = Some(left.finder.map_or(rank, |finder| finder.min(rank)));
+        self.ledger.reward(dispute.answer.server, party, repaid);
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! fee        = price of one replay + price of the server's time for its worst move
-//! reserve    = fee * most rounds
+//! reserve    = fee * most moves of a defender
 //! bond       = base + reserve
 //! collateral = multiple * price + enough to leave two reserves after the burn,
 //!              or enough to burn bond + reserve if that is more, + an audit
+//! volunteer  = bond + reserve, at its own speed
 //! seat bond  = base + multiple * price of the longest replay
 //! ```
 //!
@@ -22,7 +23,7 @@ use crate::tariff::replay_price;
 /// The amounts at stake on one answer. Parties can work them out before they act.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {
-    /// Burned by a challenge, and by each pick that demands a new dissection.
+    /// Burned by a challenge, and by each move of its challenger that demands a new reply.
     pub fee: Credits,
     /// The most that one game can burn. A challenge sets it aside, so that nobody forfeits for lack
     /// of funds in mid-game.
@@ -43,14 +44,21 @@ impl Quote {
         lengths: Lengths,
         speed: Speed,
     ) -> Self {
-        let rounds = Bisection::new(&manifest.graph, settings.arity).round_bound(lengths).into();
+        let moves =
+            Bisection::new(&manifest.graph, settings.arity).defender_move_bound(lengths).into();
         let Effort { computing, delivery } =
             Effort::worst(settings, manifest, lengths, Side::Server);
         let replay = audit_price(terms, manifest, lengths);
         let time_ms = speed.time_for(computing).ms().saturating_add(delivery.ms());
         let fee = replay + terms.fee_per_work_ms.times(time_ms);
-        let reserve = fee.times(rounds);
+        let reserve = fee.times(moves);
         Self { fee, reserve, bond: terms.bond + reserve, replay, terms }
+    }
+
+    /// What a volunteer of this speed loses if it is wrong. It pays no fees, since its opponents choose how
+    /// many moves it makes. At the usual burn, a false one burns a reserve for the game that it adds.
+    pub fn volunteer_bond(&self) -> Credits {
+        self.bond + self.reserve
     }
 
     /// What a server loses if an answer at `price` is overturned. Even for a free answer, what is

@@ -5,13 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerNo, Bisection, Counts, Economics, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo,
-    Side, Work,
+    Work,
 };
 
 use crate::audit::{OpenAudits, Rosters, TenureNo, Undrawn};
-use crate::dispute::Dispute;
 use crate::drafts::Drafts;
-use crate::effort::Effort;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::{AccountNo, Ledger};
 use crate::paging::Resident;
@@ -27,8 +25,6 @@ pub(crate) struct State {
     pub drafts: Drafts,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
-    /// The sum of [`unclocked`](Self::unclocked) over the disputes, but for one that is being changed.
-    pub unclocked_work: Work,
     pub rosters: Rosters,
     pub open_audits: OpenAudits,
     pub events: EventBuffer,
@@ -105,18 +101,6 @@ impl State {
     pub fn next_sequence(&mut self) -> SequenceNo {
         self.head.sequence.0 += 1;
         self.head.sequence
-    }
-
-    /// The most work that a challenger can have in `dispute` before a deferred step starts its
-    /// clock. The feed tells it at once, so that work may come before moves whose deadlines are set
-    /// meanwhile.
-    pub fn unclocked(&self, dispute: &Dispute) -> Work {
-        if !dispute.is_stirred() {
-            return Work(0);
-        }
-        let manifest = self.manifest(dispute.answer.model);
-        Effort::worst(&self.genesis.settings, manifest, dispute.answer.lengths, Side::Challenger)
-            .total()
     }
 
     /// The signer's account, if it has the stake to take on new risks.

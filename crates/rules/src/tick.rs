@@ -1,32 +1,30 @@
 //! What happens because time has passed, in portions of bounded size.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{AnswerNo, By, Credits, LogTime, Refusal, Side, Status};
+use tollgate_protocol::{AnswerNo, Event, LogTime, Refusal, Status};
 
 use crate::audit::AuditDeferredWork;
 use crate::dispute::Dispute;
 use crate::paging::Pager;
+use crate::players::{Owed, Stance};
 use crate::state::State;
-use crate::subgame::{Subgame, SubgameNo};
 use crate::{Observer, Rules, Store};
 
 /// One step of the work that a dispute has deferred.
 #[derive(Clone, Copy)]
 enum DeferredWork {
+    /// Take a step of the tree's newest task.
+    Task,
     /// Undo the next part of a dispute whose answer is settled.
     Unwind,
-    /// Tell a game that this subgame has changed under it.
-    Tell(SubgameNo),
-    /// Call the followers of a leader that is slow.
+    /// Call the backups of a lead that is slow.
     Call,
-    /// Give a follower that has been called its game.
-    Start,
     /// Move its audit on.
     Audit(AuditDeferredWork),
     /// Pay for the answer, which has become final.
     Pay,
-    /// End the game in which this side's move is longest overdue, unless a standby has lodged it.
-    Forfeit(Side),
+    /// Deal with the move whose alarm is longest overdue.
+    Overdue,
 }
 
 /// The work left to one call, in units of what one game's deferred step takes: a few hundred
@@ -39,11 +37,10 @@ impl Budget {
     /// A deferred step that reads or writes an answer's row.
     pub const ROW: u32 = 16;
 
-    /// Enough that an ordinary dispute never leaves a deferred step for later. In a large one, each
-    /// deferred step may have to read three pages of its own, whatever this replica happens to have
-    /// in memory.
+    /// Enough that an ordinary dispute never leaves a deferred step for later. A large one leaves
+    /// them all to ticks, since each may have to read several pages of its own.
     pub fn for_transaction(dispute: &Dispute) -> Self {
-        Self { units: if dispute.pages() <= 5 { 128 } else { 1 } }
+        Self { units: if dispute.pages() <= 5 { 128 } else { 0 } }
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.
@@ -192,14 +189,14 @@ impl State {
             budget.spend(units);
         }
         let now = self.head.now;
-        let next = match dispute.open_games {
+        let next = match dispute.open_games() {
             _ if dispute.is_closed() => None,
-            _ if dispute.is_stirred() => Some(now),
+            _ if !dispute.tasks.is_empty() => Some(now),
             0 if dispute.status(now) != Status::Pending => Some(now),
             0 => None,
             _ => {
-                let calls_at = dispute.followers.due_at().unwrap_or(LogTime(u64::MAX));
-                Some(dispute.earliest().min(calls_at).after(1).max(now))
+                let calls_at = dispute.backups.called_after().unwrap_or(LogTime(u64::MAX));
+                Some(dispute.stances.earliest().min(calls_at).after(1).max(now))
             }
         };
         let next = next.into_iter().chain(self.audit_alarm(&dispute.answer)).min();
@@ -214,21 +211,18 @@ impl State {
         let now = self.head.now;
         if dispute.is_closed() {
             None
+        } else if !dispute.tasks.is_empty() {
+            Some(DeferredWork::Task)
         } else if dispute.payout.is_some() {
             Some(DeferredWork::Unwind)
-        } else if let Some(&subgame) = dispute.stirred.last() {
-            Some(DeferredWork::Tell(subgame))
-        } else if dispute.followers.are_called() {
-            Some(DeferredWork::Start)
-        } else if dispute.followers.due_at().is_some_and(|due_at| due_at < now) {
+        } else if dispute.backups.called_after().is_some_and(|due_at| due_at < now) {
             Some(DeferredWork::Call)
         } else if let Some(deferred_work) = self.audit_deferred_work(&dispute.answer) {
             Some(DeferredWork::Audit(deferred_work))
         } else if dispute.status(now) == Status::Final {
             Some(DeferredWork::Pay)
-        } else if dispute.earliest() < now {
-            let is_servers = dispute.earliest() == dispute.subgames.earliest();
-            Some(DeferredWork::Forfeit(if is_servers { Side::Server } else { Side::Challenger }))
+        } else if dispute.stances.earliest() < now {
+            Some(DeferredWork::Overdue)
         } else {
             None
         }
@@ -243,12 +237,11 @@ impl State {
         charge(Unit::Step, 1);
         match deferred_work {
             DeferredWork::Unwind => return self.unwind_one(dispute),
-            DeferredWork::Call => self.call_followers(dispute),
-            DeferredWork::Start => self.start_follower(dispute)?,
-            DeferredWork::Tell(subgame) => {
-                let game = dispute.dequeue(subgame)?;
-                if game.lost().is_none() {
-                    self.prompt(dispute, game);
+            DeferredWork::Call => self.with_tree(dispute, |tree, host| tree.call_backups(host)),
+            DeferredWork::Task => {
+                self.perform_task(dispute)?;
+                if dispute.payout.is_none() {
+                    self.note_pending(&mut dispute.answer);
                 }
             }
             DeferredWork::Audit(deferred_work) => {
@@ -256,44 +249,46 @@ impl State {
                 return Ok(4);
             }
             DeferredWork::Pay => {
-                self.pay(&mut dispute.answer);
-                self.record(&dispute.answer);
-                self.close(dispute, Credits::ZERO, None);
+                self.pay_disputed(dispute);
                 return Ok(Budget::ROW);
             }
-            DeferredWork::Forfeit(side) => {
-                self.forfeit(dispute, side)?;
+            DeferredWork::Overdue => {
+                self.ring_overdue(dispute)?;
                 return Ok(2 + (dispute.pages() / 256) as u32);
             }
         }
         Ok(1)
     }
 
-    /// Ends the game whose move is longest overdue, or finds that the move had been made.
-    fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
-        let deadline = dispute.earliest();
-        let loser = if side == Side::Server {
-            let Some(&Subgame { no, .. }) = dispute.subgames.first_due()? else {
-                dispute.subgames.tighten_earliest();
-                return Ok(());
-            };
-            if self.add_grace(dispute, no).is_none() {
-                match dispute[no].lodged_by {
-                    Some(_) => self.take_over(dispute, no)?,
-                    None => self.defeat(dispute, By::Timeout),
-                }
-            }
-            dispute.answer.server
-        } else {
-            let Some(&game) = dispute.games.first_due()? else {
-                dispute.games.tighten_earliest();
-                return Ok(());
-            };
-            dispute.subgames.fetch(game.subgame.0)?;
-            self.dismiss(dispute, game, By::Timeout);
-            game.challenger
+    fn perform_task(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+        let Some(task) = dispute.tasks.pop() else {
+            return dispute.tasks.refill(&mut self.rows, dispute.answer.no);
         };
-        self.ledger[loser].clock.allowance.spend(&self.genesis.settings, self.head.now, deadline);
+        let performed = self.ask_tree(dispute, |tree, host| tree.perform(host, task));
+        performed.inspect_err(|_| dispute.tasks.put_back(task))
+    }
+
+    /// Expires the move whose alarm is longest overdue, or asks for volunteers because of it, or finds
+    /// that it had been made.
+    fn ring_overdue(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+        let Some(&stance @ Stance { debt: Some(owed), .. }) = dispute.stances.first_due()? else {
+            dispute.stances.tighten_earliest();
+            return Ok(());
+        };
+        if owed.alarm == owed.debt.deadline {
+            return self.ask_tree(dispute, |tree, host| {
+                tree.expire(host, stance.player, stance.assertion)
+            });
+        }
+        let mut stance = stance;
+        stance.debt = Some(Owed { alarm: owed.debt.deadline, ..owed });
+        dispute.stances.put(stance);
+        if let Some(contest) = dispute.tree.contest()
+            && !std::mem::replace(&mut dispute.is_server_late, true)
+        {
+            let (answer, server) = (dispute.answer.no, self.ledger[dispute.answer.server].key);
+            self.events.push(Event::ServerLate { answer, server, contest: contest.claim });
+        }
         Ok(())
     }
 

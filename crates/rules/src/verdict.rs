@@ -3,8 +3,10 @@
 use tollgate_protocol::{By, Credits, Equivocation, Event, Refusal, Side, Status};
 
 use crate::answer::Answer;
-use crate::dispute::{Deposit, Dispute, Game};
+use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
+use crate::players::{Challenge, Deposit, Player, Risk, account};
+use crate::quote::audit_price;
 use crate::state::State;
 
 impl State {
@@ -28,6 +30,7 @@ impl State {
         dispute: &mut Dispute,
         evidence: &Equivocation,
     ) -> Result<(), Refusal> {
+        let has_games = dispute.open_games() > 0;
         let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
         let is_about_it =
             (excerpt.signer, excerpt.body.id) == (self.ledger[answer.server].key, answer.id);
@@ -39,7 +42,7 @@ impl State {
 
         let auditor = self.fail_audit(answer);
         let mut reward = self.overturn(answer, By::Contradiction);
-        if dispute.open_games == 0 {
+        if !has_games {
             let reward = std::mem::take(&mut reward);
             match auditor {
                 Some(auditor) => self.ledger.reward(answer.server, auditor, reward),
@@ -48,56 +51,96 @@ impl State {
         }
         if !dispute.is_empty() {
             self.close(dispute, reward, auditor);
+            self.with_tree(dispute, |tree, host| tree.abandon(host, By::Contradiction));
         }
         Ok(())
     }
 
-    /// A challenger loses. That shields nothing: other games go on, and new ones may start.
-    pub fn dismiss(&mut self, dispute: &mut Dispute, mut game: Game, by: By) {
-        let (answer, server, challenger) =
-            (dispute.answer.no, dispute.answer.server, game.challenger);
-        assert!(game.lost().is_none(), "a bond is lost once");
+    /// A player has lost to a player of `winner`'s. That shields nothing: other games go on, and new
+    /// ones may start.
+    pub fn dismiss(&mut self, dispute: &mut Dispute, player: &Player, by: By, winner: AccountNo) {
         assert!(dispute.payout.is_none(), "no game is lost on an answer that is settled");
-        if let Some(debt) = dispute.leave(&mut game) {
-            self.ledger[challenger].clock.waive(debt);
+        let (party, server) = (account(player.id), dispute.answer.server);
+        match player.deposit {
+            Risk::Challenge(challenge) => self.forfeit_deposit(dispute, player, challenge, winner),
+            Risk::Defence(_) if party == server => {}
+            Risk::Defence(defence) => {
+                let burned = defence.bond.percent(self.head.terms.burn_percent);
+                self.ledger.burn(party, burned);
+                self.ledger.reward(party, winner, defence.bond - burned);
+                self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
+            }
         }
-        game.lose(by, self.head.now);
-        dispute.games.put(game);
-        let Deposit { bond, reserve, .. } = dispute.deposit(game);
+        self.events.push(Event::Dismissed {
+            answer: dispute.answer.no,
+            server: self.ledger[server].key,
+            party: self.ledger[party].key,
+            side: player.id.side,
+            serial: player.id.serial,
+            by,
+        });
+    }
+
+    fn forfeit_deposit(
+        &mut self,
+        dispute: &mut Dispute,
+        player: &Player,
+        challenge: Challenge,
+        winner: AccountNo,
+    ) {
+        let challenger = account(player.id);
+        let Deposit { bond, reserve, .. } = dispute.deposit(challenge, player.fees_left);
         // A game past its challenger's cap pays for the time that it added with all that it locked.
-        let lost = if game.is_over_cap { bond + reserve } else { bond };
+        let lost = if challenge.is_over_cap { bond + reserve } else { bond };
         let burned = lost.percent(self.head.terms.burn_percent);
         self.ledger.burn(challenger, burned);
-        self.ledger.award(challenger, server, lost - burned);
+        self.ledger.award(challenger, winner, lost - burned);
         self.ledger.unlock(challenger, bond + reserve - lost);
         // The server is owed, once, what any other lost game would have brought it.
-        let listed = dispute.listed_deposit(game).bond - bond;
+        let listed = dispute.listed_deposit(challenge).bond - bond;
         let mut damages = listed - listed.percent(self.head.terms.burn_percent);
         if self.auditor_of(&dispute.answer) == Some(challenger) {
             self.forfeit_seat(challenger, &dispute.answer, std::mem::take(&mut damages));
         }
-        if game.is_backed_by_seat {
+        if challenge.is_backed_by_seat {
             self.lose_seat_game(challenger, &dispute.answer, damages);
         }
-        let fees = dispute.fees_of(game);
+        if winner != dispute.answer.server {
+            dispute.defended_by.get_or_insert(winner);
+        }
+        let fees = dispute.fees_of(player);
         self.ledger[challenger].write_off_fees(fees);
         dispute.fees_advanced -= fees;
         self.ledger[challenger].record.challenges_lost += 1;
         self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
-        dispute.open_games -= 1;
         self.head.counts.open_games -= 1;
         self.note_pending(&mut dispute.answer);
-        self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
-        if game.is_leader() {
-            self.call_followers(dispute);
-        }
-        if dispute.open_games == 0 {
-            self.ledger[server].recent.clear(answer);
-            self.events.push(Event::Cleared { answer, server: self.ledger[server].key });
-        }
     }
 
-    /// The server loses a game, and with that every game on the answer.
+    /// The last challenger is out.
+    pub fn clear(&mut self, dispute: &mut Dispute) {
+        let (answer, server) = (dispute.answer.no, dispute.answer.server);
+        dispute.backups.end_lead();
+        self.ledger[server].recent.clear(answer);
+        self.events.push(Event::Cleared { answer, server: self.ledger[server].key });
+    }
+
+    /// An answer that has had a dispute is final. A volunteer that has saved it gets the price of a replay
+    /// out of the collateral. That waits until now, so that no accomplice of a cheater can earn it.
+    pub fn pay_disputed(&mut self, dispute: &mut Dispute) {
+        let answer = &mut dispute.answer;
+        if let Some(volunteer) = dispute.defended_by {
+            let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
+            let price = price.min(answer.collateral);
+            self.ledger.award(answer.server, volunteer, price);
+            answer.collateral -= price;
+        }
+        self.pay(answer);
+        self.record(answer);
+        self.close(dispute, Credits::ZERO, None);
+    }
+
+    /// The server has lost a step, or no defender is left.
     pub fn defeat(&mut self, dispute: &mut Dispute, by: By) {
         let auditor = self.fail_audit(&mut dispute.answer);
         let reward = self.overturn(&mut dispute.answer, by);

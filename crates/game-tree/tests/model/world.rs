@@ -133,6 +133,7 @@ impl World {
             read: RefCell::default(),
             touched: Cell::new(0),
             has_changed: false,
+            has_room: Cell::new(false),
             has_read_late: Cell::new(false),
         };
         let outcome = call(&mut self.tree, &mut host);
@@ -213,6 +214,7 @@ pub struct Call<'a> {
     read: RefCell<Vec<(PlayerId, Option<AssertionNo>)>>,
     touched: Cell<usize>,
     has_changed: bool,
+    has_room: Cell<bool>,
     has_read_late: Cell<bool>,
 }
 
@@ -248,11 +250,21 @@ impl Host for Call<'_> {
         Ok(*self.reading().assertion(no))
     }
 
+    fn make_room(&self, _: AssertionNo) -> Result<(), Foul> {
+        self.reading();
+        self.has_room.set(true);
+        Ok(())
+    }
+
     fn made_by(&self, reply: Reply) -> Result<Option<Assertion>, Foul> {
         Ok(self.reading().assertions.iter().rfind(|it| it.reply == Some(reply)).copied())
     }
 
-    fn dissection(&self, hash: DissectionHash) -> Result<Option<Arc<[Fingerprint]>>, Foul> {
+    fn dissection(&self, hash: DissectionHash) -> Result<Arc<[Fingerprint]>, Foul> {
+        Ok(self.find_dissection(hash)?.expect("an assertion's dissection is kept"))
+    }
+
+    fn find_dissection(&self, hash: DissectionHash) -> Result<Option<Arc<[Fingerprint]>>, Foul> {
         let rows = self.reading();
         let place = rows.assertions.iter().position(|it| it.dissection() == Some(hash));
         Ok(place.map(|place| rows.dissections[place].clone()))
@@ -281,6 +293,7 @@ impl Host for Call<'_> {
 
     fn add_assertion(&mut self, assertion: Assertion, dissection: Arc<[Fingerprint]>) {
         assert_eq!(assertion.no.0 as usize, self.rows.assertions.len());
+        self.rows.expect(Promise::ReadsComeFirst, self.has_room.get());
         self.changing().assertions.push(assertion);
         self.rows.dissections.push(dissection);
     }

@@ -18,10 +18,10 @@ use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
 
 use super::{Commission, List, Stage};
 use crate::answer::Answer;
-use crate::clock::Debt;
 use crate::dispute::Dispute;
 use crate::effort::Effort;
 use crate::ledger::AccountNo;
+use crate::players::{is_beaten, loss};
 use crate::state::State;
 use crate::tick::Budget;
 use crate::{Observer, Rules, Store};
@@ -129,14 +129,14 @@ impl State {
     ) -> Result<(), Refusal> {
         charge(Unit::Step, 2);
         let drawn = self.draw_seat(&dispute.answer, entropy);
-        let game = drawn.map(|auditor| dispute.find_game(auditor)).transpose()?.flatten();
+        let game = drawn.map(|auditor| dispute.last_challenge(auditor)).transpose()?.flatten();
 
         let (answer, settings, now) = (&mut dispute.answer, self.genesis.settings, self.head.now);
         if let Some(commission) = commission {
             self.open_audit(answer, commission);
         }
         // It gets no second game, so it could do nothing about a lie.
-        let is_beaten = game.is_some_and(|game| game.is_beaten());
+        let is_beaten = game.is_some_and(|game| is_beaten(&game));
         if let Some(seat) = drawn
             && let Stage::Deferred(turn) = answer.audit.as_ref().expect("it is open").stage
         {
@@ -151,7 +151,7 @@ impl State {
             Some(auditor) => {
                 answer.audit.as_mut().expect("it is open").auditor = Some(auditor);
                 let tenure = self.burden_seat(auditor, answer.model);
-                if game.is_some_and(|game| game.lost().is_none()) {
+                if game.is_some_and(|game| loss(&game).is_none()) {
                     if answer.refunded_by == Some(auditor) {
                         self.refund_audit(answer, auditor);
                     }
@@ -164,8 +164,6 @@ impl State {
                     account.obligations.open(Side::Challenger, answer);
                     let debt =
                         account.clock.owe(&settings, now, effort, stretch, account.clock.allowance);
-                    let deadline = debt.deadline.after(self.unclocked_work.ms());
-                    let debt = Debt { deadline, effort };
                     self.leave_if_swamped(auditor);
                     Stage::Owed { tenure, debt, sequence: self.next_sequence() }
                 }

@@ -140,7 +140,7 @@ impl Scope {
             slack.lag = Lag::default();
         }
         let mut debt = match self.side {
-            Side::Server => clock.owe_dissection(&settings(), now, effort, stretch, *slack),
+            Side::Server => clock.owe_defence(&settings(), now, effort, stretch, *slack),
             Side::Challenger => clock.owe(&settings(), now, effort, stretch, clock.allowance),
         };
         let largest_ms = world.clock.backlog.largest.ms();
@@ -171,7 +171,7 @@ impl Scope {
             if (is_instant || on_the_wire == Some(place)) && world.now <= debt.deadline {
                 world.clock.discharge(&settings(), world.now, debt);
                 let slack = &mut world.answers[answer];
-                world.clock.spend_slack(&settings(), world.now, debt.deadline, slack, false);
+                world.clock.spend_on_answer(&settings(), world.now, debt.deadline, slack);
                 world.owed.remove(place);
             }
         }

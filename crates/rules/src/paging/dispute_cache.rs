@@ -46,12 +46,12 @@ struct Held {
 }
 
 impl Dispute {
-    fn rolls(&self) -> [&dyn Pages; 2] {
-        [&self.subgames, &self.games]
+    fn rolls(&self) -> [&dyn Pages; 3] {
+        [&self.assertions, &self.players, &self.stances]
     }
 
-    fn rolls_mut(&mut self) -> [&mut dyn Pages; 2] {
-        [&mut self.subgames, &mut self.games]
+    fn rolls_mut(&mut self) -> [&mut dyn Pages; 3] {
+        [&mut self.assertions, &mut self.players, &mut self.stances]
     }
 
     /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
@@ -61,13 +61,13 @@ impl Dispute {
 
     /// About the size of its own row.
     fn row_bytes(&self) -> usize {
-        let lists = size_of_val(&self.deposits[..]) + size_of_val(&self.stirred[..]);
+        let lists = size_of_val(&self.deposits[..]) + self.tasks.bytes();
         let rolls: usize = self.rolls().iter().map(|roll| roll.row_bytes()).sum();
         size_of::<Self>() + lists + rolls + self.boxed_bytes()
     }
 
     fn boxed_bytes(&self) -> usize {
-        self.followers.bytes() + self.answer.audit.as_deref().map_or(0, size_of_val)
+        self.backups.bytes() + self.answer.audit.as_deref().map_or(0, size_of_val)
     }
 }
 
@@ -106,7 +106,6 @@ impl DisputeCache {
                 return;
             }
             state.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
-            state.unclocked_work.0 += state.unclocked(&dispute).0;
             state.open_audits.insert(&dispute.answer);
             live.insert(dispute.answer.no);
         });
@@ -174,9 +173,7 @@ impl DisputeCache {
         if was_live || dispute.answer.settled == Status::Pending {
             charge_cached_row(dispute.row_bytes());
         }
-        state.unclocked_work.0 -= state.unclocked(dispute).0;
         let changed = change(pager, state, dispute);
-        state.unclocked_work.0 += state.unclocked(dispute).0;
         let is_live = dispute.is_live();
         if changed.is_ok() && !dispute.is_empty() && !std::mem::replace(&mut held.is_unsaved, true)
         {

@@ -1,4 +1,4 @@
-//! The server's roots at the subgames of one dispute, which are kept until its answer is settled.
+//! The dissections of one dispute by their hashes, which are kept until its answer is settled.
 //!
 //! Most disputes are over before the next save. So the latest few wait here, and usually never
 //! become rows. One that does become a row shares its memory with that row.
@@ -7,14 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_meter::prepaid;
-use tollgate_protocol::{AnswerNo, MAX_TRANSACTION_BYTES, Refusal, Root};
+use tollgate_protocol::{AnswerNo, DissectionHash, Fingerprint, MAX_TRANSACTION_BYTES, Refusal};
 
 use super::Resident;
 use super::paged_list::Weight;
 use super::prefetch::prefetch;
-use super::records::subgame_key;
-use super::store::{Store, Table, charge_cached_row, charge_row};
-use crate::subgame::SubgameNo;
+use super::store::{MAX_KEY_BYTES, Store, Table, charge_cached_row, charge_row, hashed_key};
 
 /// As many as the longest game has at the usual arity.
 const MOST_HELD: usize = 12;
@@ -24,35 +22,47 @@ pub(crate) struct Dissections {
     /// Oldest first.
     held: Vec<Dissection>,
     weight: Weight,
+    /// Whether none has ever become a row. Two assertions can share a dissection, so one that is held
+    /// and unsaved may otherwise have a row as well.
+    has_no_rows: bool,
+}
+
+fn key(answer: AnswerNo, hash: DissectionHash) -> [u8; MAX_KEY_BYTES] {
+    hashed_key(&(answer, hash))
 }
 
 struct Dissection {
-    subgame: SubgameNo,
+    hash: DissectionHash,
     is_saved: bool,
-    roots: Arc<[Root]>,
+    fingerprints: Arc<[Fingerprint]>,
 }
 
 impl Dissection {
     fn weight(&self) -> Weight {
         // Its place in the list, the counts of the `Arc`, and what the allocator rounds up.
-        let held_bytes = size_of_val(&*self.roots) * 9 / 8 + 2 * size_of::<Self>();
+        let held_bytes = size_of_val(&*self.fingerprints) * 9 / 8 + 2 * size_of::<Self>();
         Weight { held_bytes, unsaved_bytes: if self.is_saved { 0 } else { held_bytes } }
     }
 
     fn row(&self) -> Bytes {
-        Bytes::from_owner(RootBytes(self.roots.clone()))
+        Bytes::from_owner(FingerprintBytes(self.fingerprints.clone()))
     }
 }
 
-struct RootBytes(Arc<[Root]>);
+struct FingerprintBytes(Arc<[Fingerprint]>);
 
-impl AsRef<[u8]> for RootBytes {
+impl AsRef<[u8]> for FingerprintBytes {
     fn as_ref(&self) -> &[u8] {
         bytemuck::cast_slice(&self.0)
     }
 }
 
 impl Dissections {
+    /// Those of a new dispute. One that is read from the store has the default.
+    pub fn unsaved() -> Self {
+        Self { has_no_rows: true, ..Self::default() }
+    }
+
     pub(super) fn weight(&self) -> Weight {
         self.weight
     }
@@ -61,42 +71,49 @@ impl Dissections {
         &mut self,
         rows: &mut Resident,
         no: AnswerNo,
-        subgame: SubgameNo,
-        roots: Arc<[Root]>,
+        hash: DissectionHash,
+        fingerprints: Arc<[Fingerprint]>,
     ) {
         charge_cached_row(MAX_TRANSACTION_BYTES);
+        if self.place(hash).is_some() {
+            return;
+        }
         if self.held.len() == MOST_HELD
             && let oldest @ Dissection { is_saved: false, .. } = self.take(0)
         {
-            prepaid(|| {
-                rows.put(Table::Dissections, &subgame_key(no, oldest.subgame), oldest.row())
-            });
+            self.has_no_rows = false;
+            prepaid(|| rows.put(Table::Dissections, &key(no, oldest.hash), oldest.row()));
         }
-        self.push(Dissection { subgame, is_saved: false, roots });
+        self.push(Dissection { hash, is_saved: false, fingerprints });
     }
 
-    /// The roots at a subgame that has been dissected.
     pub(super) fn get(
         &self,
-        rows: &Resident,
         no: AnswerNo,
-        subgame: SubgameNo,
-    ) -> Result<Arc<[Root]>, Refusal> {
-        let roots: Arc<[Root]> = match self.place(subgame) {
-            Some(place) => self.held[place].roots.clone(),
+        hash: DissectionHash,
+        read_row: impl FnOnce(&[u8]) -> Result<Option<Bytes>, Refusal>,
+    ) -> Result<Option<Arc<[Fingerprint]>>, Refusal> {
+        let fingerprints: Arc<[Fingerprint]> = match self.place(hash) {
+            Some(place) => self.held[place].fingerprints.clone(),
             None => {
-                let row = prepaid(|| rows.get_kept(Table::Dissections, &subgame_key(no, subgame)))?;
+                let Some(row) = prepaid(|| read_row(&key(no, hash)))? else {
+                    charge_cached_row(0);
+                    return Ok(None);
+                };
                 bytemuck::cast_slice(&row).into()
             }
         };
-        charge_cached_row(size_of_val(&*roots));
-        Ok(roots)
+        charge_cached_row(size_of_val(&*fingerprints));
+        Ok(Some(fingerprints))
     }
 
-    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, subgame: SubgameNo) {
+    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, hash: DissectionHash) {
         charge_row(0);
-        if self.place(subgame).is_none_or(|place| self.take(place).is_saved) {
-            prepaid(|| rows.delete(Table::Dissections, &subgame_key(no, subgame)));
+        if let Some(place) = self.place(hash) {
+            self.take(place);
+        }
+        if !self.has_no_rows {
+            prepaid(|| rows.delete(Table::Dissections, &key(no, hash)));
         }
     }
 
@@ -105,7 +122,7 @@ impl Dissections {
         let Self { mut held, .. } = std::mem::take(self);
         for dissection in held.iter().filter(|dissection| !dissection.is_saved) {
             charge_row(0);
-            store.put(Table::Dissections, &subgame_key(no, dissection.subgame), dissection.row());
+            store.put(Table::Dissections, &key(no, dissection.hash), dissection.row());
         }
         if let Some(newest) = held.pop() {
             self.push(Dissection { is_saved: true, ..newest });
@@ -116,15 +133,15 @@ impl Dissections {
         prefetch(&self.held);
     }
 
-    /// Asks for the first roots of the newest `count`, next to which are the counts of their `Arc`s.
+    /// Asks for the first fingerprints of the newest `count`, next to which are the counts of their `Arc`s.
     pub(super) fn prefetch_newest(&self, count: usize) {
-        for Dissection { roots, .. } in self.held.iter().rev().take(count) {
-            prefetch(roots.get(..1).unwrap_or_default());
+        for Dissection { fingerprints, .. } in self.held.iter().rev().take(count) {
+            prefetch(fingerprints.get(..1).unwrap_or_default());
         }
     }
 
-    fn place(&self, subgame: SubgameNo) -> Option<usize> {
-        self.held.iter().rposition(|dissection| dissection.subgame == subgame)
+    fn place(&self, hash: DissectionHash) -> Option<usize> {
+        self.held.iter().rposition(|dissection| dissection.hash == hash)
     }
 
     fn push(&mut self, dissection: Dissection) {
@@ -145,12 +162,16 @@ mod tests {
     use crate::MemoryStore;
 
     const NO: AnswerNo = AnswerNo(0);
-    const ROOTS: usize = 31;
+    const CUTS: usize = 31;
+
+    fn hash(place: usize) -> DissectionHash {
+        DissectionHash([place as u8; 32].into())
+    }
 
     fn posted(count: usize, rows: &mut Resident) -> Dissections {
         let mut dissections = Dissections::default();
-        for subgame in (0..count as u32).map(SubgameNo) {
-            dissections.post(rows, NO, subgame, [Root::from([1; 32]); ROOTS].into());
+        for hash in (0..count).map(hash) {
+            dissections.post(rows, NO, hash, [Fingerprint([1; 16]); CUTS].into());
         }
         dissections
     }
@@ -163,14 +184,14 @@ mod tests {
     fn only_the_latest_few_take_memory_and_after_a_save_only_the_newest() {
         let mut rows = Resident::default();
         let (one, _) = bytes(&posted(1, &mut rows));
-        // An allocation of 1,008 bytes, an eighth for rounding, and a place in the list.
-        assert!((1158..1200).contains(&one), "{one}");
+        // An allocation of 512 bytes, an eighth for rounding, and a place in the list.
+        assert!((640..700).contains(&one), "{one}");
 
         let mut dissections = posted(MOST_HELD + 2, &mut rows);
         assert_eq!((bytes(&dissections), rows.changes()), ((MOST_HELD * one, MOST_HELD * one), 2));
         dissections.save(&mut MemoryStore::default(), NO);
         assert_eq!(bytes(&dissections), (one, 0));
-        dissections.remove(&mut rows, NO, SubgameNo(MOST_HELD as u32 + 1));
+        dissections.remove(&mut rows, NO, hash(MOST_HELD + 1));
         assert_eq!((bytes(&dissections), rows.changes()), ((0, 0), 3));
     }
 }

@@ -17,17 +17,21 @@ mod records;
 mod resident;
 mod saving;
 mod store;
+mod tasks;
 
 use tollgate_meter::{Attempt, prepaid};
 use tollgate_protocol::{AnswerNo, Refusal};
 
 pub(crate) use self::dispute_cache::DisputeCache;
 pub(crate) use self::dissections::Dissections;
-pub(crate) use self::paged_list::{Item, PagedList};
+pub(crate) use self::paged_list::{Item, Key, PagedList};
 pub use self::prefetch::PREFETCHED_CHECKS;
 pub(crate) use self::resident::Resident;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
-pub use self::store::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
+pub use self::store::{
+    FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
+};
+pub(crate) use self::tasks::Tasks;
 use crate::Rules;
 use crate::dispute::Dispute;
 use crate::state::State;
@@ -165,11 +169,9 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use borsh::BorshDeserialize;
-    use tollgate_protocol::{Credits, Event, PartyKey, SequenceNo};
+    use tollgate_protocol::{Credits, Event, PartyKey};
 
     use super::*;
-    use crate::dispute::Game;
-    use crate::ledger::AccountNo;
 
     /// A value whose every field is zero.
     fn blank<T: BorshDeserialize>() -> T {
@@ -181,11 +183,9 @@ mod tests {
         let changes: [fn(&mut State, &mut Dispute); 5] = [
             |state, _| state.ledger.issue(PartyKey([1; 32]), Credits(1)),
             |state, _| state.rows.delete(Table::Proofs, b"key"),
-            |state, _| {
-                state.events.push(Event::Called { answer: AnswerNo(0), sequence: SequenceNo(0) })
-            },
+            |state, _| state.events.push(Event::Called { answer: AnswerNo(0) }),
             |state, _| _ = state.next_sequence(),
-            |_, dispute| dispute.games.put(Game::following(AccountNo(0), 0, false)),
+            |_, dispute| dispute.players.put(blank()),
         ];
         for change in changes {
             let Rules { mut store, mut state, .. } =

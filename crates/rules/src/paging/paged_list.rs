@@ -1,4 +1,4 @@
-//! A dispute's games, or its subgames: a sorted list whose pages are rows.
+//! A dispute's assertions, players or stances: a sorted list whose pages are rows.
 //!
 //! Anyone with a stake can add to a dispute, so it has no largest size. A page has, and is read and
 //! written alone. So a move costs the same few pages whether or not its dispute was in memory.
@@ -11,7 +11,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io;
-use std::ops::{Add, Index, IndexMut, Sub};
+use std::ops::{Add, RangeInclusive, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Stamp, Unit, charge, prepaid};
@@ -21,28 +21,30 @@ use super::MISS;
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 use crate::inline_vec::InlineVec;
 
+/// Wide enough for a player and an assertion together.
+pub(crate) type Key = u128;
+
 /// The deadline of whatever has none.
 const NEVER: LogTime = LogTime(u64::MAX);
 
 /// What a list says of one page or chapter: its first key, and a bound on its deadlines.
-const LISTED_BYTES: usize = size_of::<u32>() + size_of::<LogTime>();
+const LISTED_BYTES: usize = size_of::<Key>() + size_of::<LogTime>();
 
 pub(crate) trait Item: BorshSerialize + BorshDeserialize {
-    /// Tells its pages' rows from those of the dispute's other roll. Its capital marks the chapters'.
+    /// Tells its pages' rows from those of the dispute's other lists. Its capital marks the chapters'.
     const TAG: u8;
     /// A few kilobytes' worth.
     const PER_PAGE: usize;
     /// Their list takes a few kilobytes too.
     const PAGES_PER_CHAPTER: usize = 256;
 
-    fn key(&self) -> u32;
+    fn key(&self) -> Key;
 
     /// Of the move that it stands for, if one is owed.
     fn deadline(&self) -> Option<LogTime>;
 }
 
-/// Whatever returns a `Result` may miss a page. Only an item that has been [fetched](Self::fetch) can
-/// be indexed.
+/// Whatever returns a `Result` may miss a page.
 pub(crate) struct PagedList<T> {
     answer: AnswerNo,
     /// There is always one, and the first starts at 0.
@@ -55,7 +57,7 @@ pub(crate) struct PagedList<T> {
     unsaved_bytes: usize,
     changes: u64,
     /// A key of the page that a rule has asked for in vain.
-    missed: Cell<Option<u32>>,
+    missed: Cell<Option<Key>>,
 }
 
 /// What the dispute cache and the pager need of a roll, whatever its items.
@@ -80,7 +82,7 @@ pub(super) trait Pages {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Chapter<T> {
     /// Where its first page starts.
-    from: u32,
+    from: Key,
     /// The least of its pages'.
     earliest: LogTime,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
@@ -102,7 +104,7 @@ struct Place {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Page<T> {
     /// It has the keys from this one up to the next page's.
-    from: u32,
+    from: Key,
     /// No later than any deadline on it. To keep it exact would cost every move a search.
     earliest: LogTime,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
@@ -148,23 +150,23 @@ impl<T: Item> PagedList<T> {
         self.earliest
     }
 
-    pub fn find(&self, key: u32) -> Result<Option<&T>, Refusal> {
+    pub fn find(&self, key: Key) -> Result<Option<&T>, Refusal> {
         let page = self.resident(key)?;
         Ok(page.search(key).ok().map(|index| &page.items()[index]))
     }
 
-    pub fn fetch(&self, key: u32) -> Result<&T, Refusal> {
+    pub fn fetch(&self, key: Key) -> Result<&T, Refusal> {
         self.find(key)?.ok_or(Refusal::OutOfTurn)
     }
 
     /// The page that has `key`, or would have. A transaction fetches all its pages before it
     /// changes any.
-    pub fn page_with(&self, key: u32) -> Result<&[T], Refusal> {
+    pub fn page_with(&self, key: Key) -> Result<&[T], Refusal> {
         self.resident(key).map(Page::items)
     }
 
     /// The first item whose key is at least `key`.
-    pub fn first_from(&self, key: u32) -> Result<Option<&T>, Refusal> {
+    pub fn first_from(&self, key: Key) -> Result<Option<&T>, Refusal> {
         let mut next = Some(key);
         while let Some(key) = next {
             if let Some(item) = from(self.page_with(key)?, key).first() {
@@ -175,8 +177,15 @@ impl<T: Item> PagedList<T> {
         Ok(None)
     }
 
+    /// The last item whose key is at most `key`. No item is ever removed, so every page but the first
+    /// has one at its start.
+    pub fn last_up_to(&self, key: Key) -> Result<Option<&T>, Refusal> {
+        let items = self.page_with(key)?;
+        Ok(items[..items.partition_point(|item| item.key() <= key)].last())
+    }
+
     /// The items from `key` on, in order. It is for queries, which may wait for the store.
-    pub fn iter_from(&self, store: &impl Store, key: u32) -> impl Iterator<Item = &T> {
+    pub fn iter_from(&self, store: &impl Store, key: Key) -> impl Iterator<Item = &T> {
         let mut next = Some(key);
         let pages = std::iter::from_fn(move || {
             let key = next.take()?;
@@ -187,12 +196,21 @@ impl<T: Item> PagedList<T> {
         pages.flatten()
     }
 
-    /// The items of every page on which a move may be owed. It is for queries too.
-    pub fn iter_owing(&self, store: &impl Store) -> impl Iterator<Item = &T> {
-        let chapters = self.chapters.iter().filter(|chapter| chapter.earliest < NEVER);
-        let pages = chapters.map_while(|chapter| self.load_chapter(store, chapter)).flatten();
+    /// The items among `keys` that have a deadline. It is for queries too, and reads no page that has none.
+    pub fn iter_owing(
+        &self,
+        store: &impl Store,
+        keys: RangeInclusive<Key>,
+    ) -> impl Iterator<Item = &T> {
+        let (first, last) = (*keys.start(), *keys.end());
+        let chapters = self.chapters[self.chapter_of(first)..=self.chapter_of(last)].iter();
+        let chapters = chapters.filter(|chapter| chapter.earliest < NEVER);
+        let pages = chapters.map_while(|chapter| self.load_chapter(store, chapter));
+        let pages =
+            pages.flat_map(move |pages| &pages[page_of(pages, first)..=page_of(pages, last)]);
         let pages = pages.filter(|page| page.earliest < NEVER);
-        pages.map_while(|page| self.load(store, page.from)).flatten()
+        let items = pages.map_while(|page| self.load(store, page.from)).flatten();
+        items.filter(move |item| keys.contains(&item.key()) && item.deadline().is_some())
     }
 
     /// The items of its last page, or none if that is not in memory.
@@ -250,7 +268,7 @@ impl<T: Item> PagedList<T> {
     }
 
     /// Makes the bound on deadlines exact for the page that has `key`.
-    pub fn tighten(&mut self, key: u32) {
+    pub fn tighten(&mut self, key: Key) {
         let at = self.place(key);
         self.charge_search(&self.chapters[at.chapter]);
         let exact = earliest(self.page(at).items());
@@ -289,7 +307,7 @@ impl<T: Item> PagedList<T> {
     }
 
     /// The first key of the page whose bound is the roll's.
-    fn earliest_page(&self) -> Result<u32, Refusal> {
+    fn earliest_page(&self) -> Result<Key, Refusal> {
         let chapter = self.chapters.iter().find(|chapter| chapter.earliest == self.earliest);
         let chapter = chapter.expect("the least of the chapters' is one of them");
         let pages = self.resident_chapter(chapter, chapter.from)?;
@@ -298,12 +316,12 @@ impl<T: Item> PagedList<T> {
         Ok(page.expect("the least of the pages' is one of them").from)
     }
 
-    fn chapter_of(&self, key: u32) -> usize {
+    fn chapter_of(&self, key: Key) -> usize {
         self.chapters[1..].partition_point(|chapter| chapter.from <= key)
     }
 
     /// Where `key` belongs, if its chapter has been fetched.
-    fn place(&self, key: u32) -> Place {
+    fn place(&self, key: Key) -> Place {
         let chapter = self.chapter_of(key);
         Place { chapter, page: page_of(self.chapters[chapter].pages(), key) }
     }
@@ -317,13 +335,13 @@ impl<T: Item> PagedList<T> {
     }
 
     /// The first key of the page after the one that has `key`, which has been fetched.
-    fn next_page(&self, key: u32) -> Option<u32> {
+    fn next_page(&self, key: Key) -> Option<Key> {
         let at = self.place(key);
         let page = self.chapters[at.chapter].pages().get(at.page + 1);
         page.map(|page| page.from).or_else(|| Some(self.chapters.get(at.chapter + 1)?.from))
     }
 
-    fn miss(&self, key: u32) -> Refusal {
+    fn miss(&self, key: Key) -> Refusal {
         self.missed.set(Some(key));
         MISS
     }
@@ -331,7 +349,7 @@ impl<T: Item> PagedList<T> {
     fn resident_chapter<'a>(
         &self,
         chapter: &'a Chapter<T>,
-        key: u32,
+        key: Key,
     ) -> Result<&'a [Page<T>], Refusal> {
         let pages = chapter.pages.get().ok_or_else(|| self.miss(key))?;
         if self.has_chapters() && chapter.charged.is_first_use() {
@@ -340,7 +358,7 @@ impl<T: Item> PagedList<T> {
         Ok(pages)
     }
 
-    fn resident(&self, key: u32) -> Result<&Page<T>, Refusal> {
+    fn resident(&self, key: Key) -> Result<&Page<T>, Refusal> {
         let pages = self.resident_chapter(&self.chapters[self.chapter_of(key)], key)?;
         let page = &pages[page_of(pages, key)];
         let items = page.items.get().ok_or_else(|| self.miss(key))?;
@@ -364,7 +382,7 @@ impl<T: Item> PagedList<T> {
         self.resident_chapter(chapter, chapter.from).ok()
     }
 
-    fn load(&self, store: &dyn Store, key: u32) -> Option<&[T]> {
+    fn load(&self, store: &dyn Store, key: Key) -> Option<&[T]> {
         let pages = self.load_chapter(store, &self.chapters[self.chapter_of(key)])?;
         let page = &pages[page_of(pages, key)];
         if page.items.get().is_none() {
@@ -376,7 +394,7 @@ impl<T: Item> PagedList<T> {
     }
 
     /// Makes room for `key` at `index` in a full page. Keys that only grow leave full pages behind.
-    fn split(&mut self, at: Place, index: usize, key: u32) {
+    fn split(&mut self, at: Place, index: usize, key: Key) {
         charge(Unit::CopiedByte, size_of_val(self.chapters[at.chapter].pages()));
         let is_last = self.next_page(key).is_none() && index == T::PER_PAGE;
         let kept = if is_last { T::PER_PAGE } else { T::PER_PAGE / 2 };
@@ -520,7 +538,7 @@ impl<T: Item> Chapter<T> {
         chapter
     }
 
-    fn key(&self, answer: AnswerNo) -> [u8; 13] {
+    fn key(&self, answer: AnswerNo) -> [u8; 25] {
         row_key(answer, T::TAG.to_ascii_uppercase(), self.from)
     }
 
@@ -538,7 +556,7 @@ impl<T: Item> Chapter<T> {
 }
 
 impl<T: Item> Page<T> {
-    fn new(from: u32, items: Vec<T>) -> Self {
+    fn new(from: Key, items: Vec<T>) -> Self {
         Self {
             from,
             earliest: earliest(&items),
@@ -549,7 +567,7 @@ impl<T: Item> Page<T> {
         }
     }
 
-    fn key(&self, answer: AnswerNo) -> [u8; 13] {
+    fn key(&self, answer: AnswerNo) -> [u8; 25] {
         row_key(answer, T::TAG, self.from)
     }
 
@@ -561,9 +579,9 @@ impl<T: Item> Page<T> {
         self.items.get_mut().expect("the page has been fetched")
     }
 
-    fn search(&self, key: u32) -> Result<usize, usize> {
+    fn search(&self, key: Key) -> Result<usize, usize> {
         let items = self.items();
-        // Subgames are numbered without holes, and a move asks for the same game several times.
+        // Assertions are numbered without holes, and a move asks for the same game several times.
         let guesses = [(key - self.from) as usize, self.searched.get() as usize];
         let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
         // Halving would wait for memory at each step. Counting asks for all of it at once.
@@ -574,42 +592,23 @@ impl<T: Item> Page<T> {
     }
 }
 
-fn row_key(answer: AnswerNo, tag: u8, from: u32) -> [u8; 13] {
-    let mut key = [tag; 13];
+fn row_key(answer: AnswerNo, tag: u8, from: Key) -> [u8; 25] {
+    let mut key = [tag; 25];
     key[..8].copy_from_slice(&answer.0.to_be_bytes());
     key[9..].copy_from_slice(&from.to_be_bytes());
     key
 }
 
-fn page_of<T>(pages: &[Page<T>], key: u32) -> usize {
+fn page_of<T>(pages: &[Page<T>], key: Key) -> usize {
     pages[1..].partition_point(|page| page.from <= key)
 }
 
-fn from<T: Item>(items: &[T], key: u32) -> &[T] {
+fn from<T: Item>(items: &[T], key: Key) -> &[T] {
     &items[items.partition_point(|item| item.key() < key)..]
 }
 
 fn earliest(items: &[impl Item]) -> LogTime {
     items.iter().filter_map(Item::deadline).min().unwrap_or(NEVER)
-}
-
-impl<T: Item> Index<u32> for PagedList<T> {
-    type Output = T;
-
-    fn index(&self, key: u32) -> &T {
-        let page = self.page(self.place(key));
-        &page.items()[page.search(key).expect("the item has been fetched")]
-    }
-}
-
-impl<T: Item> IndexMut<u32> for PagedList<T> {
-    fn index_mut(&mut self, key: u32) -> &mut T {
-        let at = self.place(key);
-        self.touch(at);
-        let page = self.page_mut(at);
-        let place = page.search(key).expect("the item has been fetched");
-        &mut page.items_mut()[place]
-    }
 }
 
 impl Add for Weight {

@@ -21,11 +21,9 @@ const MOST_BYTES: usize = 2560;
 /// How much of its dispute a check will probably touch.
 #[derive(Clone, Copy)]
 enum Reach {
-    Followers,
-    /// The game, and the newest subgame with its dissection.
+    Backups,
+    /// The newest assertions, the newest dissection, and the stances.
     Newest,
-    /// The game, and the deadline of every subgame.
-    Subgames,
     Everything,
 }
 
@@ -41,14 +39,12 @@ impl<S: Store> Rules<S> {
     /// Makes `transactions` quicker, if they are the next to be checked. See [`PREFETCHED_CHECKS`].
     pub fn prefetch(&self, transactions: &[Transaction]) {
         self.prefetch_disputes(transactions.iter().filter_map(|transaction| {
-            let reach = if matches!(transaction, Transaction::Pick { .. }) {
+            let reach = if matches!(transaction, Transaction::Move(_)) {
                 Reach::Newest
-            } else if matches!(transaction, Transaction::Dissect { .. }) {
-                Reach::Subgames
             } else if matches!(transaction, Transaction::Prove { .. }) {
                 Reach::Everything
             } else {
-                Reach::Followers
+                Reach::Backups
             };
             Some((transaction.answer()?, reach))
         }));
@@ -62,7 +58,7 @@ impl<S: Store> Rules<S> {
         ahead: &mut impl Iterator<Item = AnswerNo>,
     ) {
         if done.is_multiple_of(PREFETCHED_CHECKS) {
-            self.prefetch_disputes(ahead.take(PREFETCHED_CHECKS).map(|no| (no, Reach::Followers)));
+            self.prefetch_disputes(ahead.take(PREFETCHED_CHECKS).map(|no| (no, Reach::Backups)));
         }
     }
 
@@ -71,18 +67,19 @@ impl<S: Store> Rules<S> {
         let held = checks.filter_map(|(no, reach)| Some((self.dispute_cache.prefetch(no)?, reach)));
         let held = SmallVec::<[_; PREFETCHED_CHECKS]>::from_iter(held);
         for &(dispute, reach) in &held {
-            let subgames = dispute.subgames.last_resident();
             match reach {
-                Reach::Followers => prefetch(dispute.followers.as_slice()),
-                Reach::Newest => prefetch(&subgames[subgames.len().saturating_sub(1)..]),
-                Reach::Subgames | Reach::Everything => prefetch(subgames),
+                Reach::Backups => prefetch(dispute.backups.as_slice()),
+                Reach::Newest | Reach::Everything => {
+                    prefetch(dispute.assertions.last_resident());
+                    prefetch(dispute.stances.last_resident());
+                }
             }
-            prefetch(dispute.games.last_resident());
+            prefetch(dispute.players.last_resident());
             dispute.dissections.prefetch_list();
         }
         for &(dispute, reach) in &held {
             match reach {
-                Reach::Followers | Reach::Subgames => {}
+                Reach::Backups => {}
                 Reach::Newest => dispute.dissections.prefetch_newest(1),
                 Reach::Everything => dispute.dissections.prefetch_newest(usize::MAX),
             }

@@ -1,4 +1,4 @@
-//! What the rules keep beside their accounts, games and subgames, and the row in which each thing
+//! What the rules keep beside their accounts, games and assertions, and the row in which each thing
 //! lies.
 //!
 //! Whatever here returns a `Result` may miss.
@@ -6,32 +6,35 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_protocol::{AnswerId, AnswerNo, Interval, Refusal, Root, encode};
+use tollgate_game_tree::{Assertion, Reply};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, encode,
+};
 
-use super::store::decode;
+use super::store::{MAX_KEY_BYTES, decode, hashed_key};
 use super::{Item, Table};
 use crate::answer::{Answer, Tokens};
 use crate::dispute::Dispute;
 use crate::packed;
 use crate::retention::Expiry;
 use crate::state::State;
-use crate::subgame::{Subgame, SubgameNo};
 
 pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
     no.0.to_be_bytes()
 }
 
-/// The key of a subgame's dissection or proof.
-pub(super) fn subgame_key(answer: AnswerNo, subgame: SubgameNo) -> [u8; 12] {
-    let mut key = [0; 12];
-    key[..8].copy_from_slice(&answer_key(answer));
-    key[8..].copy_from_slice(&subgame.0.to_be_bytes());
-    key
+fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
+    encode(&(answer_key(answer), assertion.0.to_be_bytes()))
 }
 
-/// The key of the row that gives the number of the subgame at `interval`.
-fn signpost_key(answer: AnswerNo, interval: Interval) -> Vec<u8> {
-    encode(&(answer_key(answer), b'i', interval))
+/// The key of the row that gives the number of the newest assertion that `reply` has made.
+fn signpost_key(answer: AnswerNo, reply: Reply) -> [u8; MAX_KEY_BYTES] {
+    hashed_key(&(answer, reply))
+}
+
+/// The reply under which an assertion has such a row, while it lives.
+fn signposted(assertion: &Assertion) -> Option<Reply> {
+    assertion.reply.filter(|_| assertion.no.0 as usize >= Assertion::PER_PAGE)
 }
 
 /// The key of a place in the [queue](crate::retention) of spared tokens. It is longer than an answer's.
@@ -92,55 +95,86 @@ impl State {
         self.rows.delete(Table::KeptTokens, &expiry_key(place));
     }
 
-    /// Adds a subgame. Most disputes have only a page of them, which is searched. Each later one
-    /// gets a row under its interval, since a walk down from the top would read a page for every
-    /// round.
-    pub fn add_subgame(&mut self, dispute: &mut Dispute, subgame: Subgame) {
-        if subgame.no.0 as usize >= Subgame::PER_PAGE {
-            let key = signpost_key(dispute.answer.no, subgame.interval);
-            self.rows.write(Table::Pages, &key, &subgame.no);
+    /// Adds an assertion. Most disputes have only a page of them, which is searched. Each later one gets
+    /// a row under its reply, since a parent may have any number of children.
+    pub fn add_assertion(
+        &mut self,
+        dispute: &mut Dispute,
+        assertion: Assertion,
+        dissection: &Arc<[Fingerprint]>,
+    ) {
+        let answer = dispute.answer.no;
+        if let Some(reply) = signposted(&assertion) {
+            self.rows.write(Table::Pages, &signpost_key(answer, reply), &assertion.no);
         }
-        dispute.subgames.put(subgame);
-    }
-
-    /// The subgame at `interval`, if any game has reached it.
-    pub fn locate(&self, dispute: &Dispute, interval: Interval) -> Result<SubgameNo, Refusal> {
-        let first_page = dispute.subgames.page_with(SubgameNo::TOP.0)?;
-        if let Some(subgame) = first_page.iter().rfind(|subgame| subgame.interval == interval) {
-            return Ok(subgame.no);
+        if let Some(hash) = assertion.dissection() {
+            dispute.dissections.post(&mut self.rows, answer, hash, dissection.clone());
         }
-        let key = signpost_key(dispute.answer.no, interval);
-        let subgame: Option<SubgameNo> = self.rows.read(Table::Pages, &key)?;
-        Ok(dispute.subgames.fetch(subgame.ok_or(Refusal::OutOfTurn)?.0)?.no)
+        dispute.assertions.put(assertion);
     }
 
-    /// The server's roots at a subgame that it has dissected, or else those that are lodged there.
-    pub fn roots(&self, dispute: &Dispute, subgame: SubgameNo) -> Result<Arc<[Root]>, Refusal> {
-        dispute.dissections.get(&self.rows, dispute.answer.no, subgame)
+    /// Replaces an assertion that has been fetched. One that dies loses its row, so that no later move
+    /// reads its page.
+    pub fn put_assertion(&mut self, dispute: &mut Dispute, assertion: Assertion) {
+        if let Some(reply) = signposted(&assertion)
+            && !assertion.is_live()
+            && dispute.assertion(assertion.no).is_ok_and(Assertion::is_live)
+        {
+            self.rows.delete(Table::Pages, &signpost_key(dispute.answer.no, reply));
+        }
+        dispute.assertions.put(assertion);
     }
 
-    /// Keeps the roots for a subgame that has none.
-    pub fn post(&mut self, dispute: &mut Dispute, subgame: SubgameNo, roots: Arc<[Root]>) {
-        dispute.dissections.post(&mut self.rows, dispute.answer.no, subgame, roots);
-    }
-
-    /// Forgets the roots at a subgame.
-    pub fn discard(&mut self, dispute: &mut Dispute, subgame: SubgameNo) {
-        dispute.dissections.remove(&mut self.rows, dispute.answer.no, subgame);
-    }
-
-    /// The proof that decided the games at a subgame, if one has.
-    pub fn proof(
+    pub fn assertion_made_by(
         &self,
         dispute: &Dispute,
-        subgame: SubgameNo,
-    ) -> Result<Option<Arc<[u8]>>, Refusal> {
-        let row = self.rows.get(Table::Proofs, &subgame_key(dispute.answer.no, subgame))?;
+        reply: Reply,
+    ) -> Result<Option<Assertion>, Refusal> {
+        if dispute.assertions.len() as usize > Assertion::PER_PAGE
+            && let Some(no) =
+                self.rows.read(Table::Pages, &signpost_key(dispute.answer.no, reply))?
+        {
+            return Ok(Some(*dispute.assertion(no)?));
+        }
+        // A child comes after its parent.
+        if reply.to.0 as usize >= Assertion::PER_PAGE {
+            return Ok(None);
+        }
+        Ok(dispute.assertions.page_with(0)?.iter().rfind(|it| it.reply == Some(reply)).copied())
+    }
+
+    /// The dissection of an assertion on an answer that is not settled.
+    pub fn dissection(
+        &self,
+        dispute: &Dispute,
+        hash: DissectionHash,
+    ) -> Result<Arc<[Fingerprint]>, Refusal> {
+        let row = |key: &[u8]| self.rows.get_kept(Table::Dissections, key).map(Some);
+        Ok(dispute.dissections.get(dispute.answer.no, hash, row)?.expect("a kept row is there"))
+    }
+
+    pub fn find_dissection(
+        &self,
+        dispute: &Dispute,
+        hash: DissectionHash,
+    ) -> Result<Option<Arc<[Fingerprint]>>, Refusal> {
+        dispute
+            .dissections
+            .get(dispute.answer.no, hash, |key| self.rows.get(Table::Dissections, key))
+    }
+
+    pub fn discard_dissection(&mut self, dispute: &mut Dispute, hash: DissectionHash) {
+        dispute.dissections.remove(&mut self.rows, dispute.answer.no, hash);
+    }
+
+    /// The proof of an assertion's step, if it has been proven.
+    pub fn proof(&self, dispute: &Dispute, no: AssertionNo) -> Result<Option<Arc<[u8]>>, Refusal> {
+        let row = self.rows.get(Table::Proofs, &proof_key(dispute.answer.no, no))?;
         Ok(row.map(|row| row[..].into()))
     }
 
-    pub fn keep_proof(&mut self, dispute: &Dispute, subgame: SubgameNo, proof: &Arc<[u8]>) {
+    pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, proof: &Arc<[u8]>) {
         let row = Bytes::from_owner(proof.clone());
-        self.rows.put(Table::Proofs, &subgame_key(dispute.answer.no, subgame), row);
+        self.rows.put(Table::Proofs, &proof_key(dispute.answer.no, no), row);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_protocol::{Genesis, Work, encode};
+use tollgate_protocol::{Genesis, encode};
 
 use super::store::{FIRST_GAMES, FIRST_TOKENS, Rows, Store, Table};
 use super::{DisputeCache, Resident};
@@ -57,7 +57,6 @@ impl<S: Store> Rules<S> {
             ledger,
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),
-            unclocked_work: Work(0),
             events: EventBuffer::default(),
         };
         Ok(Self { dispute_cache: DisputeCache::open(&store, &mut state), state, store })

@@ -4,8 +4,18 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollgate_merkle::Domain;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::encoded_len;
+use tollgate_protocol::{encode, encoded_len};
+
+/// No row has a longer key.
+pub const MAX_KEY_BYTES: usize = 32;
+
+/// The key for a name that is too long to be one. A cheater chooses such names, so none is cut short.
+pub(super) fn hashed_key(name: &impl BorshSerialize) -> [u8; MAX_KEY_BYTES] {
+    const ROW_KEY: Domain = Domain::new("tollgate row key");
+    *ROW_KEY.hash(&encode(name)).as_bytes()
+}
 
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
@@ -31,7 +41,7 @@ pub enum Table {
     Accounts,
     /// Answers, by number.
     Answers,
-    /// The number of the answer that each purchase led to. The one table with random keys.
+    /// The number of the answer that each purchase led to. The one lasting table with random keys.
     Purchases,
     /// Each answer's task and tokens, by number. None is ever deleted: see [`FIRST_TOKENS`].
     Tokens,
@@ -41,12 +51,12 @@ pub enum Table {
     Disputes,
     /// All other disputes, by answer.
     Stories,
-    /// The games and subgames of both if they fill several pages, by answer and page; and late
-    /// subgames' numbers, by interval.
+    /// The assertions, players and stances of both if they fill several pages, by answer and page; late
+    /// assertions' numbers, by the reply that made them; and tasks that overflow.
     Pages,
-    /// Unsettled answers' dissections, by answer and subgame.
+    /// Unsettled answers' dissections, by a hash of the answer and the dissection.
     Dissections,
-    /// Step proofs that decided a game, by answer and subgame.
+    /// Step proofs that decided a game, by answer and assertion.
     Proofs,
 }
 
@@ -172,10 +182,12 @@ pub struct MemoryStore([BTreeMap<Vec<u8>, Bytes>; Table::ALL.len()]);
 
 impl Store for MemoryStore {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        assert!(key.len() <= MAX_KEY_BYTES, "a key of {table:?} is too long");
         self.0[table as usize].get(key).cloned()
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        assert!(key.len() <= MAX_KEY_BYTES, "a key of {table:?} is too long");
         self.0[table as usize].insert(key.to_vec(), value);
     }
 

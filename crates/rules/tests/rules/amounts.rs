@@ -10,6 +10,8 @@ use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 /// At arity 4: two for five positions, one for four nodes, and three for the steps.
 const ROUNDS: u64 = 2 + 1 + 3;
+/// The server dissects in every other round, and picks the step.
+const SERVERS_MOVES: u64 = ROUNDS / 2 + 1;
 
 struct Amounts {
     fee: u64,
@@ -31,11 +33,11 @@ fn priced() -> (Harness, Amounts) {
     });
     room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(7) });
     assert!((17..=64).contains(&most_steps()), "the steps take three rounds");
-    let delivery_ms = SLOW.delivery(FRAMING_BYTES + 3 * 32).ms();
+    let delivery_ms = SLOW.delivery(FRAMING_BYTES + 3 * 16).ms();
     let steps_ms = STEP_MS * most_steps();
     let replay = 3 * (CHALLENGER_MS + steps_ms);
     let fee = replay + 5 * ((SERVER_MS + steps_ms).div_ceil(7) + delivery_ms);
-    let reserve = ROUNDS * fee;
+    let reserve = SERVERS_MOVES * fee;
     // Three reserves, since 70% of two would be less than twice the fees.
     (
         room,
@@ -116,7 +118,7 @@ fn a_challenge_needs_the_least_stake_which_then_cannot_be_withdrawn() {
 }
 
 #[test]
-fn a_fee_is_burned_for_a_challenge_and_for_each_dissection_that_a_game_is_first_to_demand() {
+fn a_fee_is_burned_for_a_challenge_and_for_each_reply_that_a_game_is_first_to_demand() {
     let (mut room, Amounts { fee, .. }) = priced();
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
@@ -124,8 +126,8 @@ fn a_fee_is_burned_for_a_challenge_and_for_each_dissection_that_a_game_is_first_
         room.challenge(party, answer);
         room.play_to_proof(answer, &lie, (party, &honest));
     }
-    let rounds = u64::from(room.answer(answer).games.items[0].rounds);
-    assert_eq!([WATCHER, RIVAL].map(|party| -room.gain(party) as u64), [rounds * fee, fee]);
+    let demands = u64::from(room.answer(answer).games.items[0].moves.div_ceil(2));
+    assert_eq!([WATCHER, RIVAL].map(|party| -room.gain(party) as u64), [demands * fee, fee]);
 }
 
 #[test]
@@ -137,8 +139,8 @@ fn a_lost_collateral_is_burned_in_part_and_repays_the_fees_and_the_rest_is_the_f
     room.challenge(RIVAL, answer);
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
 
-    let rounds = u64::from(room.answer(answer).games.items[0].rounds);
-    let bounty = collateral - collateral * 30 / 100 - (rounds + 1) * fee;
+    let demands = u64::from(room.answer(answer).games.items[0].moves.div_ceil(2));
+    let bounty = collateral - collateral * 30 / 100 - (demands + 1) * fee;
     assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [bounty, 0]);
     assert_eq!(-room.gain(SERVER) as u64, collateral);
     room.assert_at_rest();

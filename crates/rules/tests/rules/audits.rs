@@ -211,7 +211,7 @@ fn the_auditor_is_the_finder_whoever_overturns_the_answer_and_however() {
         if has_challenged {
             assert!(matches!(
                 room.must(WATCHER, Transaction::challenge(answer)),
-                Effect::Arrived { .. }
+                Effect::Backed { .. }
             ));
         }
         room.play_out(answer, &[(SERVER, &lie), (RIVAL, &truth)]);
@@ -400,25 +400,6 @@ fn a_challenge_at_the_audits_deadline_is_taken_and_spends_the_allowance() {
 }
 
 #[test]
-fn an_audits_deadline_counts_the_picks_that_a_crowd_keeps_off_the_auditors_clock() {
-    let deadline = |is_crowd_told: bool| {
-        let mut room = Harness::with(SETTINGS, 2000);
-        room.sit(WATCHER);
-        let run = Run::honest();
-        let crowded = room.sell(&run);
-        (RIVAL.0..2000).for_each(|party| room.challenge(Party(party), crowded));
-        room.make_move(SERVER, crowded, &run);
-        if is_crowd_told {
-            room.wait(0);
-        }
-        let answer = room.sell_with_audit_ordered(&run);
-        room.draw();
-        room.deadline(WATCHER, answer)
-    };
-    assert!(deadline(false) > deadline(true));
-}
-
-#[test]
 fn one_draw_serves_only_some_hundreds_of_audits_and_the_oldest_first() {
     for is_seated_first in [true, false] {
         let mut room = audited(if is_seated_first { &[WATCHER] } else { &[] });
@@ -451,8 +432,8 @@ fn an_audit_whose_game_is_the_last_of_a_crowds_to_be_lost_is_drawn_again_after_a
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &truth, (WATCHER, &lie));
     room.must(WATCHER, proof);
-    assert_eq!((room.staffing().seats, room.staffing().waiting), (0, 0), "a chore is left");
+    assert_eq!((room.staffing().seats, room.staffing().waiting), (1, 0), "steps are left");
     room.restart();
     room.wait(0);
-    assert_eq!(room.staffing().waiting, 1);
+    assert_eq!((room.staffing().seats, room.staffing().waiting), (0, 1));
 }

@@ -500,7 +500,7 @@ fn a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game() {
 fn a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie() {
     let (mut room, answer) = absence(GameParams { challenge_window_ms: DAY_MS, ..SETTINGS });
     assert_eq!(room.status(answer), Status::Pending);
-    let again = Transaction::Resume { answer, refunds: true, at: room.rules.now() };
+    let again = Transaction::ChallengeAgain { answer, refunds: true, serial: 1 };
     room.transact(WATCHER, &again).expect("it may not challenge again");
     room.play_out(answer, &[(SERVER, &Run::lying(7, 2)), (WATCHER, &Run::honest())]);
     assert_eq!(room.status(answer), Status::Overturned(tollgate_protocol::By::Step));

@@ -138,15 +138,17 @@ fn a_server_that_stalls_on_wrong_answers_keeps_the_whole_allowance_for_a_right_o
 }
 
 #[test]
-fn a_fresh_challenger_brings_a_stalling_server_no_fresh_allowance() {
+fn a_challenger_that_joins_a_contest_brings_a_stalling_server_no_fresh_allowance() {
     let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(7, 7));
     let answer = room.sell(&lie);
     room.challenge(RIVAL, answer);
     room.wait_until(room.deadline(SERVER, answer));
     room.make_move(SERVER, answer, &lie);
-    room.wait(GRACE_MS + 1000);
+    room.wait(GRACE_MS);
     room.challenge(WATCHER, answer);
+    room.wait(1000);
+    assert_eq!(room.verdict(RIVAL, answer).unwrap().by, By::Timeout);
     room.make_move(WATCHER, answer, &honest);
     let given_ms = room.deadline(SERVER, answer).since(room.rules.now());
     assert!(given_ms < SETTINGS.response_window_ms + 1000);
@@ -183,7 +185,7 @@ fn a_besieged_server_at_floor_speed_survives_being_cut_off_for_its_whole_allowan
     assert_eq!(room.account(SERVER).record.overturned, 0);
 }
 
-/// Attack 22. The feed tells a watcher of a dissection at once, and the judge may get to its clock later.
+/// Attack 22. The judge may get to a watcher's clock late, and demands its move only then.
 #[test]
 fn a_watcher_at_floor_speed_has_time_for_the_picks_that_a_crowd_keeps_off_its_clock() {
     let settings = GameParams { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
@@ -202,6 +204,8 @@ fn a_watcher_at_floor_speed_has_time_for_the_picks_that_a_crowd_keeps_off_its_cl
     room.wait(0);
 
     let each_us = room.account(WATCHER).owed_work.0 / 100;
+    let mut answers = answers;
+    answers.sort_by_key(|&answer| room.pending_moves(WATCHER, answer)[0].sequence);
     for (made, answer) in (1..).zip(answers) {
         room.wait_until(LogTime(made * each_us / 1000));
         assert!(room.make_move(WATCHER, answer, &honest), "{:?}", room.verdict(WATCHER, answer));

@@ -1,7 +1,10 @@
 //! Disputes of many pages, and what they cost in memory and in rows read.
 
+use std::sync::Arc;
+
 use tollgate_protocol::{
-    AnswerNo, By, GameParams, Query, Refusal, Reply, Scope, Status, Transaction, Turn,
+    AnswerNo, By, Dissection, Fingerprint, GameParams, Query, Refusal, Reply, Scope, Status,
+    Transaction,
 };
 use tollgate_rules::Rules;
 
@@ -26,17 +29,21 @@ fn scatter(
 ) {
     crowd().for_each(|party| make(room, party, Transaction::challenge(answer)));
     for round in 0..8 {
-        while let Some(dissection) = room.next_move(SERVER, answer, run) {
-            make(room, SERVER, dissection);
+        room.wait(0);
+        for owed in room.pending_moves(SERVER, answer) {
+            make(room, SERVER, run.respond(room.bisection(), &owed).unwrap());
         }
+        room.wait(0);
         for party in crowd() {
-            let Turn::Pick(roots) = room.pending_moves(party, answer).remove(0).turn else {
-                continue;
-            };
             let choice = party.0.wrapping_mul(0x9e37_79b9).rotate_left(4 + 4 * round);
-            let round = room.pending_moves(party, answer)[0].round;
-            let segment = (choice as usize % (roots.len() + 1)) as u8;
-            make(room, party, Transaction::Pick { answer, round, segment });
+            let choose = |segments| (choice % u32::from(segments)) as u8;
+            if let Some(Transaction::Move(mut made)) = room.next_pick(party, answer, run, choose) {
+                let Dissection::Stated(stated) = &mut made.dissection else { unreachable!() };
+                if let Some(last) = Arc::make_mut(stated).last_mut() {
+                    *last = Fingerprint([party.0 as u8 % 16; 16]);
+                }
+                make(room, party, Transaction::Move(made));
+            }
         }
     }
 }
@@ -69,11 +76,13 @@ fn a_judge_that_keeps_nothing_in_memory_rules_as_one_that_keeps_everything() {
             scatter(&mut room, answer, run, make);
             wait(&mut room, patience_ms);
             if room.transact(WATCHER, &Transaction::challenge(answer)).is_ok() {
+                wait(&mut room, 0);
                 while let Some((party, transaction)) = [(SERVER, run), (WATCHER, &honest)]
                     .into_iter()
                     .find_map(|(party, run)| Some((party, room.next_move(party, answer, run)?)))
                 {
                     make(&mut room, party, transaction);
+                    wait(&mut room, 0);
                 }
                 assert_eq!(room.status(answer), Status::Overturned(By::Step));
             }
@@ -110,11 +119,13 @@ fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     room.wait(50_000);
     room.rules.save();
     assert_eq!((room.overview().counts.open_games, room.rules.held_bytes()), (0, 0));
-    assert_eq!(room.refusal(Party(5), &Transaction::challenge(answer)), Refusal::GameOver);
+    assert_eq!(
+        room.refusal(Party(5), &Transaction::challenge(answer)),
+        Refusal::TimedOut { next_serial: 1 }
+    );
     assert_eq!(room.rules.held_bytes(), 0);
 
     room.challenge(WATCHER, answer);
-    assert!(matches!(room.pending_moves(WATCHER, answer)[0].turn, Turn::Pick(_)));
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }
@@ -143,7 +154,7 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
 /// The dearest transaction in a small dispute, where it does all the deferred steps: it reads the
 /// answer too.
 #[test]
-fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
+fn a_proof_that_comes_after_every_other_game_is_lost_reads_only_a_few_rows() {
     let (honest, lie) = (Run::honest(), Run::lying(NODES - 1, 3));
     for parties in 10..50 {
         let mut room = Harness::with(GameParams { arity: 2, ..SETTINGS }, parties);
@@ -152,9 +163,11 @@ fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
             room.challenge(stray, answer);
             room.play_to_proof(answer, &lie, (stray, &Run::lying(stray.0 % NODES, stray.0 / 4)));
         }
+        room.wait(25_000);
         room.challenge(WATCHER, answer);
         let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
-        room.wait(50_000);
+        room.wait(25_000);
+        assert_eq!(room.overview().counts.open_games, 1);
         let read = read_cold(&mut room, |rules| _ = rules.transact(WATCHER.key(), &proof).unwrap());
         assert!(read.rows <= MOST_ROWS, "{read:?} among {parties}");
         room.must(WATCHER, proof);
@@ -182,5 +195,6 @@ fn a_servers_pending_moves_are_found_without_reading_the_games_of_a_crowd_that_k
     room.wait(0);
     let query = Query::PendingMoves { party: SERVER.key(), scope: Scope::Only(vec![answer]) };
     let read = read_cold(&mut room, |rules| _ = rules.query(&query));
-    assert!(read.rows <= 2, "{read:?}");
+    // The dispute, and the pages with the server's game and with its stances.
+    assert!(read.rows <= 3, "{read:?}");
 }

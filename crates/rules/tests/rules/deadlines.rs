@@ -1,6 +1,6 @@
 //! Each term of a deadline. Every term has a size of its own here, so none can stand in for another.
 
-use tollgate_protocol::{AnswerNo, FloorSpeed, GameParams, Interval, Manifest, Turn, Work};
+use tollgate_protocol::{AnswerNo, Event, FloorSpeed, GameParams, Interval, Manifest, Turn, Work};
 use tollgate_rules::MemoryStore;
 use tollgate_vm::MAX_PROOF_BYTES;
 
@@ -28,6 +28,7 @@ const CONTEXT: u32 = 10;
 /// The whole context as one batch, which outlasts the rest of a move.
 const STRETCH_MS: u64 = 10 * (10 + 10 * 7);
 pub const FRAMING_BYTES: usize = 28;
+const DISSECTION_BYTES: usize = 3 * 16;
 
 pub fn room_at(floor: FloorSpeed) -> Harness {
     let manifest = Manifest { floor, context: CONTEXT, ..TOY.manifest.clone() };
@@ -54,17 +55,18 @@ fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_
         let owed = room.pending_moves(SERVER, answer).pop();
         let (party, run) = if owed.is_some() { (SERVER, &lie) } else { (WATCHER, &honest) };
         let pending_move = owed.unwrap_or_else(|| room.pending_moves(WATCHER, answer).remove(0));
+        let is_challenge = pending_move.turn == Turn::Reply([].into());
         let stepping_ms = match pending_move.interval {
+            // Its segments are single nodes, and the reply dissects the steps of one.
+            Interval::Nodes { start, end } if end.0 - start.0 <= 4 && !is_challenge => {
+                STEP_MS * most_steps()
+            }
             Interval::Nodes { .. } => 0,
             Interval::Steps { end, .. } => STEP_MS * u64::from(end.0),
         };
-        let roots = lie.roots(room.bisection(), pending_move.interval).len();
-        let (computing_ms, payload_bytes) = match pending_move.turn {
-            Turn::Dissect => (SERVER_MS + stepping_ms, 32 * roots),
-            Turn::Pick(_) => (CHALLENGER_MS + stepping_ms, 0),
-            Turn::Prove => (CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
-            Turn::Wait | Turn::Audit => panic!("somebody owes a move"),
-        };
+        let computing_ms = stepping_ms + if party == SERVER { SERVER_MS } else { CHALLENGER_MS };
+        let payload_bytes =
+            if pending_move.turn == Turn::Prove { MAX_PROOF_BYTES } else { DISSECTION_BYTES };
         let expected = work(computing_ms, payload_bytes);
         assert_eq!(room.account(party).owed_work, expected, "{pending_move:?}");
         assert_eq!(
@@ -85,7 +87,8 @@ fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
     let [proven, picked @ ..] = [(); 4].map(|()| room.sell(&lie));
     room.challenge(WATCHER, proven);
     let proof = room.play_to_proof(proven, &lie, (WATCHER, &honest));
-    let (large, small) = (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, 0).0);
+    let (large, small) =
+        (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, DISSECTION_BYTES).0);
     let crash = large - work(0, MAX_PROOF_BYTES).0;
     let owe_pick = |room: &mut Harness, answer| {
         room.challenge(WATCHER, answer);
@@ -115,8 +118,9 @@ fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_server
             {
                 room.make_move(opponent, answer, &honest);
             }
-            let crash_ms = if party == SERVER { SERVER_MS } else { CHALLENGER_MS };
-            given_ms(room, party, answer) - room.account(party).owed_work.ms() - crash_ms
+            let owed = room.account(party).owed_work;
+            let crash = Work(owed.0 - work(0, DISSECTION_BYTES).0);
+            given_ms(room, party, answer) - owed.ms() - crash.ms()
         };
         room.challenge(WATCHER, late);
         assert_eq!(await_move(&mut room, late), SLOW.allowance_ms);
@@ -131,20 +135,31 @@ fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_server
 }
 
 #[test]
-fn while_a_crowds_clocks_are_still_to_start_a_challenger_is_given_the_longest_proof_on_top() {
-    let mut room = room_at(FLOOR);
+fn each_of_a_crowd_is_told_of_its_move_only_as_its_clock_starts_and_has_all_its_time_from_then() {
+    let manifest = Manifest { floor: FLOOR, context: CONTEXT, ..TOY.manifest.clone() };
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), SLOW, 600);
     let lie = Run::lying(6, 9);
-    let [crowded, lone] = [(); 2].map(|()| room.sell(&lie));
-    room.challenge(RIVAL, crowded);
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
     room.stop_following();
-    (RIVAL.0 + 1..200).for_each(|party| room.challenge(Party(party), crowded));
-    room.challenge(WATCHER, lone);
-    room.make_move(SERVER, crowded, &lie);
-    room.make_move(SERVER, lone, &lie);
+    (RIVAL.0..600).for_each(|party| room.challenge(Party(party), answer));
+    room.wait(0);
+    room.rules.events();
+    room.make_move(SERVER, answer, &lie);
 
-    let longest = work(CHALLENGER_MS + STEP_MS * most_steps(), MAX_PROOF_BYTES);
-    let own = work(2 * CHALLENGER_MS, 0);
-    assert_eq!(given_ms(&room, WATCHER, lone), own.ms() + longest.ms() + SLOW.allowance_ms);
+    let own_ms = work(2 * CHALLENGER_MS, DISSECTION_BYTES).ms();
+    let given_ms = SLOW.response_window_ms + STRETCH_MS + own_ms + SLOW.allowance_ms;
+    let mut told_at = Vec::new();
+    while told_at.len() < (600 - WATCHER.0) as usize {
+        for event in room.rules.events() {
+            if let Event::Demanded { deadline, .. } = event {
+                assert_eq!(deadline, room.rules.now().after(given_ms));
+                told_at.push(room.rules.now());
+            }
+        }
+        room.rules.tick(1);
+    }
+    assert!(told_at.first() < told_at.last());
 }
 
 #[test]

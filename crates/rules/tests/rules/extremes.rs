@@ -4,8 +4,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Credits, Economics, FloorSpeed, Interval, NodeIndex, Order, Query,
-    Refusal, Scope, StepIndex, Tariff, Transaction,
+    AnswerNo, AnswerRef, AssertionNo, Credits, Dissection, Economics, Fingerprint, FloorSpeed,
+    Move, Order, Query, Refusal, Scope, Tariff, Transaction,
 };
 
 use crate::deadlines::room_at;
@@ -20,7 +20,11 @@ fn extreme() -> impl Strategy<Value = u64> {
 /// One thing that `party` does with these numbers. Most of it is refused.
 fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
     let (lie, answer) = (Run::lying(6, 9), AnswerNo(a));
-    let (node, step) = (NodeIndex(b as u32), StepIndex(c as u32));
+    let assertion = AssertionNo(b as u32);
+    let reply = |dissection| {
+        Transaction::Move(Move { answer, reply_to: assertion, segment: c as u8, dissection })
+    };
+    let stated = Dissection::Stated(vec![Fingerprint([0; 16]); d as usize % 5].into());
     let (signer, transaction) = match kind {
         0 => {
             let terms = Economics {
@@ -43,12 +47,11 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         3 | 4 => (party, Transaction::challenge(answer)),
         5 => (party, Transaction::Stake { total: STAKE + Credits(a) }),
         6 => (party, Transaction::Unstake { total: Credits(a) }),
-        7 => (party, Transaction::Pick { answer, round: b as u8, segment: c as u8 }),
-        8 => (party, Transaction::Prove { answer, node, step, proof: [0xff; 3000].into() }),
-        9 => {
-            let interval = Interval::Steps { node, start: step, end: StepIndex(d as u32) };
-            (SERVER, Transaction::Dissect { answer, interval, roots: [].into() })
-        }
+        7 => (party, reply(stated)),
+        8 => (party, Transaction::Prove { answer, assertion, proof: [0xff; 3000].into() }),
+        9 => (SERVER, reply(if d == 0 { Dissection::Named(stated.hash()) } else { stated })),
+        13 => (party, Transaction::Volunteer { answer, contest: assertion }),
+        14 => (party, Transaction::ChallengeAgain { answer, refunds: false, serial: b as u32 }),
         10 => return room.wait(a.min(45_000)),
         _ => {
             let belief = if b == 0 { lie.clone() } else { Run::honest() };
@@ -73,6 +76,7 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         Query::Answer { answer: AnswerRef::No(answer), games_from: b },
         Query::Transcripts(Scope::From(answer)),
         Query::Overturned(answer),
+        Query::LateServers(answer),
         Query::PendingMoves { party: party.key(), scope: Scope::From(answer) },
         Query::Account(party.key()),
     ] {
@@ -84,7 +88,7 @@ proptest! {
     #[test]
     fn extreme_numbers_in_any_field_panic_nothing_and_conserve_credits(
         [prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns] in [(); 6].map(|()| extreme()),
-        steps in vec((1..5_u32, 0..13_u8, [(); 4].map(|()| extreme())), 60),
+        steps in vec((1..5_u32, 0..15_u8, [(); 4].map(|()| extreme())), 60),
     ) {
         let mut room = room_at(FloorSpeed { prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns });
         for party in [USER, SERVER, WATCHER] {

@@ -1,8 +1,8 @@
 //! Challengers behind the first: each has its own bond, and can always play for itself.
 
 use tollgate_protocol::{
-    AnswerNo, Answers, By, Effect, Event, FIRST_CHALLENGERS, GameParams, Insider, LogTime, Refusal,
-    Side, Status, Transaction, Turn, Verdict,
+    AnswerNo, Answers, AssertionNo, By, Effect, Event, FIRST_CHALLENGERS, GameParams, Insider,
+    LogTime, Move, Refusal, Side, Status, Transaction, Turn, Verdict,
 };
 
 use crate::counting::Inspector;
@@ -36,8 +36,9 @@ fn lead_astray(room: &mut Harness, answer: AnswerNo, lie: &Run, rounds: u8, how:
     let truth = room.next_move(RIVAL, answer, &honest).unwrap();
     match (how, truth) {
         (Betrayal::Silence, _) => {}
-        (_, Transaction::Pick { round, segment, .. }) => {
-            room.must(RIVAL, Transaction::Pick { answer, round, segment: u8::from(segment == 0) });
+        (_, Transaction::Move(Move { segment, .. })) => {
+            let astray = room.next_pick(RIVAL, answer, lie, |_| u8::from(segment == 0));
+            room.must(RIVAL, astray.unwrap());
         }
         _ => return false,
     }
@@ -58,12 +59,12 @@ fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_ga
             room.challenge(RIVAL, answer);
             assert_eq!(
                 room.must(WATCHER, Transaction::challenge(answer)),
-                Effect::Following { ahead: 1 }
+                Effect::Following { challenge: AssertionNo(1), ahead: 1 }
             );
             let at_risk = room.account(WATCHER).funds.locked;
             assert_eq!(at_risk, quote.bond + quote.reserve - quote.fee);
             if !lead_astray(&mut room, answer, &lie, rounds, how) {
-                assert!(rounds > 4, "{how:?}");
+                assert!(rounds >= 3, "{how:?}");
                 break;
             }
 
@@ -99,7 +100,7 @@ fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_ga
 #[test]
 fn a_follower_may_leave_the_leaders_path_in_any_round_without_waiting_to_be_called() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
-    for rounds in 0..5 {
+    for rounds in 0..3 {
         let mut room = Harness::new();
         let answer = room.sell(&lie);
         [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
@@ -125,9 +126,9 @@ fn a_follower_owes_nothing_while_the_leader_is_brisk_however_slow_the_server_is(
         room.wait(WINDOW_MS);
         let pending_move = room.pending_moves(RIVAL, answer).remove(0);
         assert!(
-            pending_move.is_following
+            pending_move.following.is_some()
                 && pending_move.sequence.is_none()
-                && matches!(pending_move.turn, Turn::Pick(_))
+                && matches!(pending_move.turn, Turn::Reply(_))
         );
         assert_eq!(room.account(RIVAL).owed_moves, 0);
         room.make_move(WATCHER, answer, &honest);
@@ -194,7 +195,7 @@ fn a_challenge_of_many_answers_is_the_same_as_a_challenge_of_each_and_as_many_ch
     assert!(each.rows() == many.rows() && each.rules.events() == many.rules.events());
 }
 
-/// The feed tells of a call at once, and the judge may get to a follower's clock later.
+/// The judge gets to a follower's clock some time after the call, and demands its move then.
 #[test]
 fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_once() {
     let settings = GameParams { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
@@ -214,7 +215,9 @@ fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_
         room.rules.tick(1);
         let now_us = room.rules.now().0 * 1000;
         for event in room.rules.events() {
-            if let Event::Called { answer, .. } = event {
+            if let Event::Demanded { answer, party, .. } = event
+                && party == WATCHER.key()
+            {
                 free_at_us = free_at_us.max(now_us) + each_us;
                 calls.push_back((free_at_us, answer));
             }
@@ -239,7 +242,7 @@ fn a_challenge_is_taken_however_many_before_it_in_the_same_transaction_were_refu
     let answers = Answers::pack((0..=open.0).map(AnswerNo)).remove(0);
     let outcome = room.must(WATCHER, Transaction::ChallengeMany { answers, refunds: false });
     let mut expected = vec![Err(Refusal::Settled(Status::Final)); 40];
-    expected.push(Ok(Effect::Arrived { ahead: 0, sequence: None }));
+    expected.push(Ok(Effect::Backed { assertion: AssertionNo(1), ahead: 0 }));
     assert_eq!(outcome, Effect::Each(expected));
 }
 
@@ -248,7 +251,7 @@ fn a_challenger_is_told_that_it_follows_until_its_leader_is_a_millisecond_late()
     let mut room = room_at(FLOOR);
     let answer = room.sell(&Run::honest());
     let follows = |room: &Harness| {
-        [RIVAL, WATCHER].map(|party| room.pending_moves(party, answer)[0].is_following)
+        [RIVAL, WATCHER].map(|party| room.pending_moves(party, answer)[0].following.is_some())
     };
     room.challenge(RIVAL, answer);
     room.challenge(WATCHER, answer);
@@ -283,4 +286,22 @@ fn the_feed_is_told_of_the_first_challengers_and_of_each_game_until_the_follower
     room.wait(2 * WINDOW_MS);
     room.challenge(late, answer);
     assert_eq!(room.rules.news().1, []);
+}
+
+#[test]
+fn a_leader_that_has_been_slow_cannot_take_that_back_by_moving_before_the_call() {
+    let mut room = Harness::new();
+    let lie = Run::lying(9, 20);
+    let answers = [(); 200].map(|()| room.sell(&lie));
+    for answer in answers {
+        [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
+        room.make_move(SERVER, answer, &lie);
+    }
+    let each_ms = room.account(RIVAL).owed_work.ms().div_ceil(200);
+    room.wait(WINDOW_MS + each_ms - 2);
+    room.rules.tick(10);
+    let last = answers[199];
+    assert!(room.pending_moves(WATCHER, last)[0].following.is_some(), "the ticks are behind");
+    room.make_move(RIVAL, last, &Run::honest());
+    assert!(room.pending_moves(WATCHER, last)[0].following.is_none());
 }

@@ -1,13 +1,14 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Bisection, By, Event, GameParams, Interval, NodeIndex, PendingMove, Query, Refusal, Reply,
-    Root, Side, Status, StepIndex, Transaction, Verdict,
+    AssertionNo, Bisection, By, Dissection, Effect, Event, Fingerprint, GameParams, Interval, Move,
+    NodeIndex, Query, Refusal, Reply, Side, Span, Status, StepIndex, Transaction, Verdict,
 };
 use tollgate_rules::MemoryStore;
-use tollgate_vm::{Stage, StepBound, entry_root, halted_root};
+use tollgate_vm::{Stage, StepBound};
 
 use crate::harness::*;
+use crate::made_up::{Charade, Place};
 use crate::toy::{LENGTHS, NODES, Run, TOY};
 
 fn every_step() -> impl Iterator<Item = (u32, u32)> {
@@ -31,7 +32,7 @@ fn whoever_lies_at_any_step_loses_at_that_step_within_the_round_bound() {
             let game = room.answer(answer).games.items[0];
             assert_eq!(game.verdict, Some(Verdict { winner, by: By::Step }));
             assert_eq!(game.interval.lone_step(), Some((NodeIndex(node), StepIndex(step))));
-            assert!(game.rounds <= Bisection::new(&TOY.manifest.graph, arity).round_bound(LENGTHS));
+            assert!(game.moves < Bisection::new(&TOY.manifest.graph, arity).move_bound(LENGTHS));
         }
     }
 }
@@ -44,25 +45,25 @@ fn the_judge_derives_the_ends_of_both_phases() {
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let node = NodeIndex(6);
-    let own_choice = Interval::Steps { node, start: StepIndex(0), end: StepIndex(2) };
-    let roots = Arc::from([Root::from([0; 32])]);
-    let forged = Transaction::Dissect { answer, interval: own_choice, roots };
-    assert_eq!(room.refusal(SERVER, &forged), Refusal::OutOfTurn);
     let step = StepIndex(0);
-    let early = Transaction::Prove { answer, node, step, proof: honest.prove(node, step) };
-    assert_eq!(room.refusal(WATCHER, &early), Refusal::OutOfTurn);
+    for assertion in [0, 1, 2].map(AssertionNo) {
+        let early = Transaction::Prove { answer, assertion, proof: honest.prove(node, step) };
+        assert_eq!(room.refusal(WATCHER, &early), Refusal::OutOfTurn);
+    }
 
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     let rounds = ask!(room, GameHistory { answer, challenger: WATCHER.key() }).unwrap().rounds;
-    assert_eq!(rounds[0].agreed, TOY.manifest.image.start_root(&crate::toy::task()));
-    assert_eq!(rounds[0].disputed, room.answer(answer).receipt.root);
-    let two = rounds.iter().position(|round| matches!(round.interval, Interval::Steps { .. }));
+    let start_root = TOY.manifest.image.start_root(&crate::toy::task());
+    let claimed = room.answer(answer).receipt.root;
+    assert_eq!(rounds[0].span, Span::of_run(NodeIndex(NODES), start_root, claimed));
+    let two = rounds.iter().position(|round| matches!(round.span.interval, Interval::Steps { .. }));
     let (last_of_one, first_of_two) = (rounds[two.unwrap() - 1], rounds[two.unwrap()]);
-    let posted = lie.roots(Bisection::new(&TOY.manifest.graph, 4), last_of_one.interval);
+    let dissector = if last_of_one.side == Side::Server { &lie } else { &honest };
+    let posted = dissector.fingerprints(room.bisection(), last_of_one.span.interval);
     let end = StepIndex(TOY.manifest.graph.steps(node));
-    assert_eq!(first_of_two.interval, Interval::Steps { node, start: step, end });
-    assert_eq!(first_of_two.agreed, entry_root(node, posted[1]));
-    assert_eq!(first_of_two.disputed, halted_root(posted[2]));
+    let interval = Interval::Steps { node, start: step, end };
+    assert_eq!(first_of_two.span, Span { interval, start: posted[1], end: posted[2] });
+    assert_eq!(first_of_two.end_asserted_by, last_of_one.side);
 }
 
 #[test]
@@ -79,8 +80,8 @@ fn one_dissection_serves_every_game_and_the_first_win_ends_them_all() {
     let games = room.answer(answer).games.items;
     assert!(games.iter().all(|game| game.verdict.unwrap().winner == Side::Challenger));
     let events = room.rules.events();
-    let dissections = events.iter().filter(|event| matches!(event, Event::Dissected { .. }));
-    assert_eq!((games.len(), dissections.count()), (50, games[0].rounds.into()));
+    let dissections = events.iter().filter(|event| matches!(event, Event::Asserted { .. }));
+    assert_eq!((games.len(), dissections.count()), (50, 1 + usize::from(games[0].moves)));
     room.assert_at_rest();
 }
 
@@ -107,9 +108,9 @@ fn anyone_may_prove_the_step_and_a_bad_proof_changes_nothing() {
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let right = room.play_to_proof(answer, &lie, (WATCHER, &honest));
-    let Transaction::Prove { node, step, ref proof, .. } = right else { unreachable!() };
-    for proof in [Arc::from(&proof[1..]), Arc::from([]), lie.prove(node, StepIndex(16))] {
-        let bad = Transaction::Prove { answer, node, step, proof };
+    let Transaction::Prove { assertion, ref proof, .. } = right else { unreachable!() };
+    for proof in [Arc::from(&proof[1..]), Arc::from([]), lie.prove(NodeIndex(5), StepIndex(16))] {
+        let bad = Transaction::Prove { answer, assertion, proof };
         assert_eq!(room.refusal(WATCHER, &bad), Refusal::BadProof);
     }
     room.must(STRANGER, right.clone());
@@ -118,7 +119,7 @@ fn anyone_may_prove_the_step_and_a_bad_proof_changes_nothing() {
 }
 
 #[test]
-fn a_step_that_has_been_upheld_defeats_later_games_at_once() {
+fn a_challenger_that_has_lost_a_step_gets_no_other_game() {
     let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(5, 15));
     let answer = room.sell(&honest);
@@ -130,6 +131,8 @@ fn a_step_that_has_been_upheld_defeats_later_games_at_once() {
             Some(Verdict { winner: Side::Server, by: By::Step })
         );
         assert_eq!(room.refusal(party, &Transaction::challenge(answer)), Refusal::GameOver);
+        let again = Transaction::ChallengeAgain { answer, refunds: false, serial: 1 };
+        assert_eq!(room.refusal(party, &again), Refusal::GameOver);
     }
 }
 
@@ -139,29 +142,65 @@ fn a_move_counts_only_where_it_was_made_for() {
     let mut room = Harness::new();
     let (honest, lie) = (Run::honest(), Run::lying(17, 0));
     let answer = room.sell(&lie);
-    let pick = |round, segment| Transaction::Pick { answer, round, segment };
-    assert_eq!(room.refusal(WATCHER, &pick(0, 0)), Refusal::OutOfTurn);
+    let reply = |to, segment, stated: &[Fingerprint]| {
+        let dissection = Dissection::Stated(stated.into());
+        Transaction::Move(Move { answer, reply_to: AssertionNo(to), segment, dissection })
+    };
+    let whole = room.bisection().whole(LENGTHS);
+    let stated = lie.fingerprints(room.bisection(), whole);
+    let own = honest.fingerprints(room.bisection(), room.bisection().segment(whole, 2).unwrap());
+    assert_eq!(room.refusal(WATCHER, &reply(0, 0, &stated)), Refusal::OutOfTurn);
     room.challenge(WATCHER, answer);
     assert_eq!(room.refusal(WATCHER, &Transaction::challenge(answer)), Refusal::Repeated);
-    assert_eq!(room.refusal(WATCHER, &pick(0, 0)), Refusal::OutOfTurn);
+    for to in 0..3 {
+        assert_eq!(room.refusal(WATCHER, &reply(to, 0, &stated)), Refusal::OutOfTurn);
+    }
 
-    let dissection = room.next_move(SERVER, answer, &lie).unwrap();
-    let Transaction::Dissect { interval, ref roots, .. } = dissection else { unreachable!() };
-    let with = |roots: &[Root]| Transaction::Dissect { answer, interval, roots: roots.into() };
+    let dissection = reply(1, 0, &stated);
+    assert_eq!(room.next_move(SERVER, answer, &lie), Some(dissection.clone()));
     assert_eq!(room.refusal(RIVAL, &dissection), Refusal::OutOfTurn);
-    assert!(matches!(room.refusal(SERVER, &with(&roots[1..])), Refusal::Malformed(_)));
+    assert!(matches!(room.refusal(SERVER, &reply(1, 0, &stated[1..])), Refusal::Malformed(_)));
+    assert!(matches!(room.refusal(SERVER, &reply(1, 1, &stated)), Refusal::Malformed(_)));
     room.must(SERVER, dissection.clone());
     assert_eq!(room.refusal(SERVER, &dissection), Refusal::Repeated);
-    assert_eq!(room.refusal(SERVER, &with(&[roots[1], roots[0]])), Refusal::OutOfTurn);
+    assert_eq!(room.refusal(SERVER, &reply(1, 0, &[stated[1], stated[0]])), Refusal::OutOfTurn);
 
-    assert_eq!(room.refusal(RIVAL, &pick(0, 2)), Refusal::OutOfTurn);
-    assert!(matches!(room.refusal(WATCHER, &pick(0, 3)), Refusal::Malformed(_)));
-    assert_eq!(room.next_move(WATCHER, answer, &honest), Some(pick(0, 2)));
-    room.must(WATCHER, pick(0, 2));
+    assert_eq!(room.refusal(RIVAL, &reply(2, 2, &own)), Refusal::OutOfTurn);
+    assert!(matches!(room.refusal(WATCHER, &reply(2, 3, &own)), Refusal::Malformed(_)));
+    assert_eq!(room.next_move(WATCHER, answer, &honest), Some(reply(2, 2, &own)));
+    room.must(WATCHER, reply(2, 2, &own));
     room.make_move(SERVER, answer, &lie);
-    assert_eq!(room.refusal(WATCHER, &pick(0, 2)), Refusal::Repeated);
-    assert_eq!(room.refusal(WATCHER, &pick(0, 1)), Refusal::OutOfTurn);
-    assert_eq!(room.refusal(WATCHER, &pick(2, 0)), Refusal::OutOfTurn);
+    assert_eq!(room.refusal(WATCHER, &reply(2, 2, &own)), Refusal::Repeated);
+    assert_eq!(room.refusal(WATCHER, &reply(2, 1, &own)), Refusal::OutOfTurn);
+    assert_eq!(room.refusal(WATCHER, &reply(5, 0, &own)), Refusal::OutOfTurn);
+}
+
+#[test]
+fn a_move_may_name_a_dissection_that_has_been_stated_even_if_its_assertion_has_died() {
+    let mut room = Harness::with(SETTINGS, 6);
+    let (honest, lie) = (Run::honest(), Run::lying(17, 0));
+    let answer = room.sell(&lie);
+    [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
+    room.make_move(SERVER, answer, &lie);
+    let Some(Transaction::Move(stated)) = room.next_move(RIVAL, answer, &honest) else { panic!() };
+    let dissection = Dissection::Named(stated.dissection.hash());
+    let named = Transaction::Move(Move { dissection, ..stated.clone() });
+    assert_eq!(room.refusal(WATCHER, &named), Refusal::UnknownDissection);
+    room.must(RIVAL, Transaction::Move(stated));
+    assert_eq!(room.refusal(RIVAL, &named), Refusal::Repeated);
+    let backed = |no, ahead| Effect::Backed { assertion: AssertionNo(no), ahead };
+    assert_eq!(room.must(WATCHER, named.clone()), backed(3, 1));
+
+    room.make_move(SERVER, answer, &lie);
+    room.wait_until(room.deadline(WATCHER, answer));
+    room.challenge(Party(5), answer);
+    room.wait(1);
+    room.restart();
+    assert_eq!(room.overview().counts.open_games, 1);
+    assert_eq!(room.must(Party(5), named), backed(5, 0));
+    room.play_out(answer, &[(SERVER, &lie), (Party(5), &honest)]);
+    assert_eq!(room.status(answer), Status::Overturned(By::Step));
+    room.assert_at_rest();
 }
 
 #[test]
@@ -175,20 +214,25 @@ fn the_longest_game_at_any_arity_stays_within_its_reserve_and_remembers_every_pi
         let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 4);
         let (bisection, answer) = (Bisection::new(&manifest.graph, arity), room.sell(&honest));
         room.challenge(WATCHER, answer);
-        let mut picks = vec![];
-        while let Some(PendingMove { interval, round, .. }) =
-            room.pending_moves(SERVER, answer).pop()
-        {
-            let roots = bisection.cuts(interval).map(|_| Root::from([0; 32])).collect();
-            room.must(SERVER, Transaction::Dissect { answer, interval, roots });
-            picks.push(Transaction::Pick {
-                answer,
-                round,
-                segment: bisection.segments(interval) - 1,
-            });
-            room.must(WATCHER, picks[usize::from(round)].clone());
+        let mut moves = vec![];
+        let mut make = |party, made: Transaction| {
+            moves.push((party, made.clone()));
+            room.must(party, made)
+        };
+        let mut charade = Charade::new(bisection, answer);
+        let mut at = charade.defend(Place::of_challenge(bisection.whole(LENGTHS)), &mut make);
+        while !at.is_step() {
+            at = charade.pick(WATCHER, at, at.segments - 1, &mut make);
+            at = charade.defend(at, &mut make);
         }
-        assert!(picks.iter().all(|pick| room.transact(WATCHER, pick) == Err(Refusal::Repeated)));
+        let demands = moves.iter().filter(|(party, _)| *party == SERVER).count() as u64;
+        assert!(demands <= bisection.defender_move_bound(LENGTHS).into());
+        let fees = room.answer(answer).games.items[0].fees;
+        assert_eq!(room.overview().burned, fees);
+        assert!(fees.0.is_multiple_of(demands));
+        assert!(
+            moves.iter().all(|(party, it)| room.transact(*party, it) == Err(Refusal::Repeated))
+        );
         room.wait(SETTINGS.challenge_window_ms);
         room.assert_at_rest();
     }

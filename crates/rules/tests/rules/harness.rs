@@ -194,28 +194,24 @@ impl<S: Store> Harness<S> {
 
     /// The next move of a party that believes in `run`, if it has one to make.
     pub fn next_move(&self, party: Party, answer: AnswerNo, run: &Run) -> Option<Transaction> {
-        let bisection = self.bisection();
-        let PendingMove { interval, round, turn, .. } =
-            self.pending_moves(party, answer).into_iter().next()?;
-        Some(match turn {
-            Turn::Wait => return None,
-            Turn::Dissect => {
-                Transaction::Dissect { answer, interval, roots: run.roots(bisection, interval) }
-            }
-            Turn::Pick(posted) => {
-                let own = run.roots(bisection, interval);
-                let segment = posted.iter().zip(&*own).take_while(|(a, b)| a == b).count() as u8;
-                Transaction::Pick { answer, round, segment }
-            }
-            Turn::Audit => panic!("an audit is no move in a game"),
-            Turn::Prove => {
-                let (node, step) = interval.lone_step().unwrap();
-                Transaction::Prove { answer, node, step, proof: run.prove(node, step) }
-            }
-        })
+        let pending_move = self.pending_moves(party, answer).into_iter().next()?;
+        run.respond(self.bisection(), &pending_move)
     }
 
-    /// Makes that move, and says whether there was one.
+    /// The reply that picks the segment which `choose` makes of their number, if the party has one to make.
+    pub fn next_pick(
+        &self,
+        party: Party,
+        answer: AnswerNo,
+        run: &Run,
+        choose: impl FnOnce(u8) -> u8,
+    ) -> Option<Transaction> {
+        let pending_move = self.pending_moves(party, answer).into_iter().next()?;
+        let Turn::Reply(stated) = &pending_move.turn else { return None };
+        Some(run.pick(self.bisection(), &pending_move, choose(stated.len() as u8 + 1)))
+    }
+
+    /// Makes the next move, and says whether there was one.
     pub fn make_move(&mut self, party: Party, answer: AnswerNo, run: &Run) -> bool {
         self.next_move(party, answer, run)
             .map(|transaction| self.must(party, transaction))
@@ -224,6 +220,7 @@ impl<S: Store> Harness<S> {
 
     /// Lets the players move in turn until none of them can.
     pub fn play_out(&mut self, answer: AnswerNo, players: &[(Party, &Run)]) {
+        self.wait(0);
         while players.iter().filter(|(party, run)| self.make_move(*party, answer, run)).count() > 0
         {
             self.wait(0);
@@ -238,7 +235,9 @@ impl<S: Store> Harness<S> {
         by: (Party, &Run),
     ) -> Transaction {
         loop {
+            self.wait(0);
             self.make_move(SERVER, answer, server);
+            self.wait(0);
             match self.next_move(by.0, answer, by.1).unwrap() {
                 proof @ Transaction::Prove { .. } => return proof,
                 pick => self.must(by.0, pick),
@@ -254,9 +253,10 @@ impl<S: Store> Harness<S> {
         self.answer(answer).status
     }
 
+    /// That of the party's latest game.
     pub fn verdict(&self, party: Party, answer: AnswerNo) -> Option<Verdict> {
         let games = self.answer(answer).games.items;
-        games.iter().find(|game| game.challenger == party.key()).unwrap().verdict
+        games.iter().rfind(|game| game.party == party.key()).unwrap().verdict
     }
 
     pub fn account(&self, party: Party) -> AccountView {

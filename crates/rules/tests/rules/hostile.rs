@@ -7,11 +7,11 @@
 
 use proptest::prelude::*;
 use rand::rngs::ChaCha8Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Credits, Economics, Effect, Equivocation, Event, GameParams, Interval,
-    NodeIndex, Refusal, SequenceNo, SignedTokens, Status, StepIndex, Transaction, Turn,
+    AnswerNo, AssertionNo, Bisection, Credits, Economics, Effect, Equivocation, Event, GameParams,
+    NodeIndex, PendingMove, Refusal, Side, SignedTokens, Status, Transaction, Turn,
 };
 use tollgate_rules::Store;
 
@@ -51,8 +51,6 @@ struct Riot {
     cases: Vec<Case>,
     /// How many moves the judge has been heard to count.
     counted: u64,
-    /// When the deferred steps were last all done.
-    rested_on: Option<Day>,
 }
 
 proptest! {
@@ -85,7 +83,6 @@ impl Riot {
             honest: Run::honest(),
             cases: vec![],
             counted: 0,
-            rested_on: None,
         };
         for party in [WATCHER, RIVAL] {
             let keep_for_refunds = Transaction::Unstake { total: PRICE.times(1000) };
@@ -137,7 +134,6 @@ impl Riot {
             quote,
             burn_percent: self.steady.overview().terms.burn_percent,
             terms_version: self.steady.overview().terms_version,
-            next_sequence: SequenceNo(self.counted + 1),
         }
     }
 
@@ -150,9 +146,10 @@ impl Riot {
         let step = self.rng.random_range(0..TOY.manifest.graph.steps(NodeIndex(node)));
         let is_right = self.rng.random_ratio(1, 3);
         let run = if is_right { self.honest.clone() } else { Run::lying(node, step) };
-        let lie = (!is_right).then(|| Interval::of_step(NodeIndex(node), StepIndex(step)));
-        assert_eq!(self.steady.sell(&run), self.forgetful.sell(&run));
-        let reference = Reference::new(&self.steady.genesis.settings, lie, self.day());
+        let answer = self.steady.sell(&run);
+        assert_eq!(answer, self.forgetful.sell(&run));
+        let claimed = self.steady.answer(answer).receipt.root;
+        let reference = Reference::new(&self.steady.genesis.settings, claimed, self.day());
         let is_defended = is_right || self.rng.random();
         self.cases.push(Case { run, is_right, is_defended, reference });
         self.hear();
@@ -190,82 +187,75 @@ impl Riot {
         }
     }
 
+    /// The server's run has the move at an assertion, whether or not that is due.
+    fn move_at(&self, answer: AnswerNo, no: usize, segment: Option<u8>) -> Transaction {
+        let case = &self.cases[answer.0 as usize];
+        let at = &case.reference.assertions[no];
+        let interval = at.span.interval;
+        let is_step = interval.lone_step().is_some();
+        let at = PendingMove {
+            answer,
+            side: at.side,
+            assertion: AssertionNo(no as u32),
+            interval,
+            turn: if is_step { Turn::Prove } else { Turn::Reply(at.dissection.clone()) },
+            deadline: None,
+            sequence: None,
+            following: None,
+        };
+        match segment.filter(|_| !is_step) {
+            Some(segment) => case.run.pick(self.bisection(), &at, segment),
+            None => case.run.respond(self.bisection(), &at).unwrap(),
+        }
+    }
+
     /// The party picks any segment, or now and then proves the step that it has come to.
     fn play(&mut self, party: Party, answer: AnswerNo) {
-        let case = &self.cases[answer.0 as usize];
-        let Some(game) = case.reference.games.get(&party.key()) else { return };
-        let transaction = match game.at.lone_step() {
-            Some(_) if self.rng.random_ratio(29, 30) => return,
-            Some((node, step)) => {
-                Transaction::Prove { answer, node, step, proof: case.run.prove(node, step) }
-            }
-            None => {
-                let segment = self.rng.random_range(0..self.bisection().segments(game.at));
-                Transaction::Pick {
-                    answer,
-                    round: case.reference.subgames[&game.at].picks.len() as u8,
-                    segment,
-                }
-            }
-        };
-        self.transact(party, &transaction);
+        let reference = &self.cases[answer.0 as usize].reference;
+        let Some(game) = reference.games.get(&party.key()) else { return };
+        let no = reference.place_of(game);
+        let at = &reference.assertions[no];
+        let is_step = at.span.interval.lone_step().is_some();
+        if if is_step { self.rng.random_ratio(1, 30) } else { at.side == Side::Server } {
+            let segment = self.rng.random_range(0..=at.dissection.len() as u8);
+            self.transact(party, &self.move_at(answer, no, Some(segment)));
+        }
     }
 
     fn defend(&mut self, answer: AnswerNo) {
-        let subgames = self.cases[answer.0 as usize].reference.subgames.iter();
-        let owed = subgames
-            .filter(|(_, subgame)| subgame.demand.is_some() && self.rng.random_ratio(9, 10));
-        for interval in Vec::from_iter(owed.map(|(&interval, _)| interval)) {
-            self.dissect(SERVER, answer, interval);
+        let clocks = self.cases[answer.0 as usize].reference.clocks.keys();
+        let owed = clocks.filter(|it| it.1 == Side::Server && self.rng.random_ratio(9, 10));
+        for no in Vec::from_iter(owed.map(|it| it.2)) {
+            self.transact(SERVER, &self.move_at(answer, no, None));
         }
     }
 
-    fn dissect(&mut self, party: Party, answer: AnswerNo, interval: Interval) {
-        let roots = self.cases[answer.0 as usize].run.roots(self.bisection(), interval);
-        self.transact(party, &Transaction::Dissect { answer, interval, roots });
-    }
-
-    /// A move at any subgame, whether or not it is due or has been made.
+    /// A move at any assertion, whether or not it is due or has been made.
     fn meddle(&mut self, answer: AnswerNo) {
-        let (case, rng) = (&self.cases[answer.0 as usize], &mut self.rng);
-        let Some(&interval) = case.reference.subgames.keys().choose(rng) else { return };
-        let party = *[SERVER, *self.crowd.choose(rng).unwrap()].choose(rng).unwrap();
-        let (round, segment) = (rng.random_range(0..8), *[0, 1, 2, u8::MAX].choose(rng).unwrap());
-        match (rng.random_range(0..3), interval.lone_step()) {
-            (0, Some((node, step))) => {
-                self.transact(
-                    party,
-                    &Transaction::Prove { answer, node, step, proof: case.run.prove(node, step) },
-                );
-            }
-            (1, _) => self.dissect(party, answer, interval),
-            _ => self.transact(party, &Transaction::Pick { answer, round, segment }),
+        let (assertions, rng) =
+            (&self.cases[answer.0 as usize].reference.assertions, &mut self.rng);
+        if assertions.is_empty() {
+            return;
         }
+        let no = rng.random_range(0..assertions.len());
+        let party = *[SERVER, *self.crowd.choose(rng).unwrap()].choose(rng).unwrap();
+        let segment = *[None, Some(0), Some(1), Some(2), Some(u8::MAX)].choose(rng).unwrap();
+        // A server that picked at random would throw right answers away.
+        let is_defence = party == SERVER && assertions[no].side == Side::Challenger;
+        let segment = segment.filter(|&segment| !is_defence || segment == u8::MAX);
+        self.transact(party, &self.move_at(answer, no, segment));
     }
 
     fn transact(&mut self, party: Party, transaction: &Transaction) {
         let (day, no) = (self.day(), transaction.answer().unwrap());
-        let is_late = matches!(transaction, Transaction::Pick { .. })
-            && self.steady.pending_moves(party, no).iter().any(|pending_move| {
-                pending_move.turn != Turn::Dissect
-                    && pending_move.deadline.is_some_and(|due| due < day.now)
-            });
-        let expected =
-            self.cases[no.0 as usize].reference.transact(day, party.key(), transaction, is_late);
-        let (outcome, steady_costs) = inspect(&mut self.steady, party, transaction);
-        assert_eq!(outcome, expected, "{party:?} {transaction:?}");
+        let (expected, steady_costs) = inspect(&mut self.steady, party, transaction);
+        self.cases[no.0 as usize].reference.check(day, party.key(), transaction, &expected);
         self.forget();
         let ((outcome, costs), read) = reads(|| inspect(&mut self.forgetful, party, transaction));
         assert_eq!(outcome, expected);
         assert_eq!(costs, steady_costs, "{transaction:?}");
         assert!(read.rows <= MOST_ROWS, "{read:?} for {transaction:?}");
         assert!(party != WATCHER || !matches!(outcome, Err(Refusal::GameOver)));
-        if let Ok(Effect::Arrived { sequence, .. }) = outcome {
-            self.counted += u64::from(sequence.is_some());
-            let pending_move =
-                self.steady.pending_moves(party, no).pop().filter(|it| it.turn != Turn::Dissect);
-            assert!(pending_move.is_none_or(|pending_move| pending_move.sequence == sequence));
-        }
         self.hear();
     }
 
@@ -283,10 +273,7 @@ impl Riot {
         let (day, events) = (self.day(), self.steady.rules.events());
         assert_eq!(events, self.forgetful.rules.events());
         for event in &events {
-            if let Event::Demanded { sequence, .. }
-            | Event::Dissected { sequence, .. }
-            | Event::Called { sequence, .. } = event
-            {
+            if let Event::Demanded { sequence, .. } = event {
                 self.counted += 1;
                 assert_eq!(sequence.0, self.counted);
             }
@@ -300,9 +287,12 @@ impl Riot {
         for no in (0..self.cases.len() as u64).map(AnswerNo) {
             for pending_move in self.steady.pending_moves(SERVER, no) {
                 let is_due =
-                    pending_move.turn == Turn::Dissect && pending_move.deadline < Some(then);
+                    pending_move.side == Side::Server && pending_move.deadline < Some(then);
                 if is_due && self.cases[no.0 as usize].is_defended {
-                    self.dissect(SERVER, no, pending_move.interval);
+                    self.transact(
+                        SERVER,
+                        &self.move_at(no, pending_move.assertion.0 as usize, None),
+                    );
                 }
             }
             let deadline = self
@@ -330,19 +320,18 @@ impl Riot {
             self.tick(0);
         }
         let day @ Day { now, .. } = self.day();
-        let earlier = self.rested_on.replace(day).unwrap_or(day);
         for (no, Case { reference, .. }) in (0..).map(AnswerNo).zip(&self.cases) {
             assert_eq!(self.steady.status(no), reference.status(now));
             for &party in self.crowd.iter().filter(|_| reference.status(now) == Status::Pending) {
                 let Some(game) = reference.games.get(&party.key()) else { continue };
-                let (subgame, pending_move) =
-                    (&reference.subgames[&game.at], self.steady.pending_moves(party, no).pop());
-                let deadline =
-                    subgame.demand.map(|(due, _)| due).or(pending_move.and_then(|it| it.deadline));
+                let deadline = reference.deadline_for(party.key());
                 if game.is_following {
-                    assert!(reference.is_lead_brisk(earlier, day));
-                } else {
-                    assert!(game.is_lost || (!subgame.is_upheld && deadline >= Some(now)));
+                    assert!(reference.is_lead_brisk(day));
+                } else if !game.is_lost {
+                    assert!(!reference.assertions[game.at].is_refuted && deadline >= Some(now));
+                    let owed =
+                        self.steady.pending_moves(party, no).pop().and_then(|it| it.deadline);
+                    assert!(owed.is_none() || owed == deadline || party == SERVER);
                 }
             }
         }

@@ -47,6 +47,7 @@ fn storm(answers: u64, games: u32) -> Harness<Sink> {
         (RIVAL.0 + 1..RIVAL.0 + games).for_each(|party| room.challenge(Party(party), answer));
         for party in [SERVER, WATCHER, SERVER] {
             assert!(room.make_move(party, answer, &honest));
+            room.wait(0);
         }
     }
     room

@@ -24,8 +24,9 @@ fn a_lost_challenge_pays_the_server_less_a_burn() {
     room.challenge(RIVAL, answer);
     room.play_out(answer, &[(SERVER, &honest), (RIVAL, &lie)]);
     room.wait(SETTINGS.challenge_window_ms);
-    let (quote, rounds) = (room.quote(), room.answer(answer).games.items[0].rounds);
-    assert_eq!(room.gain(RIVAL), -((quote.bond + quote.fee.times(rounds.into())).0 as i64));
+    let quote = room.quote();
+    let demands = room.answer(answer).games.items[0].moves.div_ceil(2);
+    assert_eq!(room.gain(RIVAL), -((quote.bond + quote.fee.times(demands.into())).0 as i64));
     assert_eq!(room.gain(SERVER), (PRICE + quote.bond - quote.bond.percent(50)).0 as i64);
     room.assert_at_rest();
 }
@@ -106,7 +107,10 @@ fn every_millisecond_that_a_siege_adds_to_a_deadline_is_paid_for_by_a_burn() {
         while !matches!(room.next_move(party, answer, &aim), Some(Transaction::Prove { .. })) {
             demanded_us += room.account(SERVER).owed_work.0;
             room.make_move(SERVER, answer, &lie);
-            room.make_move(party, answer, &aim);
+            room.wait(0);
+            if let Some(made @ Transaction::Move(_)) = room.next_move(party, answer, &aim) {
+                room.must(party, made);
+            }
         }
     }
     assert!(demanded_us > 0 && room.overview().burned.0 * 1000 >= demanded_us);

@@ -1,6 +1,6 @@
 //! How much one page of a query holds, and how much one tick does.
 
-use tollgate_protocol::{AnswerNo, Query, Reply, Scope, Status, Task};
+use tollgate_protocol::{AnswerNo, AssertionNo, Query, Reply, Scope, Status, Task};
 use tollgate_vm::tokens_root;
 
 use crate::counting::Inspector;
@@ -36,8 +36,8 @@ fn a_transcript_takes_four_units_of_a_page_and_one_for_every_32_tokens() {
 }
 
 #[test]
-fn an_answer_takes_a_unit_of_a_page_of_pending_moves_a_pending_move_another_and_a_picks_roots_eight()
- {
+fn an_answer_takes_a_unit_of_a_page_of_pending_moves_a_pending_move_another_and_a_dissection_four()
+{
     let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     let read = |room: &Harness, party: Party| {
@@ -46,9 +46,9 @@ fn an_answer_takes_a_unit_of_a_page_of_pending_moves_a_pending_move_another_and_
             .unwrap()
     };
     room.challenge(WATCHER, answer);
-    assert_eq!([read(&room, RIVAL), read(&room, SERVER)], [PAGE_UNITS, PAGE_UNITS / 2]);
+    assert_eq!([read(&room, RIVAL), read(&room, SERVER)], [PAGE_UNITS, PAGE_UNITS.div_ceil(6)]);
     room.make_move(SERVER, answer, &Run::honest());
-    assert_eq!(read(&room, WATCHER), PAGE_UNITS.div_ceil(10));
+    assert_eq!(read(&room, WATCHER), PAGE_UNITS.div_ceil(6));
 }
 
 #[test]
@@ -64,8 +64,8 @@ fn a_tick_pays_for_32_answers_and_prunes_32() {
 }
 
 #[test]
-fn a_tick_ends_128_overdue_games_and_fewer_once_their_dispute_has_256_pages() {
-    for (crowd, ended) in [(CROWD, 128), (256 * 128, 86)] {
+fn a_tick_ends_51_overdue_games_and_fewer_once_their_dispute_has_256_pages() {
+    for (crowd, ended) in [(CROWD, 51), (256 * 128, 22)] {
         let (mut room, answer) = crowded(crowd);
         room.make_move(SERVER, answer, &Run::honest());
         room.wait(0);
@@ -90,12 +90,16 @@ fn nobody_has_a_pending_move_on_an_answer_that_has_fallen_while_its_games_are_st
 #[test]
 fn a_game_that_moves_before_it_is_told_to_gets_its_deadline_wherever_it_has_got_to() {
     let (mut room, answer) = crowded(CROWD);
-    for party in [SERVER, WATCHER, SERVER] {
-        assert!(room.make_move(party, answer, &Run::honest()));
-    }
+    let honest = Run::honest();
+    assert!(room.make_move(SERVER, answer, &honest));
+    room.rules.tick(0);
     assert_eq!(room.pending_moves(WATCHER, answer)[0].deadline, None);
+    let newest = Party(RIVAL.0 + CROWD - 1);
+    room.must(WATCHER, room.next_move(newest, answer, &honest).unwrap());
+    room.rules.tick(0);
+    assert!(room.make_move(SERVER, answer, &honest));
     room.wait(0);
-    assert_eq!(room.pending_moves(WATCHER, answer)[0].round, 1);
+    assert_eq!(room.pending_moves(WATCHER, answer)[0].assertion, AssertionNo(4));
     assert_eq!(room.account(WATCHER).owed_moves, 1);
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollgate_protocol::{AnswerNo, Interval, LogTime, Status, Transaction};
+use tollgate_protocol::{AnswerNo, AssertionNo, LogTime, Side, Status, Transaction};
 
 use crate::harness::*;
 use crate::toy::{NODES, Run};
@@ -18,7 +18,8 @@ enum Step {
     Challenge(Party, u64),
     /// Everyone whose bit is set makes their next move on an answer, by what they believe.
     Moves(u8, u64),
-    Pick(Party, u64, u8, u8),
+    Pick(Party, u64, u8),
+    Volunteer(Party, u64),
     Wait(u64),
     /// A tick alone, which may leave deferred steps undone.
     Tick,
@@ -31,7 +32,8 @@ fn step() -> impl Strategy<Value = Step> {
         2 => prop::option::of(0..NODES).prop_map(Step::Sell),
         5 => (party(), answer()).prop_map(|(party, answer)| Step::Challenge(party, answer)),
         24 => (any::<u8>(), answer()).prop_map(|(who, answer)| Step::Moves(who, answer)),
-        3 => (party(), answer(), 0..4u8, 0..5u8).prop_map(|(p, a, r, s)| Step::Pick(p, a, r, s)),
+        3 => (party(), answer(), 0..5u8).prop_map(|(p, a, s)| Step::Pick(p, a, s)),
+        2 => (party(), answer()).prop_map(|(party, answer)| Step::Volunteer(party, answer)),
         2 => (0..25_000u64).prop_map(Step::Wait),
         1 => Just(Step::Tick),
         2 => Just(Step::Restart),
@@ -70,9 +72,16 @@ impl World {
                         transaction.map(|transaction| room.transact(Party(party), &transaction));
                 }
             }
-            Step::Pick(party, no, round, segment) => {
-                let _ = room
-                    .transact(party, &Transaction::Pick { answer: AnswerNo(no), round, segment });
+            Step::Pick(party, no, segment) => {
+                if let Some(pick) =
+                    room.next_pick(party, AnswerNo(no), &self.beliefs[0], |_| segment)
+                {
+                    _ = room.transact(party, &pick);
+                }
+            }
+            Step::Volunteer(party, no) => {
+                let contest = AssertionNo(0);
+                _ = room.transact(party, &Transaction::Volunteer { answer: AnswerNo(no), contest });
             }
             Step::Wait(ms) => room.wait(ms),
             Step::Tick => room.rules.tick(7),
@@ -89,11 +98,11 @@ impl World {
 #[derive(Default)]
 struct Past {
     settled: BTreeMap<AnswerNo, Status>,
-    deadlines: BTreeMap<(u32, AnswerNo, Interval, bool), LogTime>,
+    deadlines: BTreeMap<(u32, AnswerNo, AssertionNo, Side), LogTime>,
 }
 
 impl Past {
-    /// It was last called at `before`. A follower's clock can have started at any time since.
+    /// It was last called at `before`. A clock can have started at any time since.
     fn check(&mut self, room: &Harness, answer: AnswerNo, before: LogTime) {
         let view = room.answer(answer);
         if view.status != Status::Pending || self.settled.contains_key(&answer) {
@@ -106,17 +115,9 @@ impl Past {
         for party in 2..PARTIES {
             for pending_move in room.pending_moves(Party(party), answer) {
                 let Some(deadline) = pending_move.deadline else { continue };
-                let key = (
-                    party,
-                    answer,
-                    pending_move.interval,
-                    pending_move.turn == tollgate_protocol::Turn::Dissect,
-                );
+                let key = (party, answer, pending_move.assertion, pending_move.side);
                 let first = self.deadlines.entry(key).or_insert_with(|| {
-                    let is_first_pick = pending_move.round == 0
-                        && pending_move.turn != tollgate_protocol::Turn::Dissect;
-                    let set_at = if is_first_pick { before } else { view.now };
-                    assert!(deadline.since(set_at) >= SETTINGS.response_window_ms);
+                    assert!(deadline.since(before) >= SETTINGS.response_window_ms);
                     deadline
                 });
                 assert_eq!(*first, deadline, "a deadline moved");

@@ -1,6 +1,6 @@
 //! Every kind of transaction, from anybody, with any numbers, in any order, on two models.
 //!
-//! Audits, seats, followers, standbys, refunds, speeds, drafts and pruning all meet here. Nothing may
+//! Audits, seats, backups, standbys, volunteers, refunds, speeds, drafts and pruning all meet here. Nothing may
 //! panic, no status may go back, credits are conserved, and in the end nothing is locked or owed. The
 //! honest move only at the last moment, and never lose. A second judge keeps forgetting and restarting,
 //! and must say the same.
@@ -8,7 +8,7 @@
 //! `RANDOM_PLAY_SEEDS=from..to` runs other seeds.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -69,8 +69,11 @@ struct Sold {
     pending_at: LogTime,
     /// Whether an honest party has challenged it.
     is_caught: bool,
-    round_bound: u8,
+    move_bound: u8,
+    /// Its challengers and volunteers.
     challengers: Vec<u32>,
+    /// The claim of its latest contest.
+    contest: AssertionNo,
 }
 
 struct RandomPlay {
@@ -96,10 +99,11 @@ fn no_sequence_of_any_transactions_stops_the_judge_or_costs_the_honest_anything(
 }
 
 #[test]
-fn nor_does_one_in_which_rogues_resume_their_games() {
+fn no_sequence_in_which_rogues_start_again_and_volunteer_costs_the_honest_anything() {
     run_seeds(|random_play| {
         random_play.step();
-        random_play.resume();
+        random_play.challenge_again();
+        random_play.volunteer();
     });
 }
 
@@ -244,7 +248,10 @@ impl RandomPlay {
             self.note(party, &piece.claim, receipt.answer);
         }
         let started = match (&transaction, &outcome) {
-            (Transaction::Challenge { answer, .. }, Ok(_)) => vec![*answer],
+            (
+                Transaction::Challenge { answer, .. } | Transaction::Volunteer { answer, .. },
+                Ok(_),
+            ) => vec![*answer],
             (Transaction::ChallengeMany { answers, .. }, Ok(Effect::Each(each))) => {
                 answers.iter().zip(each).filter(|it| it.1.is_ok()).map(|it| it.0).collect()
             }
@@ -252,7 +259,7 @@ impl RandomPlay {
         };
         for no in started {
             self.sold[no.0 as usize].challengers.push(party);
-            self.sold[no.0 as usize].is_caught |= party < ROGUES;
+            self.sold[no.0 as usize].is_caught |= [AUDITOR, WATCHER].contains(&party);
         }
         if self.rng.random_ratio(1, 20) {
             self.dispute_cache.push((party, transaction));
@@ -275,9 +282,10 @@ impl RandomPlay {
             status: Status::Pending,
             pending_at: self.steady.now(),
             is_caught: false,
-            round_bound: Bisection::new(&manifest.graph, self.genesis.settings.arity)
-                .round_bound(claim.lengths()),
+            move_bound: Bisection::new(&manifest.graph, self.genesis.settings.arity)
+                .move_bound(claim.lengths()),
             challengers: vec![],
+            contest: AssertionNo(0),
         });
     }
 
@@ -316,8 +324,14 @@ impl RandomPlay {
                 _ => format!("event {}", name(event)),
             };
             self.count(what);
-            if let Event::Dismissed { challenger, .. } = event {
-                assert!(![key(AUDITOR), key(WATCHER)].contains(challenger), "{event:?}");
+            if let Event::Dismissed { party, .. } = event {
+                assert!(![key(AUDITOR), key(WATCHER)].contains(party), "{event:?}");
+            }
+            if let Event::Asserted { answer, assertion, .. } = event
+                && assertion.dissection.is_empty()
+                && assertion.interval.lone_step().is_none()
+            {
+                self.sold[answer.0 as usize].contest = assertion.parent;
             }
         }
         let count = events.len();
@@ -473,50 +487,41 @@ impl RandomPlay {
         }
     }
 
-    /// The roots of run number `run`, or else roots of nothing.
-    fn roots(&mut self, no: AnswerNo, interval: Interval, run: Option<usize>) -> Arc<[Root]> {
-        let model = usize::from(self.sold[no.0 as usize].run.is_none());
-        let bisection = Bisection::new(&self.models[model].graph, self.genesis.settings.arity);
-        match run.filter(|_| model == 0) {
-            Some(run) => RUNS[run].roots(bisection, interval),
-            None => bisection.cuts(interval).map(|_| Root::from([self.rng.random(); 32])).collect(),
-        }
-    }
-
     /// The move of one who believes in run number `run`, or of one who plays at random.
     fn answer_to(&mut self, pending_move: &PendingMove, run: Option<usize>) -> Option<Transaction> {
-        let PendingMove { answer, interval, round, .. } = *pending_move;
+        let PendingMove { answer, assertion, interval, .. } = *pending_move;
         let claimed = self.sold[answer.0 as usize].run;
-        Some(match &pending_move.turn {
-            Turn::Wait => return None,
-            Turn::Dissect => {
-                Transaction::Dissect { answer, interval, roots: self.roots(answer, interval, run) }
+        let graph = &self.models[usize::from(claimed.is_none())].graph;
+        let bisection = Bisection::new(graph, self.genesis.settings.arity);
+        Some(match (&pending_move.turn, run.filter(|_| claimed.is_some())) {
+            (Turn::Wait, _) => return None,
+            (Turn::Reply(_), Some(run)) => RUNS[run].respond(bisection, pending_move)?,
+            (Turn::Reply(stated), None) => {
+                let segment = self.rng.random_range(0..=stated.len()) as u8;
+                let picked = bisection.segment(interval, segment).filter(|_| !stated.is_empty());
+                let cuts = bisection.cuts(picked.unwrap_or(interval));
+                let made_up = Fingerprint([self.rng.random_range(0..2); 16]);
+                let dissection = Dissection::Stated(cuts.map(|_| made_up).collect());
+                Transaction::Move(Move { answer, reply_to: assertion, segment, dissection })
             }
-            Turn::Pick(posted) if run.is_some() && claimed.is_some() => {
-                let own = self.roots(answer, interval, run);
-                let segment = posted.iter().zip(&*own).take_while(|(a, b)| a == b).count() as u8;
-                Transaction::Pick { answer, round, segment }
-            }
-            Turn::Pick(posted) => Transaction::Pick {
-                answer,
-                round,
-                segment: self.rng.random_range(0..=posted.len()) as u8,
-            },
-            Turn::Prove => {
+            (Turn::Prove, run) => {
                 let (node, step) = interval.lone_step().unwrap();
-                let proof = RUNS[run.or(claimed).filter(|_| claimed.is_some())?].prove(node, step);
-                Transaction::Prove { answer, node, step, proof }
+                Transaction::Prove {
+                    answer,
+                    assertion,
+                    proof: RUNS[run.or(claimed)?].prove(node, step),
+                }
             }
-            Turn::Audit if run == Some(0) && !self.sold[answer.0 as usize].is_right => {
+            (Turn::Audit, _) if run == Some(0) && !self.sold[answer.0 as usize].is_right => {
                 Transaction::Challenge { answer, refunds: true }
             }
-            Turn::Audit => {
+            (Turn::Audit, _) => {
                 Transaction::Pass { answer, children: RUNS[claimed.unwrap_or(0)].cache_children() }
             }
         })
     }
 
-    /// Some of an answer's false challengers move, and then its server may.
+    /// Some of an answer's false challengers and volunteers move, and then its server may.
     fn play(&mut self, no: AnswerNo) {
         let Some(sold) = self.sold.get(no.0 as usize) else { return };
         let mut challengers = sold.challengers.clone();
@@ -524,10 +529,7 @@ impl RandomPlay {
         let count = challengers.len().div_ceil(1 << self.rng.random_range(0..4));
         for party in Vec::from_iter(challengers.sample(&mut self.rng, count).copied()) {
             let belief = Some(party as usize % 9).filter(|&run| run < RUNS.len());
-            let pending_move = self
-                .pending_moves(party, no)
-                .pop()
-                .filter(|pending_move| pending_move.turn != Turn::Dissect);
+            let pending_move = self.pending_moves(party, no).pop();
             if let Some(transaction) =
                 pending_move.and_then(|pending_move| self.answer_to(&pending_move, belief))
             {
@@ -550,9 +552,15 @@ impl RandomPlay {
             STANDBY => self.is_standby_honest,
             _ => self.rng.random_ratio(19, 20),
         };
+        if party != server {
+            let contest = self.sold[no.0 as usize].contest;
+            _ = self.transact(party, Transaction::Volunteer { answer: no, contest });
+        }
         for pending_move in self.pending_moves(server, no) {
-            if pending_move.turn == Turn::Dissect && self.rng.random_ratio(9, 10) {
-                let transaction = self.answer_to(&pending_move, run.filter(|_| is_true)).unwrap();
+            if pending_move.side == Side::Server
+                && self.rng.random_ratio(9, 10)
+                && let Some(transaction) = self.answer_to(&pending_move, run.filter(|_| is_true))
+            {
                 _ = self.transact(party, transaction);
             }
         }
@@ -614,14 +622,22 @@ impl RandomPlay {
         seats.iter().find(|seat| seat.model == model).map_or(0, |seat| seat.version) + 1
     }
 
-    /// A move that is made up, by anybody but the honest.
-    fn resume(&mut self) {
+    fn challenge_again(&mut self) {
         let answer = self.answer();
         let challengers = self.sold.get(answer.0 as usize).map_or(&[][..], |it| &it.challengers);
         let party = challengers.choose(&mut self.rng).copied().filter(|&party| party >= ROGUES);
         let party = party.unwrap_or_else(|| self.rogue());
-        let (at, refunds) = (LogTime(self.mostly(self.steady.now().0)), self.rng.random());
-        _ = self.transact(party, Transaction::Resume { answer, refunds, at });
+        let serial = self.rng.random_range(1..3);
+        let serial = self.mostly(serial) as u32;
+        let refunds = self.rng.random();
+        _ = self.transact(party, Transaction::ChallengeAgain { answer, refunds, serial });
+    }
+
+    fn volunteer(&mut self) {
+        let (answer, party) = (self.answer(), self.rogue());
+        let contest = self.sold.get(answer.0 as usize).map_or(0, |it| it.contest.0);
+        let contest = AssertionNo(self.mostly(contest.into()) as u32);
+        _ = self.transact(party, Transaction::Volunteer { answer, contest });
     }
 
     fn raise(&mut self) {
@@ -646,29 +662,25 @@ impl RandomPlay {
         }
     }
 
+    /// A move that is made up, by anybody but the honest.
     fn meddle(&mut self, rogue: u32, answer: AnswerNo) {
         let [a, b, c] = [(); 3].map(|()| self.extreme() as u32);
-        let (node, step) = (NodeIndex(a), StepIndex(b));
         let server = self.sold.get(answer.0 as usize).map(|it| it.server);
         let party = server.filter(|&it| it != SERVER && self.rng.random()).unwrap_or(rogue);
         let pending_move = server.and_then(|server| self.pending_moves(server, answer).pop());
-        let interval = match (pending_move, c % 3) {
-            (Some(pending_move), 0) => pending_move.interval,
-            (_, 1) => Interval::Nodes { start: node, end: NodeIndex(b) },
-            _ => Interval::Steps { node, start: step, end: StepIndex(c) },
-        };
+        let assertion =
+            pending_move.filter(|_| c % 3 == 0).map_or(AssertionNo(a), |it| it.assertion);
         let junk = Root::from([a as u8; 32]);
+        let stated = Dissection::Stated(vec![Fingerprint([0; 16]); c as usize % 128].into());
+        let reply = |dissection| {
+            Transaction::Move(Move { answer, reply_to: assertion, segment: b as u8, dissection })
+        };
         let transaction = match self.rng.random_range(0..4) {
-            0 => Transaction::Pick { answer, round: a as u8, segment: b as u8 },
-            1 => Transaction::Dissect {
-                answer,
-                interval,
-                roots: vec![junk; b as usize % 128].into(),
-            },
+            0 => reply(Dissection::Named(stated.hash())),
+            1 => reply(stated),
             2 => Transaction::Prove {
                 answer,
-                node,
-                step,
+                assertion,
                 proof: vec![c as u8; c as usize % 4000].into(),
             },
             _ => Transaction::Pass { answer, children: Box::new([junk; 2]) },
@@ -772,6 +784,7 @@ impl RandomPlay {
         for query in [
             Query::Overview,
             Query::Staffing,
+            Query::LateServers(AnswerNo(from)),
             Query::Account(party),
             Query::Offers { from },
             Query::Answer { answer: AnswerRef::No(answer), games_from: from },
@@ -806,13 +819,18 @@ impl RandomPlay {
                     pending_move.deadline.is_some_and(|due| due < then)
                 };
                 for pending_move in self.pending_moves(party, no).into_iter().filter(is_due) {
-                    let is_standby = party == SERVER && self.is_server_lost;
-                    if is_standby && pending_move.is_lodged {
+                    let mut signer = party;
+                    if party == SERVER && self.is_server_lost {
+                        let contest = self.sold[no.0 as usize].contest;
+                        _ = self.transact(STANDBY, Transaction::Volunteer { answer: no, contest });
+                        signer = STANDBY;
+                    }
+                    // An earlier move may have ended the contest, and a standby makes none for its server.
+                    if !self.pending_moves(signer, no).contains(&pending_move) {
                         continue;
                     }
                     let transaction = self.answer_to(&pending_move, Some(0)).unwrap();
-                    let outcome =
-                        self.transact(if is_standby { STANDBY } else { party }, transaction);
+                    let outcome = self.transact(signer, transaction);
                     assert!(outcome.is_ok(), "{party} got {outcome:?} for {pending_move:?}");
                 }
             }
@@ -837,7 +855,7 @@ impl RandomPlay {
             let sold = &mut self.sold[place];
             assert!([Status::Pending, view.status].contains(&sold.status), "{no} went back");
             sold.status = view.status;
-            assert!(view.games.items.iter().all(|game| game.rounds <= sold.round_bound));
+            assert!(view.games.items.iter().all(|game| game.moves < sold.move_bound));
             match view.status {
                 Status::Final => {
                     assert!(!sold.is_caught, "{no} was caught, and is final");

@@ -1,21 +1,21 @@
-//! The rules of one dispute, said again as plainly as they can be: no pages, queues or deferred
-//! steps, and no roots. It knows the step at which the server lies, and so what every proof must
-//! show.
+//! The rules of one dispute that has no volunteers, said again as plainly as they can be: no pages,
+//! lists or deferred steps.
 //!
-//! The judge may put off what follows from a move, so this does not say when a game is dismissed.
-//! It says that none is dismissed without cause, and that none is left once the deferred steps are
-//! done.
+//! The judge may put off what follows from a move, so this does not say when a game is dismissed, or
+//! when a clock starts. It says that none is dismissed without cause, and that none is left without a
+//! clock once the deferred steps are done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tollgate_protocol::{
-    Bisection, By, Credits, Effect, Event, GameParams, Interval, LogTime, PartyKey, Refusal,
-    SequenceNo, Status, Transaction,
+    AssertionNo, Bisection, By, Credits, Dissection, Effect, Event, Fingerprint, GameParams,
+    LogTime, Move, NodeIndex, PartyKey, Refusal, Root, Side, Span, Status, Transaction,
 };
 use tollgate_rules::Quote;
 
 use crate::harness::{PRICE, SERVER, USER};
-use crate::toy::{LENGTHS, TOY};
+use crate::toy::{NODES, TOY, task};
 
 /// What the judge's clock and terms are at the moment.
 #[derive(Clone, Copy)]
@@ -24,217 +24,306 @@ pub struct Day {
     pub quote: Quote,
     pub burn_percent: u8,
     pub terms_version: u64,
-    /// That of the next move to be counted.
-    pub next_sequence: SequenceNo,
 }
 
 pub struct Reference {
     bisection: Bisection<'static>,
     response_window_ms: u64,
-    lie: Option<Interval>,
+    whole: Span,
     window_closes_at: LogTime,
     collateral: Credits,
     settled: Status,
     /// The settlement that a transaction has just called for.
     due: Option<By>,
-    pub subgames: BTreeMap<Interval, Subgame>,
+    pub assertions: Vec<Assertion>,
+    /// The challenge of the contest that is under way.
+    contest: Option<usize>,
     pub games: BTreeMap<PartyKey, Game>,
+    /// When each move that has been demanded, and not made, was demanded and is due.
+    pub clocks: BTreeMap<(PartyKey, Side, usize), (LogTime, LogTime)>,
     pub gains: BTreeMap<PartyKey, i64>,
     fees: BTreeMap<PartyKey, Credits>,
     /// In the order in which they came.
     challengers: Vec<PartyKey>,
-    /// The version of the terms under which a challenger can follow, if one can.
-    leaders_terms: Option<u64>,
+    /// The lead, and the version of the terms under which a challenger can follow it.
+    lead: Option<(PartyKey, u64)>,
+    /// Whether the lead has taken more than a window over a move that it has made.
+    was_lead_slow: bool,
     /// Whose escrow holds the price.
     payer: PartyKey,
 }
 
-pub struct Subgame {
-    pub picks: Vec<u8>,
-    arrivals: u32,
-    /// While the server owes it: its deadline, and then how many subgames are older.
-    pub demand: Option<(LogTime, usize)>,
-    /// Since when a challenger can move from here.
-    open_since: Option<LogTime>,
-    pub is_upheld: bool,
+#[derive(Clone)]
+pub struct Assertion {
+    parent: usize,
+    segment: u8,
+    pub side: Side,
+    pub span: Span,
+    end_asserted_by: Side,
+    pub dissection: Arc<[Fingerprint]>,
+    backers: BTreeSet<PartyKey>,
+    is_proven: bool,
+    pub is_refuted: bool,
 }
 
 pub struct Game {
-    pub at: Interval,
-    arrived_at: LogTime,
+    /// The last assertion that it has backed.
+    pub at: usize,
     quote: Quote,
     pub is_lost: bool,
+    has_timed_out: bool,
     pub is_following: bool,
 }
 
+fn start_root() -> Root {
+    TOY.manifest.image.start_root(&task())
+}
+
+impl Assertion {
+    fn new(parent: usize, side: Side, span: Span) -> Self {
+        Self {
+            parent,
+            segment: 0,
+            side,
+            span,
+            end_asserted_by: Side::Server,
+            dissection: Arc::default(),
+            backers: BTreeSet::new(),
+            is_proven: false,
+            is_refuted: false,
+        }
+    }
+}
+
 impl Reference {
-    pub fn new(settings: &GameParams, lie: Option<Interval>, day: Day) -> Self {
+    pub fn new(settings: &GameParams, claimed: Root, day: Day) -> Self {
         Self {
             bisection: Bisection::new(&TOY.manifest.graph, settings.arity),
             response_window_ms: settings.response_window_ms,
-            lie,
+            whole: Span::of_run(NodeIndex(NODES), start_root(), claimed),
             window_closes_at: day.now.after(settings.challenge_window_ms),
             collateral: day.quote.collateral(PRICE),
             settled: Status::Pending,
             due: None,
-            subgames: BTreeMap::new(),
+            assertions: vec![],
+            contest: None,
             games: BTreeMap::new(),
+            clocks: BTreeMap::new(),
             gains: BTreeMap::new(),
             fees: BTreeMap::new(),
             challengers: vec![],
-            leaders_terms: None,
+            lead: None,
+            was_lead_slow: false,
             payer: USER.key(),
         }
     }
 
+    /// The judge may call an answer pending for longer, while it has deferred steps left.
     pub fn status(&self, now: LogTime) -> Status {
-        let is_over = now >= self.window_closes_at && self.games.values().all(|game| game.is_lost);
+        let is_over = now >= self.window_closes_at && self.contest.is_none();
         if self.settled == Status::Pending && is_over { Status::Final } else { self.settled }
     }
 
-    /// What must become of a transaction whose roots or proof are those of the server's run.
-    /// `is_late` says whether the judge has shown its sender a deadline for a pick, and that has
-    /// passed.
-    pub fn transact(
+    fn children(&self, no: usize) -> impl Iterator<Item = (usize, &Assertion)> {
+        self.assertions.iter().enumerate().skip(no + 1).filter(move |it| it.1.parent == no)
+    }
+
+    /// Where a challenger's next move is: at the server's reply, or else at its own last assertion.
+    pub fn place_of(&self, game: &Game) -> usize {
+        self.children(game.at).next().map_or(game.at, |(no, _)| no)
+    }
+
+    /// Checks the judge's `outcome` of a transaction, and follows it.
+    pub fn check(
         &mut self,
         day: Day,
         by: PartyKey,
         transaction: &Transaction,
-        is_late: bool,
-    ) -> Result<Effect, Refusal> {
-        match (self.status(day.now), transaction) {
-            (Status::Pending, &Transaction::Challenge { refunds, .. }) => {
-                return self.challenge(day, by, refunds);
+        outcome: &Result<Effect, Refusal>,
+    ) {
+        let status = self.status(day.now);
+        let is_pending = status == Status::Pending
+            || (self.settled == Status::Pending && *outcome != Err(Refusal::Settled(status)));
+        let expected = match transaction {
+            _ if !is_pending => Err(Refusal::Settled(status)),
+            &Transaction::Challenge { refunds, .. } => self.challenge(day, by, refunds),
+            Transaction::Move(made) => self.reply(day, by, made, outcome),
+            Transaction::Prove { assertion, proof, .. } => {
+                self.prove(assertion.0 as usize, proof, outcome)
             }
-            (Status::Pending, &Transaction::Pick { round, segment, .. }) => {
-                return self.pick(day, by, round.into(), segment, is_late);
+            _ => {
+                self.due = Some(By::Contradiction);
+                Ok(Effect::Accepted)
             }
-            (Status::Pending, &Transaction::Dissect { interval, .. }) => {
-                self.dissect(day, by, interval)?
-            }
-            (Status::Pending, &Transaction::Prove { node, step, .. }) => {
-                self.prove(Interval::of_step(node, step))?;
-            }
-            (Status::Pending, _) => self.due = Some(By::Contradiction),
-            (status, _) => return Err(Refusal::Settled(status)),
-        }
-        Ok(Effect::Accepted)
+        };
+        assert_eq!(*outcome, expected, "{transaction:?}");
     }
 
     /// Whoever offers a refund must be able to pay it.
     fn challenge(&mut self, day: Day, by: PartyKey, refunds: bool) -> Result<Effect, Refusal> {
         match self.games.get(&by) {
-            Some(game) if game.is_lost => Err(Refusal::GameOver),
-            Some(_) => Err(Refusal::Repeated),
-            None if day.now >= self.window_closes_at => Err(Refusal::Late),
-            None => {
-                self.charge(by, day.quote.fee);
-                self.challengers.push(by);
-                if refunds && self.payer == USER.key() {
-                    self.payer = by;
-                }
-                let arrived =
-                    self.arrive(day, by, day.quote, self.bisection.whole(LENGTHS), vec![]);
-                let ahead = self.challengers.len() as u32 - 1;
-                if ahead == 0 {
-                    self.leaders_terms = Some(day.terms_version);
-                } else if ahead < 512 && self.leaders_terms == Some(day.terms_version) {
-                    self.games.get_mut(&by).unwrap().is_following = true;
-                    return Ok(Effect::Following { ahead });
-                }
-                Ok(arrived)
-            }
+            Some(game) if game.has_timed_out => return Err(Refusal::TimedOut { next_serial: 1 }),
+            Some(game) if game.is_lost => return Err(Refusal::GameOver),
+            Some(_) => return Err(Refusal::Repeated),
+            None if day.now >= self.window_closes_at => return Err(Refusal::Late),
+            None => {}
         }
-    }
-
-    fn dissect(&mut self, day: Day, by: PartyKey, interval: Interval) -> Result<(), Refusal> {
-        let may = by == SERVER.key() && interval.lone_step().is_none();
-        let subgame = self.subgames.get_mut(&interval).filter(|_| may).ok_or(Refusal::OutOfTurn)?;
-        if day.now > subgame.demand.ok_or(Refusal::Repeated)?.0 {
-            return Err(Refusal::Late);
+        let ahead = self.games.values().filter(|game| !game.is_lost).count() as u32;
+        let follows = self.lead.is_some_and(|(_, terms)| terms == day.terms_version);
+        let is_following = follows && self.challengers.len() < 512;
+        if ahead == 0 {
+            let claim = self.assertions.len();
+            let sides = [Side::Server, Side::Challenger];
+            self.assertions.extend(sides.map(|side| Assertion::new(claim, side, self.whole)));
+            self.contest = Some(claim + 1);
+            self.lead = Some((by, day.terms_version));
+            self.was_lead_slow = false;
         }
-        (subgame.demand, subgame.open_since) = (None, Some(day.now));
-        Ok(())
-    }
-
-    fn pick(
-        &mut self,
-        day: Day,
-        by: PartyKey,
-        round: usize,
-        segment: u8,
-        is_late: bool,
-    ) -> Result<Effect, Refusal> {
-        let &Game { at, quote, is_lost, .. } = self.games.get(&by).ok_or(Refusal::OutOfTurn)?;
-        let Subgame { picks, demand, .. } = &self.subgames[&at];
-        if is_lost {
-            return Err(Refusal::GameOver);
-        } else if picks.get(round) == Some(&segment) {
-            return Err(Refusal::Repeated);
-        } else if round != picks.len() || demand.is_some() || at.lone_step().is_some() {
-            return Err(Refusal::OutOfTurn);
-        } else if is_late {
-            return Err(Refusal::Late);
-        }
-        let to = self.bisection.segment(at, segment);
-        let to = to.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
-        let picks = [&picks[..], &[segment]].concat();
-        if !self.subgames.contains_key(&to) && to.lone_step().is_none() {
-            self.charge(by, quote.fee);
-        }
-        Ok(self.arrive(day, by, quote, to, picks))
-    }
-
-    fn prove(&mut self, step: Interval) -> Result<(), Refusal> {
-        let subgame = self.subgames.get_mut(&step).ok_or(Refusal::OutOfTurn)?;
-        if self.lie == Some(step) {
-            self.due = Some(By::Step);
-        } else if std::mem::replace(&mut subgame.is_upheld, true) {
-            return Err(Refusal::Repeated);
-        }
-        Ok(())
-    }
-
-    fn arrive(
-        &mut self,
-        day: Day,
-        by: PartyKey,
-        quote: Quote,
-        at: Interval,
-        picks: Vec<u8>,
-    ) -> Effect {
+        let at = self.contest.unwrap();
         self.games.insert(
             by,
-            Game { at, arrived_at: day.now, quote, is_lost: false, is_following: false },
+            Game { at, quote: day.quote, is_lost: false, has_timed_out: false, is_following },
         );
-        let open_since = at.lone_step().map(|_| day.now);
-        let new = Subgame { picks, arrivals: 0, demand: None, open_since, is_upheld: false };
-        let subgame = self.subgames.entry(at).or_insert(new);
-        subgame.arrivals += 1;
-        let is_owed = subgame.open_since.is_some() && !subgame.is_upheld;
-        Effect::Arrived {
-            ahead: subgame.arrivals - 1,
-            sequence: is_owed.then_some(day.next_sequence),
+        self.charge(by, day.quote.fee);
+        self.challengers.push(by);
+        if refunds && self.payer == USER.key() {
+            self.payer = by;
         }
+        let backed = Effect::Backed { assertion: AssertionNo(at as u32), ahead };
+        Ok(if is_following {
+            Effect::Following { challenge: AssertionNo(at as u32), ahead }
+        } else {
+            backed
+        })
+    }
+
+    fn reply(
+        &mut self,
+        day: Day,
+        by: PartyKey,
+        made: &Move,
+        outcome: &Result<Effect, Refusal>,
+    ) -> Result<Effect, Refusal> {
+        let to = made.reply_to.0 as usize;
+        let target = self.assertions.get(to).ok_or(Refusal::OutOfTurn)?.clone();
+        let side = if target.side == Side::Server { Side::Challenger } else { Side::Server };
+        self.check_turn(by, side, to)?;
+        let Dissection::Stated(dissection) = made.dissection.clone() else { unreachable!() };
+        let span = target.span.segment(self.bisection, &target.dissection, made.segment);
+        let span = span.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
+        let is_same = |it: &Assertion| (it.segment, &it.dissection) == (made.segment, &dissection);
+        if let Some((_, earlier)) = self.children(to).find(|it| it.1.backers.contains(&by)) {
+            return Err(if is_same(earlier) { Refusal::Repeated } else { Refusal::OutOfTurn });
+        }
+        if self.clocks.get(&(by, side, to)).is_some_and(|&(_, deadline)| deadline < day.now) {
+            return Err(Refusal::Late);
+        }
+
+        // Those that have lost may still count, until the deferred steps have withdrawn them.
+        let &Ok(Effect::Backed { assertion, ahead }) = outcome else { panic!("{outcome:?}") };
+        let twin =
+            self.children(to).filter(|it| is_same(it.1)).last().filter(|it| !it.1.is_refuted);
+        let backers = twin.iter().flat_map(|it| &it.1.backers);
+        let in_play = backers.clone().filter(|backer| !self.games[backer].is_lost).count();
+        assert!((in_play..=backers.count()).contains(&(ahead as usize)));
+        let no = twin.filter(|_| ahead > 0).map_or(self.assertions.len(), |it| it.0);
+        assert_eq!(assertion.0 as usize, no);
+        if ahead == 0 {
+            let is_last = usize::from(made.segment) == target.dissection.len();
+            self.assertions.push(Assertion {
+                segment: made.segment,
+                end_asserted_by: if is_last { target.end_asserted_by } else { target.side },
+                dissection,
+                ..Assertion::new(to, side, span)
+            });
+        }
+        self.assertions[no].backers.insert(by);
+        self.was_lead_slow |= self.lead_owed_ms(day) > self.response_window_ms
+            && (self.lead.map(|(lead, _)| lead), side) == (Some(by), Side::Challenger);
+        self.clocks.remove(&(by, side, to));
+        if let Some(game) = self.games.get_mut(&by).filter(|_| side == Side::Challenger) {
+            (game.at, game.is_following) = (no, false);
+            let fee = game.quote.fee;
+            if ahead == 0 && span.interval.lone_step().is_none() {
+                self.charge(by, fee);
+            }
+        }
+        outcome.clone()
+    }
+
+    fn check_turn(&self, by: PartyKey, side: Side, to: usize) -> Result<(), Refusal> {
+        if side == Side::Server {
+            self.contest.ok_or(Refusal::Moot)?;
+            if by != SERVER.key() {
+                return Err(Refusal::OutOfTurn);
+            }
+        } else if self.games.get(&by).ok_or(Refusal::OutOfTurn)?.is_lost {
+            return Err(Refusal::GameOver);
+        }
+        let challenge = self.contest.unwrap();
+        if to + 1 < challenge {
+            return Err(Refusal::Moot);
+        }
+        let Assertion { parent, span, .. } = self.assertions[to];
+        let backs_parent = side == Side::Server
+            || parent == challenge
+            || self.assertions[parent].backers.contains(&by);
+        let may = backs_parent && to >= challenge && span.interval.lone_step().is_none();
+        if may { Ok(()) } else { Err(Refusal::OutOfTurn) }
+    }
+
+    fn prove(
+        &mut self,
+        no: usize,
+        proof: &[u8],
+        outcome: &Result<Effect, Refusal>,
+    ) -> Result<Effect, Refusal> {
+        let step = self.assertions.get(no).ok_or(Refusal::OutOfTurn)?.clone();
+        if self.contest.is_none_or(|challenge| no + 1 < challenge) {
+            return Err(Refusal::Moot);
+        }
+        step.span.interval.lone_step().ok_or(Refusal::OutOfTurn)?;
+        if step.is_proven {
+            return Err(Refusal::Repeated);
+        }
+        let challengers = if step.side == Side::Challenger { no } else { step.parent };
+        let backers = &self.assertions[challengers].backers;
+        if backers.iter().all(|it| self.games[it].is_lost) && *outcome == Err(Refusal::Moot) {
+            return Err(Refusal::Moot);
+        }
+        let reaches_end = step.span.check_step(&TOY.manifest, start_root(), proof);
+        if reaches_end.map_err(|_| Refusal::BadProof)? == (step.end_asserted_by == Side::Server) {
+            self.assertions[challengers].is_refuted = true;
+        } else {
+            self.due = Some(By::Step);
+        }
+        self.assertions[no].is_proven = true;
+        Ok(Effect::Accepted)
     }
 
     /// Checks that the judge had cause for `event`, and moves the credits that it calls for.
     pub fn hear(&mut self, day: Day, event: &Event) {
         match *event {
-            Event::Demanded { interval, deadline, .. } => {
+            Event::Demanded { party, side, assertion, deadline, .. } => {
                 assert!(deadline.since(day.now) >= self.response_window_ms);
-                let demand = Some((deadline, self.subgames.len()));
-                self.subgames.get_mut(&interval).unwrap().demand = demand;
+                let clock = (party, side, assertion.0 as usize);
+                assert_eq!(self.clocks.insert(clock, (day.now, deadline)), None);
             }
             Event::Called { .. } => {
-                assert!(self.leaders_terms.take().is_some(), "followers are called once");
-                let leader = &self.games[&self.challengers[0]];
-                assert!(leader.is_lost || self.owed_ms(day, leader) > self.response_window_ms);
-                for game in self.games.values_mut().filter(|game| game.is_following) {
-                    (game.is_following, game.arrived_at) = (false, day.now);
-                }
+                let is_slow =
+                    self.was_lead_slow || self.lead_owed_ms(day) > self.response_window_ms;
+                let (lead, _) = self.lead.take().expect("backups are called once");
+                assert!(self.games[&lead].is_lost || is_slow);
+                self.games.values_mut().for_each(|game| game.is_following = false);
             }
-            Event::Dismissed { challenger, by, .. } => self.dismiss(day, challenger, by),
+            Event::Dismissed { party, side: Side::Challenger, by, .. } => {
+                self.dismiss(day, party, by)
+            }
+            Event::Cleared { .. } => {
+                assert!(self.games.values().all(|game| game.is_lost));
+                (self.contest, self.lead) = (None, None);
+                self.clocks.clear();
+            }
             Event::Settled { status, .. } => {
                 assert_eq!(self.settled, Status::Pending);
                 match status {
@@ -251,28 +340,39 @@ impl Reference {
         }
     }
 
-    /// For how long a game has had a move to make.
-    fn owed_ms(&self, day: Day, game: &Game) -> u64 {
-        self.subgames[&game.at]
-            .open_since
-            .map_or(0, |since| day.now.since(since.max(game.arrived_at)))
+    /// When the move that a challenger owes was demanded, and is due.
+    fn clock_of(&self, party: PartyKey) -> Option<(LogTime, LogTime)> {
+        let all = (party, Side::Challenger, 0)..(party, Side::Challenger, usize::MAX);
+        self.clocks.range(all).next().map(|(_, &clock)| clock)
     }
 
-    /// Whether anyone may still be following, if all clocks had been started on the `earlier` day.
-    pub fn is_lead_brisk(&self, earlier: Day, day: Day) -> bool {
-        let leader = &self.games[&self.challengers[0]];
+    /// The deadline that a challenger's game waits for: its own, or else the server's.
+    pub fn deadline_for(&self, party: PartyKey) -> Option<LogTime> {
+        let servers = self.clocks.get(&(SERVER.key(), Side::Server, self.games[&party].at));
+        self.clock_of(party).or(servers.copied()).map(|(_, deadline)| deadline)
+    }
+
+    fn lead_owed_ms(&self, day: Day) -> u64 {
+        let clock = self.lead.and_then(|(lead, _)| self.clock_of(lead));
+        clock.map_or(0, |(since, _)| day.now.since(since))
+    }
+
+    /// Whether anyone may still be following, once the deferred steps are done.
+    pub fn is_lead_brisk(&self, day: Day) -> bool {
         // A move on the toy model takes far less than the tenth.
-        let is_long_ago = day.now.since(earlier.now) > self.response_window_ms / 10 * 11;
-        !leader.is_lost && (!is_long_ago || self.owed_ms(earlier, leader) == 0)
+        self.lead.is_some_and(|(lead, _)| !self.games[&lead].is_lost)
+            && self.lead_owed_ms(day) <= self.response_window_ms / 10 * 11
     }
 
     fn dismiss(&mut self, day: Day, challenger: PartyKey, by: By) {
-        assert!(!self.games[&challenger].is_following, "a follower cannot lose");
-        let owed_ms = self.owed_ms(day, &self.games[&challenger]);
+        let game = &self.games[&challenger];
+        assert!(!game.is_following, "a backup cannot lose");
+        assert!(self.settled == Status::Pending && !game.is_lost);
+        let is_late = self.clock_of(challenger).is_some_and(|(_, deadline)| deadline < day.now);
+        assert!(if by == By::Step { self.assertions[game.at].is_refuted } else { is_late });
+        let bond = game.quote.bond;
         let game = self.games.get_mut(&challenger).unwrap();
-        assert!(self.settled == Status::Pending && !std::mem::replace(&mut game.is_lost, true));
-        let (subgame, bond) = (&self.subgames[&game.at], game.quote.bond);
-        assert!(if by == By::Step { subgame.is_upheld } else { owed_ms > self.response_window_ms });
+        (game.is_lost, game.has_timed_out) = (true, by == By::Timeout);
         self.lose(challenger, bond);
         self.fees.remove(&challenger);
         self.win(SERVER.key(), bond - bond.percent(day.burn_percent));
@@ -280,9 +380,8 @@ impl Reference {
 
     fn overturn(&mut self, day: Day, by: By) {
         let cause = self.due.take().unwrap_or_else(|| {
-            let (deadline, _) =
-                self.subgames.values().filter_map(|subgame| subgame.demand).min().unwrap();
-            assert!(deadline < day.now);
+            let mut servers = self.clocks.iter().filter(|((_, side, _), _)| *side == Side::Server);
+            assert!(servers.any(|(_, &(_, deadline))| deadline < day.now));
             By::Timeout
         });
         assert_eq!(by, cause);

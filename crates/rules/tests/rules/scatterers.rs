@@ -1,7 +1,5 @@
 //! A check pays for a few of its dispute's pages, and not for the whole list of them.
 
-use std::collections::BTreeSet;
-
 use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_protocol::{
     AnswerNo, Bisection, Claim, GameParams, Lengths, Root, Status, Task, Transaction, Work,
@@ -10,6 +8,7 @@ use tollgate_rules::{MemoryStore, Observer};
 use tollgate_vm::{Stage, StepBound, tokens_root};
 
 use crate::harness::*;
+use crate::made_up::{Charade, Place};
 use crate::toy::{TOY, task};
 
 pub struct Dearest(pub Meter, pub u64);
@@ -39,31 +38,23 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
         room.must(SERVER, piece);
     }
 
-    let (answer, mut dissected) = (AnswerNo(0), BTreeSet::new());
+    let answer = AnswerNo(0);
+    let mut charade = Charade::new(bisection, answer);
     for (count, party) in (1..).zip((3..3 + crowd).map(Party)) {
         let mut make = |party: Party, transaction: Transaction| {
             let mut dearest = Dearest(Meter::start(), 0);
-            room.rules.transact_observed(party.key(), &transaction, &mut dearest).unwrap();
+            let effect =
+                room.rules.transact_observed(party.key(), &transaction, &mut dearest).unwrap();
             room.rules.events();
             assert!(
                 dearest.1 <= LIMIT_NS,
                 "with {count} challengers a check costs {} ns",
                 dearest.1
             );
+            effect
         };
         make(party, Transaction::challenge(answer));
-        let (mut interval, mut round, mut turns) = (bisection.whole(lengths), 0, party.0);
-        while interval.lone_step().is_none() {
-            if dissected.insert(interval) {
-                let roots = bisection.cuts(interval).map(|_| root).collect();
-                make(SERVER, Transaction::Dissect { answer, interval, roots });
-            }
-            let segments = u32::from(bisection.segments(interval));
-            let segment = (turns % segments) as u8;
-            make(party, Transaction::Pick { answer, round, segment });
-            interval = bisection.segment(interval, segment).unwrap();
-            (round, turns) = (round + 1, turns / segments);
-        }
+        charade.stray(party, Place::of_challenge(bisection.whole(lengths)), party.0, &mut make);
     }
 
     // Nobody proves a step. So every game is found overdue and lost, and then all is undone.

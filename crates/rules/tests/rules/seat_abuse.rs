@@ -1,6 +1,6 @@
 //! What a cheater can do with seats of its own. Some of these attacks work, and their tests state the price.
 
-use tollgate_protocol::{AnswerNo, Credits, GameParams, Speed, Status, Transaction};
+use tollgate_protocol::{AnswerNo, Credits, GameParams, Speed, Status};
 
 use crate::auditing::*;
 use crate::harness::*;
@@ -87,7 +87,7 @@ fn each_seat_that_is_thrown_away_buys_its_server_up_to_a_horizon_of_owed_work() 
             if segment == 0 {
                 room.make_move(SERVER, answer, &truth);
             }
-            room.must(party, Transaction::Pick { answer, round: 0, segment });
+            room.must(party, room.next_pick(party, answer, &truth, |_| segment).unwrap());
         }
         room.challenge(party, thrown);
         room.play_out(thrown, &[(SERVER, &truth), (party, &Run::lying(2, 1))]);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AnswerNo, GameParams, Manifest, PendingMove, Refusal, Speed, Transaction, Turn, Work,
+    AnswerNo, GameParams, Manifest, PendingMove, Refusal, Side, Speed, Transaction, Work,
 };
 use tollgate_rules::{MemoryStore, Outlook};
 
@@ -117,7 +117,7 @@ fn a_server_that_was_cut_off_trails_its_schedule_by_all_that_it_owes_less_the_ti
 fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
     let (settings, manifest) = (GameParams { arity: 32, ..SLOW }, manifest());
     let outlook = Outlook::new(&settings, &manifest, LENGTHS, 1000, Some(Speed::FLOOR)).unwrap();
-    let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 32).0;
+    let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 16).0;
     let work_ms = manifest.longest_stretch().ms() + 1001 * worst_ms(SERVER_MS) + delivery_ms;
     let waiting_ms = SLOW.response_window_ms + SLOW.allowance_ms + SLOW.max_tick_ms;
     assert_eq!(outlook.silent_ms, work_ms + waiting_ms);
@@ -134,17 +134,15 @@ fn a_cheater_that_challenges_its_own_lies_stalls_no_longer_than_the_outlook() {
     }
     loop {
         let pending_moves = picks.keys().flat_map(|&answer| room.pending_moves(SERVER, answer));
-        let owed = pending_moves.filter(|pending_move| pending_move.turn == Turn::Dissect);
-        let Some(PendingMove { answer, interval, deadline, .. }) =
-            owed.min_by_key(|it| it.deadline)
+        let owed = pending_moves.filter(|pending_move| pending_move.side == Side::Server);
+        let Some(owed @ PendingMove { answer, deadline, .. }) = owed.min_by_key(|it| it.deadline)
         else {
             break;
         };
         room.wait_until(deadline.unwrap());
         let pick = picks.get_mut(&answer).unwrap();
         pick.iter().for_each(|pick| _ = room.transact(SERVER, pick));
-        let roots = lie.roots(room.bisection(), interval);
-        room.must(SERVER, Transaction::Dissect { answer, interval, roots });
+        room.must(SERVER, lie.respond(room.bisection(), &owed).unwrap());
         *pick = room.next_move(WATCHER, answer, &truth);
         while room.make_move(WATCHER, answer, &truth) {}
     }

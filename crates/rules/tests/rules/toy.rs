@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
-    Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, StepIndex, Task,
-    Token,
+    Bisection, Cut, Dissection, Fingerprint, FloorSpeed, Interval, Lengths, Manifest, Move,
+    NodeIndex, PendingMove, Root, Sampling, StepIndex, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -147,12 +147,46 @@ impl Run {
         roots.root()
     }
 
-    pub fn roots(&self, bisection: Bisection<'_>, interval: Interval) -> Arc<[Root]> {
+    pub fn machine_root(&self, node: NodeIndex, step: u32) -> Root {
+        self.at(node, step).root(TOY.rom())
+    }
+
+    pub fn fingerprints(&self, bisection: Bisection<'_>, interval: Interval) -> Arc<[Fingerprint]> {
+        let start_root = TOY.manifest.image.start_root(&task());
         let root = |cut| match interval {
             Interval::Nodes { .. } => self.memory_root(cut),
-            Interval::Steps { node, .. } => self.at(node, cut).root(TOY.rom()),
+            Interval::Steps { node, .. } => self.machine_root(node, cut),
         };
-        bisection.cuts(interval).map(root).collect()
+        let fingerprint = |cut| Fingerprint::new(start_root, Cut::inside(interval, cut), root(cut));
+        bisection.cuts(interval).map(fingerprint).collect()
+    }
+
+    /// The reply that picks `segment`, and dissects it as this run has it.
+    pub fn pick(&self, bisection: Bisection<'_>, at: &PendingMove, segment: u8) -> Transaction {
+        let is_challenge = matches!(&at.turn, Turn::Reply(stated) if stated.is_empty());
+        let picked =
+            if is_challenge { Some(at.interval) } else { bisection.segment(at.interval, segment) };
+        let fingerprints = picked.map(|picked| self.fingerprints(bisection, picked));
+        let dissection = Dissection::Stated(fingerprints.unwrap_or_default());
+        Transaction::Move(Move { answer: at.answer, reply_to: at.assertion, segment, dissection })
+    }
+
+    /// The move of a party that believes in this run, if it has one to make.
+    pub fn respond(&self, bisection: Bisection<'_>, at: &PendingMove) -> Option<Transaction> {
+        Some(match &at.turn {
+            Turn::Wait => return None,
+            Turn::Audit => panic!("an audit is no move in a game"),
+            Turn::Reply(stated) => {
+                let own = self.fingerprints(bisection, at.interval);
+                let agreed = stated.iter().zip(&*own).take_while(|(its, own)| its == own).count();
+                self.pick(bisection, at, agreed as u8)
+            }
+            Turn::Prove => {
+                let (node, step) = at.interval.lone_step().unwrap();
+                let proof = self.prove(node, step);
+                Transaction::Prove { answer: at.answer, assertion: at.assertion, proof }
+            }
+        })
     }
 
     pub fn prove(&self, node: NodeIndex, step: StepIndex) -> Arc<[u8]> {

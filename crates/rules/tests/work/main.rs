@@ -9,6 +9,8 @@ mod counting;
 #[expect(dead_code, unused_imports, reason = "the other tests use the rest")]
 mod harness;
 mod instructions;
+#[path = "../rules/made_up.rs"]
+mod made_up;
 mod maze;
 #[path = "../rules/toy.rs"]
 mod toy;

@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AnswerNo, Batch, Bisection, Claim, Credits, Economics, Entropy, Equivocation, GameParams,
-    MOST_SEATS, Manifest, Offer, Order, Permit, Root, SignedTokens, Status, Task, Transaction,
-    encoded_len,
+    AnswerNo, AssertionNo, Batch, Bisection, Claim, Credits, Dissection, Economics, Effect,
+    Entropy, Equivocation, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, Permit, Root,
+    SignedTokens, Status, Task, Transaction, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
 
 use crate::counting::{Counting, Inspector};
 use crate::harness::{CLUSTER, Harness, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER};
+use crate::made_up::{Charade, Place};
 use crate::toy::{OUTPUT, Run, TOY, task};
 
 /// Makes a transaction or a tick of the named kind, once, and measures its checks.
@@ -41,6 +42,7 @@ pub fn run(games: u32, meter: Meter) {
     worst_cases.siege("proof that overturns a crowd", &Run::lying(9, 20), &Run::honest());
     worst_cases.siege("proof that dismisses a crowd", &Run::honest(), &Run::lying(9, 20));
     worst_cases.contradiction();
+    worst_cases.orphan();
     let longest = worst_cases.longest_claim();
     worst_cases.scatter(longest);
     worst_cases.audits(games / 50);
@@ -50,13 +52,27 @@ pub fn run(games: u32, meter: Meter) {
 
 impl WorstCases<'_> {
     fn transact(&mut self, kind: &'static str, party: Party, transaction: Transaction) {
+        self.effect_of(kind, party, transaction);
+    }
+
+    fn effect_of(&mut self, kind: &'static str, party: Party, transaction: Transaction) -> Effect {
         let (key, rules) = (party.key(), &mut self.room.rules);
+        let mut outcome = None;
         (self.meter)(kind, &mut |inspector| {
-            assert_eq!(rules.transact_observed(key, &transaction, inspector).err(), None, "{kind}");
+            outcome = Some(rules.transact_observed(key, &transaction, inspector));
         });
         self.entry_bytes += encoded_len(&transaction);
         if self.entry_bytes >= ENTRY_BYTES {
             self.entry_bytes = 0;
+            rules.events();
+        }
+        outcome.unwrap().unwrap_or_else(|refusal| panic!("{kind}: {refusal}"))
+    }
+
+    fn finish_deferred_work(&mut self) {
+        let rules = &mut self.room.rules;
+        while rules.has_deferred() {
+            (self.meter)("tick", &mut |inspector| rules.tick_observed(0, inspector));
             rules.events();
         }
     }
@@ -79,9 +95,9 @@ impl WorstCases<'_> {
     /// The signature of a full batch, of the transactions that are quickest and slowest to encode.
     fn batches(&mut self) {
         let answer = AnswerNo(0);
-        for transaction in
-            [Transaction::challenge(answer), Transaction::Pick { answer, round: 0, segment: 0 }]
-        {
+        let dissection = Dissection::Stated([].into());
+        let pick = Move { answer, reply_to: AssertionNo(0), segment: 0, dissection };
+        for transaction in [Transaction::challenge(answer), Transaction::Move(pick)] {
             let transactions = vec![transaction.clone(); Batch::ROOM / encoded_len(&transaction)];
             let batch = WATCHER.identity().sign_batch(CLUSTER, Batch { transactions });
             (self.meter)("signature of a batch", &mut |inspector| {
@@ -173,8 +189,15 @@ impl WorstCases<'_> {
         let first = Party(challengers.start);
         while let Some(dissection) = self.room.next_move(SERVER, answer, runs.0) {
             self.transact("dissection", SERVER, dissection);
-            let pick = self.room.next_move(first, answer, runs.1).unwrap();
-            challengers.clone().for_each(|party| self.transact("pick", Party(party), pick.clone()));
+            self.finish_deferred_work();
+            let Some(reply @ Transaction::Move(_)) = self.room.next_move(first, answer, runs.1)
+            else {
+                break;
+            };
+            challengers
+                .clone()
+                .for_each(|party| self.transact("reply", Party(party), reply.clone()));
+            self.finish_deferred_work();
         }
         self.transact(proof, WATCHER, self.room.next_move(first, answer, runs.1).unwrap());
     }
@@ -223,11 +246,7 @@ impl WorstCases<'_> {
             WATCHER.0..WATCHER.0 + 1,
         );
         self.restart();
-        while self.room.rules.has_deferred() {
-            let rules = &mut self.room.rules;
-            (self.meter)("tick", &mut |inspector| rules.tick_observed(0, inspector));
-            rules.events();
-        }
+        self.finish_deferred_work();
         self.draw();
         self.transact("seat", seated[0], seat(2, false));
         let permit = Permit { version: 1, is_granted: false };
@@ -305,24 +324,22 @@ impl WorstCases<'_> {
     /// Every challenger heads for a place of its own, and the server makes up its roots.
     fn scatter(&mut self, (answer, manifest): (AnswerNo, Manifest)) {
         self.besiege(answer);
-        let bisection = Bisection::new(&manifest.graph, GameParams::MAX_ARITY);
-        let top = self.room.pending_moves(SERVER, answer)[0].interval;
-        let mut crowds = vec![(top, Vec::from_iter(self.mob.clone()))];
-        for round in 0..3 {
-            for (interval, crowd) in std::mem::take(&mut crowds) {
-                let roots = bisection.cuts(interval).map(|_| made_up()).collect();
-                self.transact(
-                    "widest dissection",
-                    SERVER,
-                    Transaction::Dissect { answer, interval, roots },
-                );
-                let parts = crowd.chunks(crowd.len().div_ceil(bisection.segments(interval).into()));
-                for (segment, part) in (0..).zip(parts) {
-                    let pick = Transaction::Pick { answer, round, segment };
-                    part.iter().for_each(|&no| self.transact("lone pick", Party(no), pick.clone()));
-                    crowds.push((bisection.segment(interval, segment).unwrap(), part.to_vec()));
-                }
-            }
+        let mut charade =
+            Charade::new(Bisection::new(&manifest.graph, GameParams::MAX_ARITY), answer);
+        let top = Place::of_challenge(self.room.pending_moves(SERVER, answer)[0].interval);
+        for party in self.mob.clone().map(Party) {
+            let mut make = |party, made| self.effect_of("widest move", party, made);
+            charade.stray(party, top, party.0, &mut make);
+        }
+    }
+
+    /// The mob volunteers for a server that is silent, and all are called when time passes.
+    fn orphan(&mut self) {
+        let answer = AnswerNo(self.sell(1, &Run::honest()).start);
+        self.transact("challenge", WATCHER, Transaction::challenge(answer));
+        for party in self.mob.clone().map(Party) {
+            let volunteer = Transaction::Volunteer { answer, contest: AssertionNo(0) };
+            self.transact("volunteer in a crowd", party, volunteer);
         }
     }
 }

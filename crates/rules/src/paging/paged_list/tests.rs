@@ -10,7 +10,7 @@ use crate::MemoryStore;
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Entry {
-    key: u32,
+    key: Key,
     deadline: Option<u64>,
 }
 
@@ -18,7 +18,7 @@ impl Item for Entry {
     const TAG: u8 = b'e';
     const PER_PAGE: usize = 6;
 
-    fn key(&self) -> u32 {
+    fn key(&self) -> Key {
         self.key
     }
 
@@ -36,7 +36,7 @@ impl Item for Large {
     const PER_PAGE: usize = 2;
     const PAGES_PER_CHAPTER: usize = 3;
 
-    fn key(&self) -> u32 {
+    fn key(&self) -> Key {
         self.0.key()
     }
 
@@ -59,7 +59,7 @@ fn paged<T>(
     }
 }
 
-fn filled(keys: impl IntoIterator<Item = u32>) -> PagedList<Entry> {
+fn filled(keys: impl IntoIterator<Item = Key>) -> PagedList<Entry> {
     let mut roll = PagedList::new(AnswerNo(0));
     keys.into_iter().for_each(|key| roll.put(Entry { key, deadline: None }));
     roll
@@ -72,7 +72,7 @@ fn page_lens(roll: &PagedList<Entry>) -> Vec<usize> {
 proptest! {
     #[test]
     fn it_behaves_as_a_tree_and_knows_its_weight_whenever_it_is_saved_and_read_again(
-        steps in vec((0..40_u32, any::<Option<u8>>(), prop::bool::weighted(0.2)), 0..80),
+        steps in vec((0..40_u128, any::<Option<u8>>(), prop::bool::weighted(0.2)), 0..80),
     ) {
         let (mut roll, mut store) = (filled([]), MemoryStore::default());
         let mut tree = BTreeMap::new();
@@ -81,6 +81,8 @@ proptest! {
             let next = paged(&roll, &store, || roll.first_from(key)).copied();
             prop_assert_eq!(next, tree.range(key..).next().map(|(_, &entry)| entry));
             prop_assert_eq!(paged(&roll, &store, || roll.find(key)), tree.get(&key));
+            let last = paged(&roll, &store, || roll.last_up_to(key));
+            prop_assert_eq!(last, tree.range(..=key).next_back().map(|(_, entry)| entry));
             let changes = roll.changes();
             roll.put(entry);
             tree.insert(key, entry);
@@ -109,7 +111,7 @@ proptest! {
         }
         prop_assert_eq!(roll.earliest(), earliest);
         let is_owed = |entry: &&Entry| entry.deadline.is_some();
-        prop_assert!(roll.iter_owing(&store).filter(is_owed).eq(tree.values().filter(is_owed)));
+        prop_assert!(roll.iter_owing(&store, 0..=Key::MAX).eq(tree.values().filter(is_owed)));
         prop_assert!(roll.iter_from(&store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
     }
 }
@@ -118,7 +120,7 @@ proptest! {
     /// One copy stays in memory. The other is saved in small portions, and forgotten, at any time.
     #[test]
     fn chapters_behave_as_a_tree_and_cost_the_same_whatever_is_in_memory(
-        steps in vec((0..90_u32, any::<Option<u8>>(), 0..4_u8, prop::bool::weighted(0.3)), 0..150),
+        steps in vec((0..90_u128, any::<Option<u8>>(), 0..4_u8, prop::bool::weighted(0.3)), 0..150),
     ) {
         let mut copies = [(); 2].map(|()| (PagedList::new(AnswerNo(0)), MemoryStore::default()));
         let mut tree = BTreeMap::new();
@@ -156,7 +158,7 @@ proptest! {
         }
         for (roll, store) in &mut copies {
             let is_owed = |entry: &&Large| entry.deadline().is_some();
-            prop_assert!(roll.iter_owing(store).filter(is_owed).eq(tree.values().filter(is_owed)));
+            prop_assert!(roll.iter_owing(store, 20..=70).eq(tree.range(20..=70).map(|it| it.1).filter(is_owed)));
             prop_assert!(roll.iter_from(store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
             roll.save(store, usize::MAX);
         }
@@ -167,7 +169,7 @@ proptest! {
 
 #[test]
 fn a_disputes_row_lists_only_the_chapters_once_there_are_several() {
-    let full = (Entry::PER_PAGE * Entry::PAGES_PER_CHAPTER) as u32;
+    let full = (Entry::PER_PAGE * Entry::PAGES_PER_CHAPTER) as Key;
     assert_eq!(filled(0..full).row_bytes(), Entry::PAGES_PER_CHAPTER * LISTED_BYTES);
     assert_eq!(filled(0..=2 * full).row_bytes(), 3 * LISTED_BYTES);
 }
@@ -193,7 +195,12 @@ fn a_save_stops_after_the_page_that_uses_up_its_bytes() {
 fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
     let mut roll = filled(0..18);
     roll.put(Entry { key: 7, deadline: Some(1) });
-    assert!(roll.iter_owing(&MemoryStore::default()).map(Item::key).eq(6..12));
+    let mut store = MemoryStore::default();
+    roll.save(&mut store, usize::MAX);
+    let roll: PagedList<Entry> = borsh::from_slice(&encode(&roll)).unwrap();
+    assert!(roll.iter_owing(&store, 0..=Key::MAX).map(Item::key).eq([7]));
+    let is_read = roll.chapters[0].pages().iter().map(|page| page.items.get().is_some());
+    assert!(is_read.eq([false, true, false]));
 }
 
 #[test]
@@ -204,14 +211,14 @@ fn a_page_grows_by_about_half_so_little_of_it_is_empty() {
 
 #[test]
 fn a_lone_page_counts_toward_its_disputes_row_and_of_several_only_the_list_does() {
-    const LISTED_BYTES: usize = 12;
+    const LISTED_BYTES: usize = 24;
     assert_eq!(filled(0..5).row_bytes(), LISTED_BYTES + 5 * size_of::<Entry>());
     assert_eq!(filled(0..14).row_bytes(), 3 * LISTED_BYTES);
 }
 
 #[test]
 fn a_check_pays_once_for_each_page_that_it_uses_unless_that_is_in_its_disputes_row() {
-    let cost_ns = |roll: &PagedList<Entry>, keys: &[u32]| {
+    let cost_ns = |roll: &PagedList<Entry>, keys: &[Key]| {
         let mut meter = Meter::start();
         keys.iter().for_each(|&key| assert!(roll.page_with(key).unwrap().len() == 6));
         meter.lap() - Meter::start().lap()

@@ -1,18 +1,15 @@
 //! Reading the state, a bounded page at a time.
 
+mod games;
+
 use std::iter;
 
-use itertools::Itertools;
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, GameHistory, GameView, HistoryRound, Overview,
-    Page, PartyKey, PendingMove, PurchaseView, Query, Reply, Scope, Side, Status, Transcript, Turn,
-    Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, Overview, Page, PurchaseView, Query, Reply,
+    Scope, Status, Transcript,
 };
 
-use crate::dispute::{Dispute, Game, Standing};
 use crate::ledger::AccountNo;
-use crate::paging::Item;
-use crate::subgame::{Subgame, SubgameNo, SubgameState};
 use crate::{Rules, Store};
 
 /// What one page may cost, in units of about one row read or 100 bytes sent.
@@ -46,10 +43,11 @@ impl<S: Store> Rules<S> {
                 spent_on: self.read(&(), || self.state.purchased(*id)).flatten().map(|it| it.id),
             }),
             Query::GameHistory { answer, challenger } => {
-                Reply::GameHistory(self.story(*answer, *challenger))
+                Reply::GameHistory(self.game_history(*answer, *challenger))
             }
             Query::Transcripts(scope) => Reply::Transcripts(self.transcripts(scope)),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
+            Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
                 Reply::PendingMoves(self.pending_moves(*party, scope))
             }
@@ -117,13 +115,7 @@ impl<S: Store> Rules<S> {
             AnswerRef::No(no) => self.read(&(), || state.answer(no))?,
         };
         let disputed = self.unpruned(answer.no, |dispute| {
-            let from = account_from(games_from);
-            let games = dispute.games.iter_from(&self.store, from.0).copied();
-            let games = games.merge_by(dispute.followers.iter_from(from), |game, follower| {
-                game.challenger < follower.challenger
-            });
-            let games = games.map(|game| (game.challenger.0.into(), game));
-            let games = page(games, |game| (1, self.game(dispute, game)));
+            let games = self.games(dispute, games_from);
             (dispute.status(self.now()), dispute.answer.clone(), games)
         });
         let no_games = Page { items: Vec::new(), next: None };
@@ -144,44 +136,6 @@ impl<S: Store> Rules<S> {
             is_pruned: self.is_pruned(answer.no),
             signature: None,
         })
-    }
-
-    fn game(&self, dispute: &Dispute, game: Game) -> Option<GameView> {
-        let verdict = match (game.lost(), dispute.answer.settled) {
-            (Some(by), _) => Some(Verdict { winner: Side::Server, by }),
-            (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
-            (None, _) => None,
-        };
-        let subgame = self.read(dispute, || dispute.subgames.fetch(game.subgame.0))?;
-        let challenger = self.state.ledger[game.challenger].key;
-        let (fees, resumptions) = (dispute.fees_of(game), game.resumptions);
-        Some(GameView {
-            challenger,
-            rounds: subgame.round,
-            interval: subgame.interval,
-            verdict,
-            fees,
-            resumptions,
-        })
-    }
-
-    fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<GameHistory> {
-        let challenger = self.state.ledger.find(challenger)?;
-        self.unpruned(no, |dispute| {
-            let game = self.read(dispute, || dispute.game(challenger))?;
-            let round = |&Subgame { interval, agreed, disputed, .. }| HistoryRound {
-                interval,
-                agreed,
-                disputed,
-            };
-            let fetch =
-                |subgame: SubgameNo| self.read(dispute, || dispute.subgames.fetch(subgame.0));
-            let path = iter::successors(fetch(game.subgame), |subgame| fetch(subgame.parent?));
-            let mut rounds: Vec<_> = path.map(round).collect();
-            rounds.reverse();
-            let proof = self.read(dispute, || self.state.proof(dispute, game.subgame))?;
-            Some(GameHistory { game: self.game(dispute, game)?, rounds, proof })
-        })?
     }
 
     fn transcripts(&self, scope: &Scope) -> Page<Transcript> {
@@ -215,90 +169,6 @@ impl<S: Store> Rules<S> {
             let is_overturned = matches!(status.or_else(of_row), Some(Status::Overturned(_)));
             (TRANSCRIPT_UNITS, is_overturned.then_some(no))
         })
-    }
-
-    fn pending_moves(&self, party: PartyKey, scope: &Scope) -> Page<PendingMove> {
-        let party = self.state.ledger.find(party);
-        let read = |no| {
-            let party = party.filter(|_| self.dispute_cache.is_live(no));
-            let read = |party| {
-                self.dispute_cache.read(&self.store, no, |it| self.pending_moves_in(it, party))
-            };
-            let (passed_over, pending_moves) = party.and_then(read).unwrap_or_default();
-            let roots = pending_moves
-                .iter()
-                .filter(|pending_move| matches!(pending_move.turn, Turn::Pick(_)))
-                .count();
-            (1 + pending_moves.len() + 8 * roots + passed_over / Subgame::PER_PAGE, pending_moves)
-        };
-        match scope {
-            Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
-            Scope::From(from) => page(self.dispute_cache.live(*from..).map(|no| (no.0, no)), read),
-        }
-    }
-
-    /// Also says among how many subgames they were looked for.
-    fn pending_moves_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<PendingMove>) {
-        let ledger = &self.state.ledger;
-        let is_standby = |by: AccountNo| ledger[party].standby == Some(ledger[by].key);
-        let pending_move = |&Subgame { interval, round, lodged_by, grace, .. },
-                            turn,
-                            deadline,
-                            sequence| PendingMove {
-            grace_ms: if turn == Turn::Dissect { grace.unused_ms() } else { 0 },
-            is_lodged: turn == Turn::Dissect && lodged_by.is_some_and(is_standby),
-            is_following: false,
-            answer: dispute.answer.no,
-            interval,
-            round,
-            turn,
-            deadline,
-            sequence,
-        };
-        let (mut passed_over, mut pending_moves) = (0, Vec::new());
-        if party == dispute.answer.server && dispute.open_games > 0 {
-            let owed = dispute
-                .subgames
-                .iter_owing(&self.store)
-                .filter(|subgame| subgame.deadline().is_some());
-            pending_moves.extend(owed.map(|subgame| {
-                pending_move(subgame, Turn::Dissect, subgame.deadline(), Some(subgame.sequence))
-            }));
-            passed_over = dispute.subgames.len() as usize;
-        }
-        if dispute.open_games > 0
-            && let Some(game) = self.read(dispute, || dispute.game(party))
-            && game.lost().is_none()
-        {
-            let turn = match dispute[game.subgame].state {
-                SubgameState::Demanded(_) | SubgameState::Upheld => Turn::Wait,
-                SubgameState::Dissected => {
-                    let roots = self.read(dispute, || self.state.roots(dispute, game.subgame));
-                    roots.map_or(Turn::Wait, Turn::Pick)
-                }
-                SubgameState::Unproven => Turn::Prove,
-            };
-            let sequence = dispute.sequence(game);
-            let is_following = game.standing == Standing::Following && sequence.is_none();
-            let pending_move =
-                pending_move(&dispute[game.subgame], turn, game.deadline(), sequence);
-            pending_moves.push(PendingMove { is_following, ..pending_move });
-        }
-        let answer = &dispute.answer;
-        if let Some((debt, sequence)) = self.state.audit_owed_by(answer, party) {
-            pending_moves.push(PendingMove {
-                answer: answer.no,
-                interval: self.state.bisection(answer.model).whole(answer.lengths),
-                round: 0,
-                turn: Turn::Audit,
-                deadline: Some(debt.deadline),
-                sequence: Some(sequence),
-                grace_ms: 0,
-                is_lodged: false,
-                is_following: false,
-            });
-        }
-        (passed_over, pending_moves)
     }
 }
 

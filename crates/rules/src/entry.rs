@@ -1,0 +1,234 @@
+//! How parties come into a dispute: as challengers, or as volunteers.
+
+use tollgate_game_tree::{Allowance, Entrant, PlayerId, Standing};
+use tollgate_protocol::{
+    AssertionNo, By, Credits, Effect, FIRST_CHALLENGERS, Fund, Insider, NodeIndex, PartyKey,
+    Refusal, Side, Span, Speed, Work,
+};
+
+use crate::Quote;
+use crate::answer::Answer;
+use crate::backups::Backups;
+use crate::clock::AnswerAllowance;
+use crate::dispute::Dispute;
+use crate::ledger::AccountNo;
+use crate::players::{
+    Challenge, Defence, Deposit, Risk, account, challenger_id, defender_id, loss, standby_id,
+};
+use crate::state::State;
+
+impl State {
+    /// Starts the signer's game that has this `serial`. A new key could start it too, so a second game
+    /// buys no delay that was not for sale. It ranks behind every game that has started so far.
+    pub fn challenge(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        refunds: bool,
+        serial: u32,
+    ) -> Result<Effect, Refusal> {
+        check_serial(dispute, signer, serial)?;
+        let answer = &dispute.answer;
+        let audit = signer.and_then(|it| Some((it, self.audit_owed_by(answer, it)?.0)));
+        let challenger = match audit {
+            Some((auditor, debt)) if self.head.now <= debt.deadline => auditor,
+            None if self.head.now < answer.window_closes_at => self.bonded(signer)?,
+            Some(_) | None => return Err(Refusal::Late),
+        };
+        let current = dispute.current_deposit(self.head.terms_version);
+        let (place, deposit) =
+            current.unwrap_or_else(|| (dispute.deposits.len() as u16, self.new_deposit(answer)));
+        let at_risk = if audit.is_some() { Credits::ZERO } else { deposit.bond + deposit.reserve };
+        self.ledger.covering(signer, Fund::Stake, at_risk)?;
+        let challenge = Challenge {
+            deposit: place,
+            rank: dispute.challenges,
+            // The cap refuses no challenge, or a flood could shut every watcher out. One that goes past
+            // it pushes the challenger's deadlines beyond the horizon, and so has more to lose. But it
+            // locks no more, or decoys could price a poor watcher out of a lie.
+            is_over_cap: self.check_game_fits(challenger, answer).is_err(),
+            is_backed_by_seat: audit.is_some(),
+        };
+        let id = challenger_id(challenger, serial);
+        let effect = self.enter(dispute, id, challenge, deposit.fees - 1)?;
+
+        dispute.deposits.extend(current.is_none().then_some(deposit));
+        dispute.challenges += 1;
+        self.ledger.lock(challenger, at_risk);
+        let fee = dispute.deposit(challenge, deposit.fees).fee;
+        self.ledger.charge_fee(challenger, fee);
+        dispute.fees_advanced += fee;
+        if refunds {
+            self.refund(&mut dispute.answer, challenger);
+        }
+        if let Some((auditor, debt)) = audit {
+            if refunds {
+                self.refund_audit(&mut dispute.answer, auditor);
+            }
+            self.audit_is_challenged(&mut dispute.answer, auditor, debt);
+        }
+        self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
+        self.head.counts.games += 1;
+        self.head.counts.open_games += 1;
+        Ok(effect)
+    }
+
+    /// Puts a challenger in the tree, or among the backups. Only the tree changes.
+    fn enter(
+        &mut self,
+        dispute: &mut Dispute,
+        id: PlayerId,
+        challenge: Challenge,
+        fees: u8,
+    ) -> Result<Effect, Refusal> {
+        let entrant = Entrant { id, fees, deposit: Risk::Challenge(challenge) };
+        let ahead = dispute.open_games();
+        let Some(contest) = dispute.tree.contest() else {
+            return self.open_contest(dispute, entrant);
+        };
+        if dispute.backups.has_room_for(id.serial, challenge) && dispute.tree.add_backup() {
+            dispute.backups.insert(account(id), challenge);
+            if ahead < FIRST_CHALLENGERS {
+                self.keep_informed(dispute, id);
+            }
+            return Ok(Effect::Following { challenge: contest.challenge(), ahead });
+        }
+        self.ask_tree(dispute, |tree, host| tree.challenge(host, entrant))?;
+        self.keep_informed(dispute, id);
+        Ok(Effect::Backed { assertion: contest.challenge(), ahead })
+    }
+
+    fn open_contest(
+        &mut self,
+        dispute: &mut Dispute,
+        lead: Entrant<Risk>,
+    ) -> Result<Effect, Refusal> {
+        let answer = &dispute.answer;
+        let nodes =
+            answer.lengths.positions() * self.manifest(answer.model).graph.nodes_per_position();
+        let whole = Span::of_run(NodeIndex(nodes), answer.start_root, answer.root);
+        let claim = dispute.tree.next_assertion();
+        let id = defender_id(answer.server, claim);
+        let server = Entrant { id, fees: 0, deposit: Risk::Defence(Defence::default()) };
+        self.ask_tree(dispute, |tree, host| tree.open(host, whole, server, lead))?;
+
+        dispute.backups = Backups::behind(lead.player(claim, Standing::Playing));
+        dispute.is_server_late = false;
+        self.ledger[dispute.answer.server].recent.challenge(dispute.answer.no);
+        self.keep_informed(dispute, lead.id);
+        Ok(Effect::Backed { assertion: AssertionNo(claim.0 + 1), ahead: 0 })
+    }
+
+    /// The signer will defend the answer if its server misses a deadline in this `contest`.
+    ///
+    /// A volunteer's bond follows from its own speed, since that sets how long it can stall. It is
+    /// refused past its cap, as a server's claim is. A standby plays on its server's clock and collateral.
+    pub fn volunteer(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        contest: AssertionNo,
+    ) -> Result<(), Refusal> {
+        let answer = &dispute.answer;
+        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        if party == answer.server || contest >= dispute.tree.next_assertion() {
+            return Err(Refusal::OutOfTurn);
+        }
+        let is_standby = self.is_standby(answer, party);
+        let id = if is_standby {
+            standby_id(answer.server, contest)
+        } else {
+            defender_id(party, contest)
+        };
+        if dispute.player(id)?.is_some_and(|player| player.contest == contest) {
+            return Err(Refusal::Repeated);
+        }
+        if dispute.tree.contest().is_none_or(|open| open.claim != contest) {
+            return Err(Refusal::Moot);
+        }
+        let mut bond = Credits::ZERO;
+        if !is_standby {
+            self.check_game_fits(self.bonded(signer)?, answer)?;
+            bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
+            self.ledger.covering(signer, Fund::Stake, bond)?;
+        }
+        let allowance =
+            AnswerAllowance::new(Allowance::half(&self.genesis.settings, self.head.now));
+        let entrant = Entrant { id, fees: 0, deposit: Risk::Defence(Defence { allowance, bond }) };
+        self.ask_tree(dispute, |tree, host| tree.volunteer(host, entrant))?;
+
+        if !is_standby {
+            self.ledger.lock(party, bond);
+            self.ledger[party].obligations.open(Side::Challenger, &dispute.answer);
+        }
+        Ok(())
+    }
+
+    pub fn is_standby(&self, answer: &Answer, party: AccountNo) -> bool {
+        self.ledger[answer.server].standby == Some(self.ledger[party].key)
+    }
+
+    /// It takes no stake, and holds at once in open games.
+    pub fn name_standby(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        standby: Option<PartyKey>,
+    ) -> Result<(), Refusal> {
+        let server = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        if version <= self.ledger[server].standby_version {
+            return Err(Refusal::Repeated);
+        }
+        let account = &mut self.ledger[server];
+        account.standby_version = version;
+        account.standby = standby;
+        Ok(())
+    }
+
+    /// Has the feed tell a challenger of each assertion at once. After a call it tells everybody.
+    pub fn keep_informed(&mut self, dispute: &Dispute, id: PlayerId) {
+        if let Some(lead) = dispute.tree.contest().and_then(|contest| contest.lead) {
+            let (answer, challenger) = (dispute.answer.no, self.ledger[account(id)].key);
+            self.events.push_insider(Insider { answer, challenger, is_leader: id == lead });
+        }
+    }
+
+    fn quote(&self, answer: &Answer, speed: Speed) -> Quote {
+        let manifest = self.manifest(answer.model);
+        Quote::new(&self.genesis.settings, self.head.terms, manifest, answer.lengths, speed)
+    }
+
+    fn new_deposit(&self, answer: &Answer) -> Deposit {
+        let Quote { fee, reserve, bond, .. } =
+            self.quote(answer, self.ledger[answer.server].clock.speed);
+        let fees = self.bisection(answer.model).defender_move_bound(answer.lengths);
+        Deposit { terms_version: self.head.terms_version, bond, fee, reserve, fees }
+    }
+
+    /// Whether one more game on `answer` leaves `party` within its cap.
+    fn check_game_fits(&self, party: AccountNo, answer: &Answer) -> Result<(), Refusal> {
+        let (settings, account) = (&self.genesis.settings, &self.ledger[party]);
+        let added = answer.worst_move(Side::Challenger);
+        let load = Work(account.obligations.load().0.saturating_add(added.0));
+        if load > settings.cap(account.clock.speed) {
+            return Err(Refusal::OverCap { needed: settings.least_speed(load) });
+        }
+        Ok(())
+    }
+}
+
+/// A party has one game at a time, and another only after a timeout.
+fn check_serial(dispute: &Dispute, signer: Option<AccountNo>, serial: u32) -> Result<(), Refusal> {
+    let Some(last) = signer.map(|party| dispute.last_challenge(party)).transpose()?.flatten()
+    else {
+        return if serial == 0 { Ok(()) } else { Err(Refusal::OutOfTurn) };
+    };
+    let next_serial = last.id.serial + 1;
+    match loss(&last) {
+        None if serial < next_serial => Err(Refusal::Repeated),
+        Some(By::Timeout) if serial == next_serial => Ok(()),
+        Some(By::Timeout) if serial < next_serial => Err(Refusal::TimedOut { next_serial }),
+        None | Some(By::Timeout) => Err(Refusal::OutOfTurn),
+        Some(By::Step | By::Contradiction) => Err(Refusal::GameOver),
+    }
+}

@@ -1,0 +1,62 @@
+//! The deferred work of one dispute's tree, as a stack.
+//!
+//! Nearly always it holds a task or two. A crowd can make it deep, so only its top is in the dispute's
+//! row, and the rest is in rows of a fixed size.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_game_tree::Task;
+use tollgate_protocol::{AnswerNo, Refusal, encode};
+
+use super::Resident;
+use super::store::{Table, decode};
+use crate::inline_vec::InlineVec;
+
+const PER_ROW: usize = 32;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tasks {
+    top: InlineVec<Task>,
+    rows: u32,
+}
+
+fn key(answer: AnswerNo, row: u32) -> Vec<u8> {
+    encode(&(answer.0.to_be_bytes(), b't', row.to_be_bytes()))
+}
+
+impl Tasks {
+    pub fn is_empty(&self) -> bool {
+        self.top.is_empty() && self.rows == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.top[..])
+    }
+
+    pub fn push(&mut self, rows: &mut Resident, answer: AnswerNo, task: Task) {
+        if self.top.len() == 2 * PER_ROW {
+            rows.write(Table::Pages, &key(answer, self.rows), &&self.top[..PER_ROW]);
+            self.top.drain(..PER_ROW);
+            self.rows += 1;
+        }
+        self.top.push(task);
+    }
+
+    /// The newest task, unless the stack is empty or must first be [refilled](Self::refill).
+    pub fn pop(&mut self) -> Option<Task> {
+        self.top.pop()
+    }
+
+    /// Undoes a [`pop`](Self::pop) whose task has missed a row.
+    pub fn put_back(&mut self, task: Task) {
+        self.top.push(task);
+    }
+
+    /// Brings the newest row back to the top, which is empty.
+    pub fn refill(&mut self, rows: &mut Resident, answer: AnswerNo) -> Result<(), Refusal> {
+        let key = key(answer, self.rows - 1);
+        self.top = decode(&rows.get_kept(Table::Pages, &key)?);
+        rows.delete(Table::Pages, &key);
+        self.rows -= 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! Queries about games: their verdicts, their histories, and the moves that they owe.
+
+use std::iter;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use tollgate_game_tree::{Assertion, Ending, PlayerId, Standing};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, GameHistory, GameView, HistoryRound, LateServer, Page, PartyKey,
+    PendingMove, Refusal, Scope, Side, Status, Turn, Verdict,
+};
+
+use super::{account_from, page};
+use crate::dispute::Dispute;
+use crate::ledger::AccountNo;
+use crate::paging::Item;
+use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
+use crate::{Rules, Store};
+
+const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);
+
+impl<S: Store> Rules<S> {
+    /// A page of all games but the server's own. Its cursor is a player's key.
+    pub(super) fn games(&self, dispute: &Dispute, from: u64) -> Page<GameView> {
+        let players = dispute.players.iter_from(&self.store, from.into()).copied();
+        let backups = dispute.backups.iter_from(account_from(from >> 32));
+        let backups = backups.filter(|backup| player_key(backup.id) >= from);
+        let players = players.merge_by(backups, |player, backup| player.key() < backup.key());
+        page(players.map(|player| (player_key(player.id), player)), |player| {
+            let is_servers = player.id == defender_id(dispute.answer.server, player.contest);
+            (1, (!is_servers).then(|| self.game(dispute, &player)).flatten())
+        })
+    }
+
+    fn game(&self, dispute: &Dispute, player: &Player) -> Option<GameView> {
+        let side = player.id.side;
+        let opponent = if side == Side::Server { Side::Challenger } else { Side::Server };
+        let verdict = match (player.standing, dispute.answer.settled) {
+            (Standing::Ended(Ending::Lost(by)), _) => Some(Verdict { winner: opponent, by }),
+            (Standing::Ended(Ending::Won(by)), _) => Some(Verdict { winner: side, by }),
+            // A task has yet to release it, or it is a backup.
+            (Standing::Playing | Standing::Backup, Status::Overturned(by))
+                if side == Side::Challenger =>
+            {
+                Some(Verdict { winner: side, by })
+            }
+            _ => None,
+        };
+        let newest = self.read(dispute, || newest_assertion(dispute, player))?;
+        Some(GameView {
+            party: self.state.ledger[account(player.id)].key,
+            side,
+            serial: player.id.serial,
+            moves: newest.depth.saturating_sub(Assertion::CHALLENGE_DEPTH),
+            interval: newest.span.interval,
+            verdict,
+            is_excused: player.standing == Standing::Ended(Ending::Excused),
+            fees: dispute.fees_of(player),
+        })
+    }
+
+    pub(super) fn game_history(&self, no: AnswerNo, challenger: PartyKey) -> Option<GameHistory> {
+        let challenger = self.state.ledger.find(challenger)?;
+        self.unpruned(no, |dispute| {
+            let player = self.read(dispute, || dispute.last_challenge(challenger))??;
+            let newest = self.read(dispute, || newest_assertion(dispute, &player))?;
+            let fetch = |no| self.read(dispute, || dispute.assertion(no));
+            let path = iter::successors(Some(newest), |assertion| fetch(assertion.parent()?));
+            let round = |it: &Assertion| HistoryRound {
+                side: it.side(),
+                span: it.span,
+                end_asserted_by: it.end_asserted_by,
+            };
+            let mut rounds: Vec<_> = path.filter(|it| it.reply.is_some()).map(round).collect();
+            rounds.reverse();
+            Some(GameHistory {
+                game: self.game(dispute, &player)?,
+                start_root: dispute.answer.start_root,
+                rounds,
+                proof: self.read(dispute, || self.state.proof(dispute, newest.no))?,
+            })
+        })?
+    }
+
+    pub(super) fn late_servers(&self, from: AnswerNo) -> Page<LateServer> {
+        let late = |dispute: &Dispute| {
+            let contest = dispute.tree.contest().filter(|it| it.server.is_some())?.claim;
+            let (answer, server) =
+                (dispute.answer.no, self.state.ledger[dispute.answer.server].key);
+            dispute.is_server_late.then_some(LateServer { answer, server, contest })
+        };
+        page(self.dispute_cache.live(from..).map(|no| (no.0, no)), |no| {
+            (1, self.dispute_cache.read(&self.store, no, late).flatten())
+        })
+    }
+
+    pub(super) fn pending_moves(&self, party: PartyKey, scope: &Scope) -> Page<PendingMove> {
+        let party = self.state.ledger.find(party);
+        let read = |no| {
+            let party = party.filter(|_| self.dispute_cache.is_live(no));
+            let read = |party| {
+                self.dispute_cache.read(&self.store, no, |it| self.pending_moves_in(it, party))
+            };
+            let (passed_over, moves) = party.and_then(read).unwrap_or_default();
+            let replies = moves.iter().filter(|it| matches!(it.turn, Turn::Reply(_))).count();
+            (1 + moves.len() + 4 * replies + passed_over / Stance::PER_PAGE, moves)
+        };
+        match scope {
+            Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
+            Scope::From(from) => page(self.dispute_cache.live(*from..).map(|no| (no.0, no)), read),
+        }
+    }
+
+    /// Also says among how many stances, at most, they were looked for.
+    fn pending_moves_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<PendingMove>) {
+        let answer = &dispute.answer;
+        let is_standby = self.state.is_standby(answer, party);
+        let players = self.read(dispute, || {
+            Ok([dispute.defender(party, is_standby)?, dispute.last_challenge(party)?])
+        });
+        let players = players.into_iter().flatten().flatten();
+        let mut moves = Vec::new();
+        let mut passed_over = 0;
+        for player in players.filter(|player| dispute.tree.is_in_play(player)) {
+            moves.extend(self.pending_moves_of(dispute, &player));
+            let contest = dispute.tree.contest();
+            // Against the server alone, a challenger has only one path.
+            if player.id.side == Side::Server || contest.is_some_and(|it| it.server.is_none()) {
+                passed_over = dispute.assertions.len() as usize;
+            }
+        }
+        if let Some((debt, sequence)) = self.state.audit_owed_by(answer, party) {
+            moves.push(PendingMove {
+                answer: answer.no,
+                side: Side::Challenger,
+                assertion: AssertionNo::default(),
+                interval: self.state.bisection(answer.model).whole(answer.lengths),
+                turn: Turn::Audit,
+                deadline: Some(debt.deadline),
+                sequence: Some(sequence),
+                following: None,
+            });
+        }
+        (passed_over, moves)
+    }
+
+    /// The moves that a player in play owes. With none, any but the server is told that it waits.
+    fn pending_moves_of(&self, dispute: &Dispute, player: &Player) -> Vec<PendingMove> {
+        let id = player.id;
+        let keys = stance_key(id, player.contest)..=stance_key(id, LAST_ASSERTION);
+        let owing = dispute.stances.iter_owing(&self.store, keys);
+        let owed = |stance| self.read(dispute, || self.owed_move(dispute, stance)).flatten();
+        let mut moves: Vec<_> = owing.filter_map(owed).collect();
+        let server = dispute.tree.contest().and_then(|contest| contest.server);
+        if moves.is_empty() && server != Some(id) {
+            moves
+                .extend(self.read(dispute, || self.unowed_move(dispute, player, server.is_some())));
+        }
+        moves
+    }
+
+    fn owed_move(
+        &self,
+        dispute: &Dispute,
+        stance: &Stance,
+    ) -> Result<Option<PendingMove>, Refusal> {
+        let at = dispute.assertion(stance.assertion)?;
+        let parent = dispute.assertion(at.parent().ok_or(Refusal::OutOfTurn)?)?;
+        let Some(owed) = stance.debt.filter(|_| at.is_live() && parent.is_live()) else {
+            return Ok(None);
+        };
+        Ok(Some(PendingMove {
+            deadline: Some(owed.debt.deadline),
+            sequence: Some(owed.sequence),
+            ..pending_move(dispute, stance.player, at, self.turn_at(dispute, at)?)
+        }))
+    }
+
+    /// A backup is shown the server's first dissection, to which it may reply.
+    fn unowed_move(
+        &self,
+        dispute: &Dispute,
+        player: &Player,
+        has_server: bool,
+    ) -> Result<PendingMove, Refusal> {
+        let is_backup = player.standing == Standing::Backup;
+        let mut at = newest_assertion(dispute, player)?;
+        let mut turn = Turn::Wait;
+        if let Some(child) = at.last_child().filter(|_| is_backup && has_server) {
+            at = dispute.assertion(child)?;
+            turn = self.turn_at(dispute, at)?;
+        }
+        let is_following = is_backup || (player.id.side == Side::Server && has_server);
+        let following = is_following.then_some(AssertionNo(player.contest.0 + 1));
+        Ok(PendingMove { following, ..pending_move(dispute, player.id, at, turn) })
+    }
+
+    fn turn_at(&self, dispute: &Dispute, at: &Assertion) -> Result<Turn, Refusal> {
+        Ok(match at.dissection() {
+            Some(hash) => Turn::Reply(self.state.dissection(dispute, hash)?),
+            None if at.is_step() => Turn::Prove,
+            None => Turn::Reply(Arc::default()),
+        })
+    }
+}
+
+/// The last that a player has backed or has had to answer. A backup is at the challenge.
+fn newest_assertion<'a>(dispute: &'a Dispute, player: &Player) -> Result<&'a Assertion, Refusal> {
+    let stance = dispute.stances.last_up_to(stance_key(player.id, LAST_ASSERTION))?;
+    let newest = stance.filter(|stance| stance.player == player.id).map(|it| it.assertion);
+    dispute.assertion(newest.unwrap_or(AssertionNo(player.contest.0 + 1)))
+}
+
+fn pending_move(dispute: &Dispute, id: PlayerId, at: &Assertion, turn: Turn) -> PendingMove {
+    PendingMove {
+        answer: dispute.answer.no,
+        side: id.side,
+        assertion: at.no,
+        interval: at.span.interval,
+        turn,
+        deadline: None,
+        sequence: None,
+        following: None,
+    }
+}
