@@ -2,8 +2,7 @@
 //!
 //! A [`Trace`] is a run as one party sees it. [`respond`] turns a pending move into a move by
 //! looking at one, and is the whole strategy of both sides. A [`GameTracker`] keeps track of which
-//! pending moves there are: [`Defender`] for servers, [`Standby`] for their standbys,
-//! [`Challenger`] for challengers.
+//! pending moves there are, for servers, standbys or watchers.
 //!
 //! Nothing here does I/O, reads a clock or draws random numbers.
 
@@ -16,5 +15,5 @@ mod vouching;
 pub use floor::{Trial, Unfit, check_fitness, make_trial_move, manifest, outline};
 pub use strategy::{Honest, Line, Preparation, Strategy, respond};
 pub use trace::Trace;
-pub use tracker::{Arrival, Challenger, Defender, GameTracker, PartyNo, Request, Standby};
+pub use tracker::{Arrival, GameTracker, PartyNo, Request, Role, Subject};
 pub use vouching::Vouching;

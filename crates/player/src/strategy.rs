@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Interval, PartyKey, PendingMove, Transaction, Transcript, Turn,
+    AnswerNo, Bisection, Dissection, Interval, Move, PartyKey, PendingMove, Transaction,
+    Transcript, Turn,
 };
 
 use crate::Trace;
@@ -12,41 +13,46 @@ use crate::Trace;
 /// The honest move for `pending_move`, or none if it is the other side's turn. An audit needs the
 /// claim too, so [`Strategy::audit`] makes that move.
 ///
-/// Why it wins: a challenger only ever moves to a segment whose start is true and whose end is not,
-/// so it reaches a step that the server got wrong. A server only ever states true roots, so any step
-/// that a challenger reaches is one that it got right.
+/// It is the same for both sides: pick the first segment whose end is false, and state the truth about
+/// it. The crate `game-tree` says why that wins.
 pub fn respond(
     bisection: Bisection<'_>,
     trace: &mut dyn Trace,
     pending_move: &PendingMove,
 ) -> Option<Transaction> {
-    let PendingMove { answer, interval, round, .. } = *pending_move;
-    let cuts = || bisection.cuts(interval).collect::<Vec<_>>();
-    Some(match &pending_move.turn {
+    let PendingMove { answer, assertion, interval, .. } = *pending_move;
+    let cuts = |interval| bisection.cuts(interval).collect::<Vec<_>>();
+    let (segment, picked) = match &pending_move.turn {
         Turn::Wait | Turn::Audit => return None,
-        Turn::Dissect => {
-            Transaction::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
-        }
-        Turn::Pick(stated) => {
-            let mut preparation = Preparation::new(bisection, pending_move);
-            while is_short_of(trace, interval) && preparation.advance(trace) {}
-            // If every cut is right, the fault is in the last segment, whose end is disputed already.
-            let segment = early_fault(bisection, trace, pending_move)
-                .unwrap_or_else(|| trace.agreed(interval, &cuts(), stated));
-            Transaction::Pick { answer, round, segment: segment as u8 }
-        }
         Turn::Prove => {
             let (node, step) = interval.lone_step()?;
-            Transaction::Prove { answer, node, step, proof: trace.prove(node, step).into() }
+            return Some(Transaction::Prove {
+                answer,
+                assertion,
+                proof: trace.prove(node, step).into(),
+            });
         }
-    })
+        Turn::Reply(stated) if stated.is_empty() => (0, interval),
+        Turn::Reply(stated) => {
+            let mut preparation = Preparation::new(bisection, pending_move);
+            while is_short_of(trace, interval) && preparation.advance(trace) {}
+            // If every cut is right, the dispute is in the last segment.
+            let segment = early_fault(bisection, trace, pending_move)
+                .unwrap_or_else(|| trace.agreed(interval, &cuts(interval), stated));
+            (segment as u8, bisection.segment(interval, segment as u8)?)
+        }
+    };
+    let is_step = picked.lone_step().is_some();
+    let fingerprints = if is_step { vec![] } else { trace.fingerprints(picked, &cuts(picked)) };
+    let dissection = Dissection::Stated(fingerprints.into());
+    Some(Transaction::Move(Move { answer, reply_to: assertion, segment, dissection }))
 }
 
 /// The re-execution that one move needs, a stretch at a time.
 pub struct Preparation<'a> {
     bisection: Bisection<'a>,
     pending_move: &'a PendingMove,
-    /// The first cut that has not been compared with the server's root. A cheater can make every stretch
+    /// The first cut that has not been compared with the opponent's fingerprint. A cheater can make every stretch
     /// one token long, and to compare costs more than that.
     next_cut: u32,
 }
@@ -64,7 +70,7 @@ impl<'a> Preparation<'a> {
             return !trace.refutes_claim() && trace.advance_to_end();
         }
         let reached = trace.reached().0;
-        if matches!(pending_move.turn, Turn::Pick(_)) && reached >= self.next_cut {
+        if reached >= self.next_cut {
             if early_fault(bisection, trace, pending_move).is_some() {
                 return false;
             }
@@ -80,13 +86,14 @@ impl<'a> Preparation<'a> {
 /// The segment to pick, if the trace already shows a false root short of the interval's end.
 ///
 /// A check stops at the first wrong token, and from there on the true run has to be decoded. Mostly the
-/// server's roots have gone wrong before that, and then it never is.
+/// opponent's fingerprints have gone wrong before that, and then it never is.
 fn early_fault(
     bisection: Bisection<'_>,
     trace: &mut dyn Trace,
     pending_move: &PendingMove,
 ) -> Option<usize> {
-    let Turn::Pick(stated) = &pending_move.turn else { return None };
+    let Turn::Reply(stated) = &pending_move.turn else { return None };
+    stated.first()?;
     let reached = is_short_of(trace, pending_move.interval).then(|| trace.reached())?;
     let cuts: Vec<_> =
         bisection.cuts(pending_move.interval).take_while(|&cut| cut <= reached.0).collect();
@@ -133,8 +140,8 @@ pub trait Strategy: Send + Sync {
         })
     }
 
-    /// Whether a challenger that has timed out puts up another bond to play on.
-    fn resumes(&self) -> bool {
+    /// Whether a challenger that has timed out puts up another bond for a new game.
+    fn plays_again(&self) -> bool {
         true
     }
 
@@ -179,7 +186,9 @@ impl Strategy for Honest {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Lengths, NodeIndex, Root, StepIndex};
+    use tollgate_protocol::{
+        AssertionNo, Cut, Fingerprint, Lengths, NodeIndex, Root, Side, StepIndex,
+    };
 
     use super::*;
 
@@ -205,6 +214,10 @@ mod tests {
             vec![Root::from([0; 32]); cuts.len()]
         }
 
+        fn start_root(&self) -> Root {
+            Root::default()
+        }
+
         fn cache_children(&mut self) -> [Root; 2] {
             unreachable!()
         }
@@ -225,20 +238,22 @@ mod tests {
         let model = Model::tiny();
         let bisection = Bisection::new(model.graph(), 32);
         let interval = bisection.whole(Lengths::plain(1, 8000));
+        let root = Root::default();
+        let stated = |cut| Fingerprint::new(root, Cut::inside(interval, cut), root);
         let pending_move = PendingMove {
             answer: AnswerNo(0),
+            side: Side::Challenger,
+            assertion: AssertionNo(2),
             interval,
-            round: 0,
-            turn: Turn::Pick(bisection.cuts(interval).map(|_| Root::from([0; 32])).collect()),
+            turn: Turn::Reply(bisection.cuts(interval).map(stated).collect()),
             deadline: None,
             sequence: None,
-            grace_ms: 0,
-            is_lodged: false,
-            is_following: false,
+            following: None,
         };
         let nodes_a_position = model.graph().nodes_per_position();
         let mut trace = Decoding { reached: 0, nodes_a_position, comparisons: 0 };
         respond(bisection, &mut trace, &pending_move).unwrap();
-        assert!(trace.comparisons <= 33, "{} comparisons", trace.comparisons);
+        // One more dissects the segment that it has picked.
+        assert!(trace.comparisons <= 33 + 1, "{} comparisons", trace.comparisons);
     }
 }

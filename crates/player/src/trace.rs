@@ -1,7 +1,7 @@
 //! A run, as far as a game can ask about it.
 
 use tollgate_model::Replay;
-use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex};
+use tollgate_protocol::{Cut, Fingerprint, Interval, NodeIndex, Root, StepIndex};
 
 /// Every node that a run can have. Past its end, a run stays in its last state.
 pub(crate) const ANY_RUN: Interval =
@@ -32,9 +32,25 @@ pub trait Trace: Send {
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
 
-    /// How many of the `stated` roots are its own at `cuts`, before the first that is not.
-    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
-        self.roots(interval, cuts).iter().zip(stated).take_while(|(own, its)| own == its).count()
+    /// The root that the order implies, to which every fingerprint is bound.
+    fn start_root(&self) -> Root;
+
+    /// The fingerprints of those roots.
+    fn fingerprints(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Fingerprint> {
+        let start_root = self.start_root();
+        let roots = cuts.iter().zip(self.roots(interval, cuts));
+        roots
+            .map(|(&cut, root)| Fingerprint::new(start_root, Cut::inside(interval, cut), root))
+            .collect()
+    }
+
+    /// How many of the `stated` fingerprints are its own at `cuts`, before the first that is not.
+    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
+        self.fingerprints(interval, cuts)
+            .iter()
+            .zip(stated)
+            .take_while(|(own, its)| own == its)
+            .count()
     }
 
     /// The root at the end of the run. A claim is right exactly if it states this one.
@@ -88,14 +104,23 @@ impl Trace for Replay {
         }
     }
 
-    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
+    fn start_root(&self) -> Root {
+        self.model().image().start_root(self.run().task())
+    }
+
+    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
+        let start_root = self.start_root();
+        let is_stated = |place: usize, root| {
+            let own = Fingerprint::new(start_root, Cut::inside(interval, cuts[place]), root);
+            stated.get(place) == Some(&own)
+        };
         let cuts = cuts.iter().copied();
         match interval {
             Interval::Nodes { .. } => {
-                self.agreed_nodes(&cuts.map(NodeIndex).collect::<Vec<_>>(), stated)
+                self.agreed_nodes(&cuts.map(NodeIndex).collect::<Vec<_>>(), is_stated)
             }
             Interval::Steps { node, start, .. } => {
-                self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), stated)
+                self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), is_stated)
             }
         }
     }

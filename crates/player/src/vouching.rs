@@ -47,6 +47,10 @@ impl Trace for UntilWrong {
         self.0.roots(interval, cuts)
     }
 
+    fn start_root(&self) -> Root {
+        self.0.start_root()
+    }
+
     fn cache_children(&mut self) -> [Root; 2] {
         self.0.cache_children()
     }

@@ -151,7 +151,7 @@ impl Replay {
     }
 }
 
-/// How many of the `stated` roots are one's `own`, before the first that is not.
-fn agreeing(own: &[Root], stated: &[Root]) -> usize {
-    own.iter().zip(stated).take_while(|(own, stated)| own == stated).count()
+/// How many of one's `own` roots have been stated, before the first that has not.
+fn agreeing(own: &[Root], is_stated: impl Fn(usize, Root) -> bool) -> usize {
+    own.iter().enumerate().take_while(|&(place, &root)| is_stated(place, root)).count()
 }

@@ -19,11 +19,16 @@ impl Replay {
         self.roots_showing(nodes, |_, _| {})
     }
 
-    /// How many of the `stated` roots are its own at `nodes`, before the first that is not.
+    /// How many of its roots at `nodes` pass `is_stated`, which is given their places, before the first
+    /// that does not.
     ///
     /// A game goes on from the last true one. If only one node follows that, the machine that enters it is
     /// kept, which saves going through the position again.
-    pub fn agreed_nodes(&mut self, nodes: &[NodeIndex], stated: &[Root]) -> usize {
+    pub fn agreed_nodes(
+        &mut self,
+        nodes: &[NodeIndex],
+        is_stated: impl Fn(usize, Root) -> bool,
+    ) -> usize {
         let mut entries = Vec::new();
         let roots = self.roots_showing(nodes, |node, ram| {
             let next = nodes.iter().find(|&&later| later > node);
@@ -31,7 +36,7 @@ impl Replay {
                 entries.push((node, ram.clone()));
             }
         });
-        let agreed = agreeing(&roots, stated);
+        let agreed = agreeing(&roots, is_stated);
         let is_last_true = |(node, _): &(_, _)| nodes[..agreed].last() == Some(node);
         if let Some((node, ram)) = entries.into_iter().find(is_last_true) {
             self.checkpoint = Some(Checkpoint::entering(node, ram));

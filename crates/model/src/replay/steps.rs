@@ -102,7 +102,7 @@ impl Replay {
         self.roots_from(node, start, steps).0
     }
 
-    /// How many of the `stated` roots are its own at `steps` of `node`, before the first that is not.
+    /// How many of its roots at `steps` of `node` pass `is_stated`, before the first that does not.
     /// It runs from `start` to a little beyond that one, and keeps its machine from not long before.
     ///
     /// # Panics
@@ -112,13 +112,12 @@ impl Replay {
         node: NodeIndex,
         StepIndex(mut start): StepIndex,
         steps: &[StepIndex],
-        stated: &[Root],
+        is_stated: impl Fn(usize, Root) -> bool,
     ) -> usize {
         let mut agreed = 0;
-        for (steps, stated) in steps.chunks(COMPARED_TOGETHER).zip(stated.chunks(COMPARED_TOGETHER))
-        {
+        for steps in steps.chunks(COMPARED_TOGETHER) {
             let (roots, prover) = self.roots_from(node, start, steps);
-            let agreed_here = agreeing(&roots, stated);
+            let agreed_here = agreeing(&roots, |place, root| is_stated(agreed + place, root));
             agreed += agreed_here;
             if agreed_here < steps.len() {
                 break;

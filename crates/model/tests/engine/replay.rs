@@ -65,13 +65,13 @@ proptest! {
         let [first, end] = [position, position + 1].map(|at| TINY.shape().first_node(at).0);
         let nodes = Vec::from_iter((first + 1..end).map(NodeIndex));
         let (stated, agreed) = falsify(stating.node_roots(&nodes), lies[0]);
-        prop_assert_eq!(comparing.agreed_nodes(&nodes, &stated), agreed);
+        prop_assert_eq!(comparing.agreed_nodes(&nodes, |place, root| stated[place] == root), agreed);
 
         let (node, mut start) = (NodeIndex(first + agreed as u32), StepIndex(0));
         for (lie, apart) in [(lies[1], 40), (lies[2], 1)] {
             let steps = Vec::from_iter((1..40).map(|cut| StepIndex(start.0 + cut * apart)));
             let (stated, agreed) = falsify(stating.step_roots(node, &steps), lie);
-            prop_assert_eq!(comparing.agreed_steps(node, start, &steps, &stated), agreed);
+            prop_assert_eq!(comparing.agreed_steps(node, start, &steps, |place, root| stated[place] == root), agreed);
             start.0 += agreed as u32 * apart;
         }
         prop_assert_eq!(comparing.prove(node, start), stating.prove(node, start));

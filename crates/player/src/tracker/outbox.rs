@@ -1,7 +1,7 @@
 //! Moves that wait to be sent.
 //!
 //! The queues hold keys and not acts. By the time that a key's turn comes its answer may be settled,
-//! or several more picks may be known, and only then is it turned into transactions.
+//! or another player may have made the same move, and only then is it turned into transactions.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -9,7 +9,7 @@ use std::mem;
 
 use tollgate_protocol::LogTime;
 
-use crate::PartyNo;
+use super::request::PartyNo;
 
 /// The most transactions that one party has on their way. Even the smallest then fill every batch
 /// that the judge guarantees it; the rest wait here, where the most urgent can still go first.

@@ -1,0 +1,268 @@
+//! From a demand to a request for the move, from the move to the outbox, and what its outcome says.
+//!
+//! A challenger with others ahead of it lets them go first, since the first win ends every game. It
+//! waits a moment for them to make the move, and if they have, until two fifths of its window are gone.
+
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, AssertionView, Dissection, Effect, LogTime, Move, Outcome, PendingMove,
+    Refusal, SequenceNo, Side, Transaction, Turn,
+};
+
+use super::dispute::{Game, Progress, Solution, Stage, Task};
+use super::request::{PartyNo, Request, Subject};
+use super::state::{GameTracker, QueuedMove, Role};
+use crate::Line;
+
+/// A move whose clock is running.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub answer: AnswerNo,
+    pub side: Side,
+    pub at: AssertionNo,
+    pub clock: (LogTime, SequenceNo),
+    /// Whether the clock has only just started.
+    pub is_fresh: bool,
+}
+
+impl GameTracker {
+    /// The party's game on an answer, which the judge has just shown to be open.
+    pub(super) fn open_game(&mut self, party: PartyNo, answer: AnswerNo, side: Side) -> &mut Game {
+        let line = self.strategy.line(self.keys[party.index()], answer);
+        let games = &mut self.disputes.entry(answer).or_default().games;
+        let game = games.entry(party).or_insert(Game::new(side, line, Stage::Playing));
+        game.side = side;
+        game.is_in_doubt = false;
+        game
+    }
+
+    pub(super) fn owe(&mut self, party: PartyNo, demand: Demand) {
+        let Demand { answer, side, at, clock, is_fresh } = demand;
+        self.open_game(party, answer, side).stage = Stage::Playing;
+        let may_wait_until =
+            is_fresh.then(|| self.now.after(self.params.response_window_ms / 5 * 2));
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        let new = Task { clock: None, may_wait_until, progress: Progress::Waiting };
+        let task = dispute.tasks.entry((at, party)).or_insert(new);
+        // A later demand at the same assertion is of a new game.
+        if task.clock.is_some_and(|(_, earlier)| earlier < clock.1) {
+            *task = new;
+        }
+        if task.clock.is_none() {
+            task.clock = Some(clock);
+            self.note_arrival(party, answer, clock.1);
+        }
+        self.advance(party, answer, at);
+    }
+
+    /// Takes the tasks at an assertion as far as they can go.
+    pub(super) fn advance_all(&mut self, answer: AnswerNo, at: AssertionNo) {
+        let Some(dispute) = self.disputes.get(&answer) else { return };
+        for party in Vec::from_iter(dispute.parties_at(at)) {
+            self.advance(party, answer, at);
+        }
+    }
+
+    pub(super) fn advance(&mut self, party: PartyNo, answer: AnswerNo, at: AssertionNo) {
+        let Some(dispute) = self.disputes.get(&answer) else { return };
+        let (Some(&game), Some(&task)) =
+            (dispute.games.get(&party), dispute.tasks.get(&(at, party)))
+        else {
+            return;
+        };
+        if task.progress != Progress::Waiting {
+            return;
+        }
+        let Some((transaction, found_at)) = dispute.found(at, game.line) else {
+            if !self.solve(answer, at, game, task.clock) {
+                self.doubt(party, answer);
+            }
+            return;
+        };
+        let mut wait_until = found_at.after(self.stagger_ms(game));
+        if matches!(transaction, Transaction::Prove { .. }) && dispute.unanswered_challenges > 0 {
+            // The proof would shut our other challenges out.
+            wait_until = wait_until.after(self.params.response_window_ms / 10);
+        } else if wait_until > found_at && self.same_reply(answer, transaction).is_some() {
+            wait_until = LogTime(u64::MAX);
+        }
+        match task.may_wait_until.map(|limit| limit.min(wait_until)).filter(|&it| it > self.now) {
+            Some(until) => _ = self.alarms.insert((until, answer, Some(at))),
+            None => self.queue(party, answer, at, self.now),
+        }
+    }
+
+    pub(super) fn stagger_ms(&self, game: Game) -> u64 {
+        let ahead = if game.side == Side::Challenger { game.ahead } else { 0 };
+        self.strategy.stagger_ms(ahead, self.params.response_window_ms)
+    }
+
+    /// Has the move at an assertion worked out for a game's line. Says whether the assertion is known.
+    pub(super) fn solve(
+        &mut self,
+        answer: AnswerNo,
+        at: AssertionNo,
+        game: Game,
+        clock: Option<(LogTime, SequenceNo)>,
+    ) -> bool {
+        let is_watching = self.is_watching();
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return true };
+        let sequence = clock.map(|(_, sequence)| sequence);
+        match dispute.solutions.get_mut(&(at, game.line)) {
+            Some(Solution::Found(..)) => {}
+            Some(Solution::Asked(asked)) => {
+                if let Some(sooner) = sequence.filter(|&it| asked.is_none_or(|asked| it < asked)) {
+                    *asked = sequence;
+                    self.requests.push_back(Request::Promote(
+                        game.line,
+                        answer,
+                        Subject::Move(at),
+                        sooner,
+                    ));
+                }
+            }
+            None => {
+                let Some(AssertionView { interval, dissection, .. }) = self.heard.get(answer, at)
+                else {
+                    return false;
+                };
+                let is_step = interval.lone_step().is_some();
+                let pending_move = PendingMove {
+                    answer,
+                    side: game.side,
+                    assertion: at,
+                    interval: *interval,
+                    turn: if is_step { Turn::Prove } else { Turn::Reply(dissection.clone()) },
+                    // Each watcher of a crowd has its own deadline, so they go by their numbers alone.
+                    deadline: clock.filter(|_| !is_watching).map(|(deadline, _)| deadline),
+                    sequence,
+                    following: None,
+                };
+                dispute.solutions.insert((at, game.line), Solution::Asked(sequence));
+                self.requests.push_back(Request::Respond(game.line, pending_move));
+            }
+        }
+        true
+    }
+
+    pub(super) fn solved(
+        &mut self,
+        line: Line,
+        answer: AnswerNo,
+        at: AssertionNo,
+        made: Transaction,
+    ) {
+        let solution =
+            self.disputes.get_mut(&answer).and_then(|it| it.solutions.get_mut(&(at, line)));
+        if let Some(solution @ Solution::Asked(_)) = solution {
+            *solution = Solution::Found(made, self.now);
+            self.advance_all(answer, at);
+            self.steer_backups(answer);
+        }
+    }
+
+    /// The assertion that somebody else has made with the same move.
+    pub(super) fn same_reply(
+        &self,
+        answer: AnswerNo,
+        ours: &Transaction,
+    ) -> Option<&AssertionView> {
+        let Transaction::Move(Move {
+            reply_to, segment, dissection: Dissection::Stated(ours), ..
+        }) = ours
+        else {
+            return None;
+        };
+        let is_same = |it: &&AssertionView| it.segment == *segment && it.dissection == *ours;
+        self.heard.replies_to(answer, *reply_to).filter(is_same).last()
+    }
+
+    pub(super) fn queue(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        at: AssertionNo,
+        from: LogTime,
+    ) {
+        if let Some(task) =
+            self.disputes.get_mut(&answer).and_then(|it| it.tasks.get_mut(&(at, party)))
+        {
+            task.progress = Progress::Queued;
+            let deadline = task.clock.map_or(LogTime(u64::MAX), |(deadline, _)| deadline);
+            self.moves.push(party, from, QueuedMove { deadline, answer, at });
+        }
+    }
+
+    /// The next party's moves. A dissection that the judge has already is only named.
+    pub(super) fn poll_moves(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
+        let (party, mut moves) =
+            self.moves.poll(|party, QueuedMove { answer, at, .. }, moves| {
+                let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+                let found = dispute.games.get(&party).and_then(|game| dispute.found(at, game.line));
+                let found = found.map(|(transaction, _)| transaction.clone());
+                let task = dispute
+                    .tasks
+                    .get_mut(&(at, party))
+                    .filter(|it| it.progress == Progress::Queued);
+                if let Some((task, transaction)) = task.zip(found) {
+                    task.progress = Progress::Sent;
+                    moves.push(transaction);
+                }
+            })?;
+        for transaction in &mut moves {
+            let same = transaction.answer().and_then(|answer| self.same_reply(answer, transaction));
+            if let (Some(same), Transaction::Move(made)) = (same, transaction)
+                && !same.dissection.is_empty()
+            {
+                made.dissection = Dissection::Named(made.dissection.hash());
+            }
+        }
+        Some((party, moves))
+    }
+
+    pub(super) fn moved(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        at: AssertionNo,
+        outcome: Outcome,
+    ) {
+        self.moves.handle_return(party);
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        let (Some(game), Some(task)) =
+            (dispute.games.get_mut(&party), dispute.tasks.get_mut(&(at, party)))
+        else {
+            return;
+        };
+        if task.progress != Progress::Sent {
+            return;
+        }
+        task.progress = Progress::Done;
+        match outcome {
+            Ok(Effect::Backed { ahead, .. }) => game.ahead = ahead,
+            Ok(_) | Err(Refusal::Repeated | Refusal::Moot) => {}
+            Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
+            Err(Refusal::Busy { retry_after_ms }) => {
+                self.queue(party, answer, at, self.now.after(retry_after_ms.into()));
+            }
+            // The judge has lost entries that we were told of.
+            Err(Refusal::UnknownDissection) => {
+                self.heard.forget(answer);
+                self.queue(party, answer, at, self.now);
+            }
+            Err(Refusal::GameOver) => self.end_game(party, answer),
+            // The server may have named another standby, and may yet name this one again.
+            Err(Refusal::OutOfTurn) if matches!(self.role, Role::Standby(_)) => {
+                self.queue(party, answer, at, self.now.after(self.params.response_window_ms / 2));
+            }
+            // An earlier move of a backup's may not have got through.
+            Err(Refusal::OutOfTurn) => {
+                dispute.tasks.remove(&(at, party));
+                self.doubt(party, answer);
+            }
+            Err(refusal) => {
+                game.is_hopeless |= refusal == Refusal::BadProof;
+                self.report(party, answer, refusal);
+            }
+        }
+    }
+}

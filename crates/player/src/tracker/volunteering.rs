@@ -1,0 +1,120 @@
+//! Defending the right answers of a server that is late.
+//!
+//! The judge says so when the server has half an allowance left. A standby replays the answer at once. A
+//! watcher draws a time in the next quarter, so that a cheater that is a little late makes only a few
+//! replay. It volunteers whoever else has, since the others may be the challenger's accomplices.
+
+use tollgate_protocol::{AnswerNo, LateServer, Outcome, Refusal, Side, Transaction};
+
+use super::request::PartyNo;
+use super::state::{GameTracker, Orphan, Role};
+
+/// A crowd volunteers with its first key. More would add bonds, and no safety.
+const VOLUNTEER: PartyNo = PartyNo(0);
+
+impl GameTracker {
+    /// One item of the judge's reply to a [`Request::ListLateServers`](crate::Request::ListLateServers).
+    /// That does not say since when, so the replay starts at once.
+    pub fn handle_late_server(&mut self, late: LateServer) {
+        self.adopt(late, false);
+    }
+
+    pub(super) fn volunteers(&self) -> bool {
+        !matches!(self.role, Role::Servers | Role::Watchers { lot: None })
+    }
+
+    pub(super) fn adopt(
+        &mut self,
+        LateServer { answer, server, contest }: LateServer,
+        is_fresh: bool,
+    ) {
+        let delay_ms = match &self.role {
+            Role::Standby(servers) if servers.contains(&server) => 0,
+            Role::Watchers { lot: Some(lot) } if is_fresh => {
+                draw(lot, answer) % (self.params.standby_allowance_ms() / 2).max(1)
+            }
+            Role::Watchers { lot: Some(_) } => 0,
+            Role::Servers | Role::Standby(_) | Role::Watchers { lot: None } => return,
+        };
+        let is_known = self.orphans.get(&answer).is_some_and(|orphan| orphan.contest >= contest);
+        let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.values());
+        let is_challenged_by_us = games.any(|game| game.side == Side::Challenger);
+        if !(is_known
+            || is_challenged_by_us
+            || self.has_stopped_challenging
+            || self.settled.contains(answer))
+        {
+            self.orphans.insert(answer, Orphan { contest, is_replaying: false, is_right: false });
+            self.lots.insert((self.now.after(delay_ms), answer));
+            self.replay_due_orphans();
+        }
+    }
+
+    pub(super) fn replay_due_orphans(&mut self) {
+        while let Some(&(_, answer)) = self.lots.first().filter(|(at, _)| *at <= self.now) {
+            self.lots.pop_first();
+            if let Some(orphan) =
+                self.orphans.get_mut(&answer).filter(|it| !it.is_replaying && !it.is_right)
+            {
+                orphan.is_replaying = true;
+                if !self.is_replaying_audit(answer) {
+                    self.ask_for_replay(answer, None);
+                }
+            }
+        }
+    }
+
+    /// A replay has shown whether an answer is right. Says whether that was an orphan.
+    pub(super) fn orphan_replayed(&mut self, answer: AnswerNo, is_right: bool) -> bool {
+        let Some(orphan) = self.orphans.get_mut(&answer) else { return false };
+        (orphan.is_replaying, orphan.is_right) = (false, is_right);
+        if is_right {
+            self.enrolments.push(VOLUNTEER, self.now, answer);
+        } else {
+            self.orphans.remove(&answer);
+            self.forget_replay(answer);
+        }
+        true
+    }
+
+    pub(super) fn poll_enrolments(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
+        self.enrolments.poll(|_, answer, transactions| {
+            let contest = self.orphans.get(&answer).map(|orphan| orphan.contest);
+            transactions.extend(contest.map(|contest| Transaction::Volunteer { answer, contest }));
+        })
+    }
+
+    pub(super) fn enrolled(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+        self.enrolments.handle_return(party);
+        match outcome {
+            Ok(_) | Err(Refusal::Repeated) if !self.settled.contains(answer) => {
+                self.open_game(party, answer, Side::Server);
+            }
+            Err(Refusal::Busy { retry_after_ms }) => {
+                self.enrolments.push(party, self.now.after(retry_after_ms.into()), answer);
+            }
+            // Stake and room come back as other games end, and a server may yet name its standby.
+            Err(
+                refusal @ (Refusal::Unfunded { .. }
+                | Refusal::NotBonded { .. }
+                | Refusal::OverCap { .. }),
+            ) => {
+                self.enrolments.push(party, self.now.after(self.patience_ms()), answer);
+                self.report(party, answer, refusal);
+            }
+            Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
+            Ok(_) | Err(_) => {
+                self.orphans.remove(&answer);
+                self.forget_replay(answer);
+            }
+        }
+    }
+}
+
+fn draw(lot: &[u8; 16], answer: AnswerNo) -> u64 {
+    let hash = blake3::derive_key(
+        "tollgate 1 volunteer's lot",
+        &[&lot[..], &answer.0.to_le_bytes()].concat(),
+    );
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+}
