@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LogTime, Manifest,
-    Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply, Scope, Signed,
-    Staffing, Transcript,
+    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LateServer, LogTime,
+    Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply, Scope,
+    Signed, Staffing, Transcript,
 };
 use tollgate_wire::ReplicaId;
 
@@ -286,6 +286,15 @@ impl Client {
     /// One page of the answers that have been overturned, `from` one on.
     pub async fn overturned(&self, from: AnswerNo) -> Page<AnswerNo> {
         ask!(self, Query::Overturned(from) => Overturned)
+    }
+
+    /// Every contest whose server has been late, and is still in play.
+    pub async fn late_servers(&self) -> Vec<LateServer> {
+        let page = |scope| async move {
+            let Scope::From(first) = scope else { unreachable!("no answers are named") };
+            ask!(self, Query::LateServers(first) => LateServers)
+        };
+        all_pages(Scope::From(AnswerNo(0)), page).await
     }
 
     /// Where all of a party's open games in `scope` stand.

@@ -16,8 +16,9 @@ pub type ReplicaId = u64;
 /// The credit that a stream of submissions starts with in each lane, and never falls below.
 ///
 /// A batch may be sent while the [cost](tollgate_protocol::Batch::cost) of the unanswered ones in
-/// its lane is less than the credit. This much lets two full batches of dissections be in flight.
-pub const MIN_CREDIT: u64 = 64 << 10;
+/// its lane is less than the credit. An overloaded judge lets two ticks pass in a round trip, so with less
+/// than two ticks' guaranteed cost in flight a party would fall behind its deadlines.
+pub const MIN_CREDIT: u64 = 2 * tollgate_protocol::Batch::GUARANTEED_COST;
 /// The most credit that is granted: about 40 ms of a replica's work.
 pub const MAX_CREDIT: u64 = 8 << 20;
 

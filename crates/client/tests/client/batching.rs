@@ -39,11 +39,7 @@ async fn a_flood_goes_in_full_batches_with_many_in_flight() {
 
 #[tokio::test(start_paused = true)]
 async fn the_least_credit_is_kept_to_and_still_carries_every_move_once_in_its_delivery_time() {
-    let dissection = |answer| Transaction::Dissect {
-        answer: AnswerNo(answer),
-        interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
-        roots: [Root::from([0; 32]); 31].into(),
-    };
+    let dissection = |answer| crate::stage::reply(answer, 31);
     for transactions in
         [pick, dissection].map(|transaction| Vec::from_iter((0..20_000).map(transaction)))
     {

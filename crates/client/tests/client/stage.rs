@@ -391,7 +391,17 @@ fn view(claim: Transcript) -> AnswerView {
 }
 
 pub fn pick(answer: u64) -> Transaction {
-    Transaction::Pick { answer: AnswerNo(answer), round: 0, segment: 0 }
+    reply(answer, 0)
+}
+
+pub fn reply(answer: u64, cuts: usize) -> Transaction {
+    let dissection = Dissection::Stated(vec![Fingerprint([0; 16]); cuts].into());
+    Transaction::Move(Move {
+        answer: AnswerNo(answer),
+        reply_to: AssertionNo(1),
+        segment: 0,
+        dissection,
+    })
 }
 
 /// The stage does not look inside it.

@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{Event, Sampling, Task, Topics, Transcript};
+use tollgate_protocol::{AssertionView, Event, Sampling, Task, Topics, Transcript};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
 use crate::{Heartbeat, History, Position, proto};
 
 messages! {
-    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, dissections, resting }
+    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
     Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens }
+    AssertionView => Assertion { no, parent, segment, side, interval, dissection }
     History => History { applied, before_term, before_epoch }
     Position => LogPosition { term, index }
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
@@ -65,11 +66,12 @@ macro_rules! events {
 }
 
 events! {
-    Demanded { answer, server, interval, deadline, standby_at, grace_ms, sequence }
-    Dissected { answer, server, interval, roots, sequence }
-    Called { answer, sequence }
+    Asserted { answer, server, assertion }
+    Demanded { answer, server, party, side, is_standbys, assertion, deadline, sequence }
+    ServerLate { answer, server, contest }
+    Called { answer }
     Refunded { answer, id, challenger }
-    Dismissed { answer, challenger, by }
+    Dismissed { answer, server, party, side, serial, by }
     Audit { answer, id, audit }
     Cleared { answer, server }
     Settled { answer, id, server, status }

@@ -1,6 +1,6 @@
 //! Submissions and what becomes of them.
 
-use tollgate_protocol::{Effect, Outcome, Refusal, SequenceNo, encode};
+use tollgate_protocol::{AssertionNo, Effect, Outcome, Refusal, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{Nothing, ack, detail, refusal::Kind};
@@ -8,9 +8,8 @@ use crate::{Ack, Response, Submission, proto};
 
 const DETAILED: u64 = 0;
 const ACCEPTED: u64 = 1;
-const ARRIVED: u64 = 2;
+const BACKED: u64 = 2;
 const FOLLOWING: u64 = 3;
-const NO_SEQUENCE: u64 = 0;
 
 messages! {
     Submission => Submission { id, term, batch }
@@ -38,61 +37,59 @@ impl Convert<Option<ack::Response>> for Response {
 impl Convert<proto::Outcomes> for Vec<Outcome> {
     fn to_proto(&self) -> proto::Outcomes {
         let mut details = vec![];
-        let mut sequences = vec![];
+        let mut assertions = vec![];
         let code = |outcome: &Outcome| {
             let kind = match outcome {
                 Ok(Effect::Accepted) => return ACCEPTED,
-                Ok(Effect::Arrived { ahead, sequence }) => {
-                    sequences.push(sequence.map_or(NO_SEQUENCE, |sequence| sequence.0));
-                    return ARRIVED + 2 * u64::from(*ahead);
+                Ok(Effect::Backed { assertion, ahead }) => {
+                    assertions.push(assertion.0);
+                    return BACKED + 2 * u64::from(*ahead);
                 }
-                Ok(Effect::Following { ahead }) => return FOLLOWING + 2 * u64::from(*ahead),
+                Ok(Effect::Following { challenge, ahead }) => {
+                    assertions.push(challenge.0);
+                    return FOLLOWING + 2 * u64::from(*ahead);
+                }
                 Ok(Effect::Each(parts)) => detail::Kind::Each(parts.to_proto()),
                 Ok(Effect::Partial) => detail::Kind::Partial(Nothing {}),
-                Ok(Effect::Lodged) => detail::Kind::Lodged(Nothing {}),
                 Ok(Effect::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
                 Err(refusal) => detail::Kind::Refused(refusal.to_proto()),
             };
             details.push(proto::Detail { kind: Some(kind) });
             DETAILED
         };
-        proto::Outcomes { codes: self.iter().map(code).collect(), details, sequences }
+        proto::Outcomes { codes: self.iter().map(code).collect(), details, assertions }
     }
 
     fn from_proto(
-        proto::Outcomes { codes, details, sequences }: proto::Outcomes,
+        proto::Outcomes { codes, details, assertions }: proto::Outcomes,
     ) -> Converted<Self> {
         let mut details = details.into_iter();
-        let mut sequences = sequences.into_iter();
+        let mut assertions = assertions.into_iter();
         let mut outcomes = Self::with_capacity(codes.len());
         for code in codes {
             outcomes.push(match code {
                 DETAILED => detailed(details.next().and_then(|detail| detail.kind))?,
                 ACCEPTED => Ok(Effect::Accepted),
-                _ if code % 2 == FOLLOWING % 2 => Ok(Effect::Following { ahead: ahead(code) }),
-                _ => Ok(arrived(code, sequences.next())?),
+                _ => Ok(backing(code, assertions.next())?),
             });
         }
         Ok(outcomes)
     }
 }
 
-fn ahead(code: u64) -> u32 {
-    ((code - ARRIVED) / 2).try_into().unwrap_or(u32::MAX)
-}
-
-fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Effect<R>> {
-    let sequence = sequence.ok_or(BadMessage("an arrival has no sequence number"))?;
-    Ok(Effect::Arrived {
-        ahead: ahead(code),
-        sequence: (sequence != NO_SEQUENCE).then_some(SequenceNo(sequence)),
+fn backing<R: Clone>(code: u64, assertion: Option<u32>) -> Converted<Effect<R>> {
+    let assertion = AssertionNo(assertion.ok_or(BadMessage("an outcome names no assertion"))?);
+    let ahead = ((code - BACKED) / 2).try_into().unwrap_or(u32::MAX);
+    Ok(if code % 2 == FOLLOWING % 2 {
+        Effect::Following { challenge: assertion, ahead }
+    } else {
+        Effect::Backed { assertion, ahead }
     })
 }
 
 fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {
     Ok(match detail.ok_or(UNKNOWN_CASE)? {
         detail::Kind::Partial(_) => Ok(Effect::Partial),
-        detail::Kind::Lodged(_) => Ok(Effect::Lodged),
         detail::Kind::Each(parts) => Ok(Effect::Each(get(parts)?)),
         detail::Kind::Receipt(bytes) => Ok(Effect::Claimed(
             borsh::from_slice(&bytes).map_err(|_| BadMessage("a receipt does not decode"))?,
@@ -110,6 +107,7 @@ macro_rules! refusals {
                     $(Self::$bare => Kind::$bare(Nothing {}),)*
                     Self::Malformed(why) => Kind::Malformed(why.clone()),
                     Self::Busy { retry_after_ms } => Kind::Busy(*retry_after_ms),
+                    Self::TimedOut { next_serial } => Kind::TimedOut(*next_serial),
                     Self::NotBonded { min_stake } => Kind::NotBonded(min_stake.0),
                     Self::Superseded { by } => Kind::Superseded(by.to_proto()),
                     Self::Underpriced { least } => Kind::Underpriced(least.to_proto()),
@@ -130,6 +128,7 @@ macro_rules! refusals {
                     $(Kind::$bare(_) => Self::$bare,)*
                     Kind::Malformed(why) => Self::Malformed(why),
                     Kind::Busy(retry_after_ms) => Self::Busy { retry_after_ms },
+                    Kind::TimedOut(next_serial) => Self::TimedOut { next_serial },
                     Kind::NotBonded(min_stake) => Self::NotBonded { min_stake: get(min_stake)? },
                     Kind::Superseded(by) => Self::Superseded { by: get(by)? },
                     Kind::Underpriced(least) => Self::Underpriced { least: get(least)? },
@@ -150,5 +149,5 @@ macro_rules! refusals {
 refusals! {
     Oversized, BadSignature, Repeated, NotOperator, UnknownModel, UnknownAnswer, Expired, WrongRoot,
     Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor,
-    Overtaken, Forgotten
+    Overtaken, Forgotten, Moot, UnknownDissection
 }

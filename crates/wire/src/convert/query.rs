@@ -2,9 +2,9 @@
 
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
-    GameHistory, GameParams, GameView, HistoryRound, Lengths, Manifest, Obligation, Offer,
-    Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record, Reply,
-    Scope, SeatView, Staffing, Tariff, Transcript, Turn, Verdict,
+    GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
+    Offer, Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record,
+    Reply, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -59,13 +59,13 @@ messages! {
     }
     PurchaseView => PurchaseView { balance, spent_on }
     Lengths => Lengths { prompt, steering, output }
-    GameView => GameView { challenger, rounds, interval, verdict, fees, resumptions }
+    GameView => GameView { party, side, serial, moves, interval, verdict, is_excused, fees }
     Verdict => Verdict { winner, by }
-    GameHistory => Story { game, rounds, proof }
-    HistoryRound => StoryRound { interval, agreed, disputed }
-    PendingMove => Duty {
-        answer, interval, round, turn, deadline, sequence, grace_ms, is_lodged, is_following
-    }
+    GameHistory => Story { game, start_root, rounds, proof }
+    HistoryRound => StoryRound { side, span, end_asserted_by }
+    Span => Span { interval, start, end }
+    PendingMove => Duty { answer, side, assertion, interval, turn, deadline, sequence, following }
+    LateServer => LateServer { answer, server, contest }
 
     AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence, refunded_by }
     Staffing => Staffing { model, seats, waiting, seat_bond }
@@ -75,6 +75,7 @@ messages! {
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
     Page<AnswerNo> => AnswerPage { items, next }
+    Page<LateServer> => LateServerPage { items, next }
     Page<PendingMove> => DutyPage { items, next }
     Page<GameView> => GamePage { items, next }
 }
@@ -100,6 +101,7 @@ impl Convert<proto::Query> for Query {
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
             Self::Overturned(from) => Kind::Overturned(from.0),
+            Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
                 party: party.to_proto(),
                 scope: scope.to_proto(),
@@ -127,6 +129,7 @@ impl Convert<proto::Query> for Query {
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
+            Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
                 Self::PendingMoves { party: get(party)?, scope: get(scope)? }
             }
@@ -150,6 +153,7 @@ impl Convert<proto::Reply> for Reply {
             Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
+            Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
         };
         proto::Reply { kind: Some(kind) }
@@ -168,6 +172,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
+            Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),
         })
     }
@@ -210,9 +215,8 @@ required!(Scope => Scope);
 impl Convert<Option<duty::Turn>> for Turn {
     fn to_proto(&self) -> Option<duty::Turn> {
         Some(match self {
-            Self::Dissect => duty::Turn::Dissect(Nothing {}),
             Self::Wait => duty::Turn::Wait(Nothing {}),
-            Self::Pick(roots) => duty::Turn::Pick(roots.to_proto()),
+            Self::Reply(dissection) => duty::Turn::Reply(dissection.to_proto()),
             Self::Audit => duty::Turn::Audit(Nothing {}),
             Self::Prove => duty::Turn::Prove(Nothing {}),
         })
@@ -220,9 +224,8 @@ impl Convert<Option<duty::Turn>> for Turn {
 
     fn from_proto(turn: Option<duty::Turn>) -> Converted<Self> {
         Ok(match turn.ok_or(UNKNOWN_CASE)? {
-            duty::Turn::Dissect(_) => Self::Dissect,
             duty::Turn::Wait(_) => Self::Wait,
-            duty::Turn::Pick(roots) => Self::Pick(get(roots)?),
+            duty::Turn::Reply(dissection) => Self::Reply(get(dissection)?),
             duty::Turn::Audit(_) => Self::Audit,
             duty::Turn::Prove(_) => Self::Prove,
         })

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AuditStatus, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey,
-    Root, SequenceNo, Side, Speed, Status, StepIndex, Work,
+    AnswerId, AnswerNo, AssertionNo, AuditStatus, By, Credits, Fingerprint, Fund, Interval,
+    LogTime, NodeIndex, PartyKey, Root, SequenceNo, Side, Speed, Status, StepIndex, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -28,6 +28,8 @@ macro_rules! scalars {
     )*};
 }
 
+const BAD_FINGERPRINT: BadMessage = BadMessage("a fingerprint is not 16 bytes long");
+
 fn name(bytes: &[u8]) -> Converted<[u8; 32]> {
     bytes.try_into().map_err(|_| BadMessage("a key, id or root is not 32 bytes long"))
 }
@@ -40,6 +42,7 @@ scalars! {
     Bytes => Bytes: Clone::clone, Ok;
     u8 => u32: |n| (*n).into(), |n| n.try_into().map_err(|_| BadMessage("a number is over 255"));
     AnswerNo => u64: |n| n.0, |n| Ok(Self(n));
+    AssertionNo => u32: |n| n.0, |n| Ok(Self(n));
     Credits => u64: |n| n.0, |n| Ok(Self(n));
     LogTime => u64: |n| n.0, |n| Ok(Self(n));
     SequenceNo => u64: |n| n.0, |n| Ok(Self(n));
@@ -48,6 +51,9 @@ scalars! {
     PartyKey => Bytes: |key| Bytes::copy_from_slice(&key.0), |bytes| name(&bytes).map(Self);
     Root => Bytes:
         |root| Bytes::copy_from_slice(root.as_bytes()), |bytes| name(&bytes).map(Self::from);
+    Fingerprint => Bytes:
+        |fingerprint| Bytes::copy_from_slice(&fingerprint.0),
+        |bytes| bytes[..].try_into().map(Self).map_err(|_| BAD_FINGERPRINT);
     [u8; 64] => Bytes:
         |signature| Bytes::copy_from_slice(signature),
         |bytes| bytes[..].try_into().map_err(|_| BadMessage("a signature is not 64 bytes long"));
@@ -115,22 +121,22 @@ impl Convert<proto::Interval> for Interval {
     }
 }
 
-impl Convert<proto::Roots> for Arc<[Root]> {
-    fn to_proto(&self) -> proto::Roots {
-        let roots: Vec<[u8; 32]> = self.iter().map(|root| *root.as_bytes()).collect();
-        proto::Roots { roots: roots.into_flattened().into() }
+impl Convert<proto::Fingerprints> for Arc<[Fingerprint]> {
+    fn to_proto(&self) -> proto::Fingerprints {
+        let fingerprints = Vec::from_iter(self.iter().map(|fingerprint| fingerprint.0));
+        proto::Fingerprints { fingerprints: fingerprints.into_flattened().into() }
     }
 
-    fn from_proto(proto::Roots { roots }: proto::Roots) -> Converted<Self> {
-        match roots.as_chunks::<32>() {
-            (roots, []) => Ok(roots.iter().copied().map(Root::from).collect()),
-            _ => Err(BadMessage("roots are not 32 bytes each")),
+    fn from_proto(proto::Fingerprints { fingerprints }: proto::Fingerprints) -> Converted<Self> {
+        match fingerprints.as_chunks() {
+            (fingerprints, []) => Ok(fingerprints.iter().copied().map(Fingerprint).collect()),
+            _ => Err(BAD_FINGERPRINT),
         }
     }
 }
 
 required!(Interval => Interval);
-required!(Arc<[Root]> => Roots);
+required!(Arc<[Fingerprint]> => Fingerprints);
 
 impl Convert<u64> for Speed {
     fn to_proto(&self) -> u64 {

@@ -36,47 +36,53 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
         window_closes_at: LogTime(8),
     };
     let judge = Identity::from_secret([3; 32]);
+    let following = |no, ahead| Effect::Following { challenge: AssertionNo(no), ahead };
     survives::<proto::Ack, _>(ack(vec![
-        Ok(Effect::Arrived { ahead: u32::MAX, sequence: None }),
-        Ok(Effect::Following { ahead: u32::MAX }),
-        Ok(Effect::Each(vec![Ok(Effect::Following { ahead: 1 }), Err(Refusal::Late)])),
+        Ok(Effect::Backed { assertion: AssertionNo(u32::MAX), ahead: u32::MAX }),
+        Ok(following(1, u32::MAX)),
+        Ok(Effect::Each(vec![Ok(following(2, 1)), Err(Refusal::Late)])),
         Err(Refusal::Unfunded { fund: Fund::Stake, needed: Credits(2), available: Credits(1) }),
         Ok(Effect::Accepted),
         Ok(Effect::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
         Err(Refusal::Busy { retry_after_ms: 0 }),
         Ok(Effect::Partial),
-        Ok(Effect::Lodged),
+        Err(Refusal::TimedOut { next_serial: 0 }),
         Err(Refusal::Settled(Status::Overturned(By::Timeout))),
-        Ok(Effect::Arrived { ahead: 0, sequence: Some(SequenceNo(1)) }),
+        Ok(Effect::Backed { assertion: AssertionNo(0), ahead: 0 }),
     ]));
 }
 
 #[test]
-fn a_picks_outcome_takes_one_byte_and_its_sequence_number() {
-    for (sequence, bytes) in [(None, 2), (Some(SequenceNo(100_000_000)), 5)] {
-        let picks = ack(vec![Ok(Effect::Arrived { ahead: 49, sequence }); 370]);
-        assert!(survives::<proto::Ack, _>(picks) <= bytes * 370 + 14);
+fn a_moves_outcome_takes_one_byte_and_its_assertions_number() {
+    for (no, bytes) in [(127, 2), (100_000_000, 5)] {
+        let moves = ack(vec![Ok(Effect::Backed { assertion: AssertionNo(no), ahead: 49 }); 370]);
+        assert!(survives::<proto::Ack, _>(moves) <= bytes * 370 + 14);
     }
 }
 
 #[test]
 fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let sequence = SequenceNo(1);
+    let (answer, first, side) = (AnswerNo(0), AssertionNo(0), Side::Server);
+    let assertion = AssertionView {
+        no: first,
+        parent: first,
+        segment: 0,
+        side,
+        interval: STEPS,
+        dissection: [].into(),
+    };
     let events = vec![
-        Event::Dissected {
-            answer: AnswerNo(0),
-            server: KEY,
-            interval: STEPS,
-            roots: [].into(),
-            sequence,
-        },
+        Event::Asserted { answer, server: KEY, assertion },
+        Event::ServerLate { answer, server: KEY, contest: first },
         Event::Demanded {
-            answer: AnswerNo(0),
+            answer,
             server: KEY,
-            interval: STEPS,
+            party: KEY,
+            side,
+            is_standbys: true,
+            assertion: first,
             deadline: LogTime(0),
-            standby_at: LogTime(0),
-            grace_ms: 7,
             sequence,
         },
     ];
@@ -91,15 +97,17 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     survives::<proto::Query, _>(Query::Overturned(AnswerNo(0)));
     survives::<proto::Reply, _>(Reply::Overturned(Page { items: vec![AnswerNo(0)], next: None }));
     survives::<proto::Reply, _>(Reply::Answer(None));
-    let turn = Turn::Pick([Root::from([0; 32]); 2].into());
+    survives::<proto::Query, _>(Query::LateServers(answer));
+    let items = vec![LateServer { answer, server: KEY, contest: first }];
+    survives::<proto::Reply, _>(Reply::LateServers(Page { items, next: None }));
+    let turn = Turn::Reply([Fingerprint([0; 16]); 2].into());
     let deadline = Some(LogTime(0));
     let pending_move = PendingMove {
-        grace_ms: 7,
-        is_lodged: true,
-        is_following: true,
-        answer: AnswerNo(0),
+        following: Some(first),
+        answer,
+        side,
+        assertion: first,
         interval: STEPS,
-        round: 0,
         turn,
         deadline,
         sequence: Some(sequence),
