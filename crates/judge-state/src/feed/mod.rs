@@ -47,7 +47,7 @@ pub struct Feed {
     settings: GameParams,
     /// Changes with each frame. Entries with no events wake nobody.
     news: watch::Sender<()>,
-    /// Changes with those that are about games, or that give an auditor its move. A busy market has few.
+    /// Changes with those that are about games or late servers, or that give an auditor its move. A busy market has few.
     game_news: watch::Sender<()>,
 }
 
@@ -80,7 +80,7 @@ impl Feed {
         let mut ring = self.ring.write();
         ring.advance(cursor, now);
         if !events.is_empty() {
-            let games = games();
+            let games = Topics { late_servers: true, ..games() };
             let has_games = events.iter().any(|it| games.include(&it.event) || is_draw(&it.event));
             ring.push(events);
             drop(ring);
@@ -223,7 +223,7 @@ impl Subscriber {
             let spacing_ms = readers / READS_PER_MS;
             let spacing = LONGEST_SPACING.min(Duration::from_millis(spacing_ms as u64));
             let is_timed =
-                self.topics.games || self.topics.dissections || !self.topics.servers.is_empty();
+                self.topics.games || self.topics.late_servers || !self.topics.servers.is_empty();
             let due = caught_up_at + if is_timed { spacing } else { UNTIMED_SPACINGS * spacing };
             if due > Instant::now() {
                 sleep_until(due).await;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_protocol::{Addressed, Event, LogTime, PartyKey, Root, Token, Transcript};
+use tollgate_protocol::{Addressed, Event, LogTime, PartyKey, Token, Transcript};
 use tollgate_wire::Cursor;
 
 pub(super) const RING_BYTES: usize = 64 << 20;
@@ -114,7 +114,7 @@ impl Ring {
                 marks.add(index);
             }
         }
-        // A repeat shares its roots with the event that it repeats.
+        // A repeat shares its fingerprints with the event that it repeats.
         let own_bytes = size_of::<Frame>() + size_of_val(&events[..]);
         let bytes = own_bytes + fresh.map(|event| size(event) - size_of::<Event>()).sum::<usize>();
         self.bytes += bytes;
@@ -158,7 +158,7 @@ pub(super) fn size(event: &Event) -> usize {
                 size_of::<Transcript>()
                     + size_of::<Token>() * (claim.prompt.len() + claim.output.len())
             }
-            Event::Dissected { roots, .. } => size_of::<Root>() * roots.len(),
+            Event::Asserted { assertion, .. } => size_of_val(&*assertion.dissection),
             _ => 0,
         }
 }

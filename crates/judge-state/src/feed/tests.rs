@@ -1,7 +1,7 @@
 use futures::{FutureExt, StreamExt};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AuditView, Credits, Interval, NodeIndex, PartyKey, Root, SequenceNo,
-    StepIndex,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, Credits, Fingerprint, Interval,
+    NodeIndex, PartyKey, SequenceNo, Side, StepIndex,
 };
 
 use super::*;
@@ -9,13 +9,15 @@ use super::*;
 /// A little over a megabyte.
 fn dissected(answer: u64) -> Event {
     let (answer, interval) = (AnswerNo(answer), Interval::of_step(NodeIndex(0), StepIndex(0)));
-    Event::Dissected {
-        server: PartyKey([0; 32]),
-        answer,
+    let assertion = AssertionView {
+        no: AssertionNo(3),
+        parent: AssertionNo(2),
+        segment: 0,
+        side: Side::Challenger,
         interval,
-        roots: vec![Root::from([0; 32]); 1 << 15].into(),
-        sequence: SequenceNo(1),
-    }
+        dissection: vec![Fingerprint([0; 16]); 1 << 16].into(),
+    };
+    Event::Asserted { server: PartyKey([0; 32]), answer, assertion }
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,10 +151,9 @@ fn each_subscriber_hears_a_private_dissection_once_from_whichever_replica() {
         feed.publish(Cursor::at(3), LogTime(settings.response_window_ms / 10), vec![], &[]);
         feed.publish(Cursor::at(4), LogTime(settings.response_window_ms), vec![], &[]);
     }
-    let standby = Topics { dissections: true, ..of_server(0) };
     // Key 65 has the same bit as the leader's.
     let challengers = [(1, 1), (2, 2), (3, 3), (65, 3)].map(|(key, at)| (of_challenger(key), at));
-    for (topics, told_at) in [(games(), 1), (standby, 1)].into_iter().chain(challengers) {
+    for (topics, told_at) in [(games(), 1), (of_server(0), 1)].into_iter().chain(challengers) {
         let (mut heard, mut cursor) = (vec![], 0);
         for feed in replicas.iter().cycle().take(4) {
             let (event_batch, _) = feed.read(Some(cursor), &topics);
@@ -196,4 +197,16 @@ async fn an_auditor_that_follows_only_games_is_woken_by_its_draw() {
     let drawn = vec![Event::Audit { answer: AnswerNo(0), id: AnswerId([0; 32]), audit }];
     feed.publish(Cursor::at(1), LogTime(1), drawn.clone(), &[]);
     assert_eq!(own.next().now_or_never().flatten().unwrap().events, drawn);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_follows_only_games_is_woken_by_a_late_server() {
+    let feed = Feed::new(Cursor::at(0), LogTime(0), GameParams::default());
+    let mut own = Box::pin(feed.follow(None, Topics { late_servers: true, ..games() }));
+    assert!(own.next().await.unwrap().gap);
+    assert!(own.next().now_or_never().is_none());
+    let server = PartyKey([0; 32]);
+    let late = vec![Event::ServerLate { answer: AnswerNo(0), server, contest: AssertionNo(0) }];
+    feed.publish(Cursor::at(1), LogTime(1), late.clone(), &[]);
+    assert_eq!(own.next().now_or_never().flatten().unwrap().events, late);
 }

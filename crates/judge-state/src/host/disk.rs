@@ -119,7 +119,7 @@ pub struct Key {
 
 impl Key {
     /// No table has longer ones.
-    pub const MAX_BYTES: usize = 32;
+    pub const MAX_BYTES: usize = tollgate_rules::MAX_KEY_BYTES;
 
     /// # Panics
     /// If there are more than [`MAX_BYTES`](Self::MAX_BYTES).

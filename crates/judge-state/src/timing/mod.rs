@@ -75,9 +75,9 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         Transaction::Claim(_) => "a piece of a claim",
         Transaction::Challenge { .. }
         | Transaction::ChallengeMany { .. }
-        | Transaction::Resume { .. } => "a challenge",
-        Transaction::Dissect { .. } => "a dissection",
-        Transaction::Pick { .. } => "a pick",
+        | Transaction::ChallengeAgain { .. } => "a challenge",
+        Transaction::Move(_) => "a move",
+        Transaction::Volunteer { .. } => "a volunteer's enrolment",
         Transaction::Prove { .. } => "a step proof",
         Transaction::Contradict(_) => "a contradiction",
         Transaction::Stake { .. }

@@ -152,8 +152,7 @@ impl Quotas {
                 size * parts.iter().flatten().count() as u64 / parts.len().max(1) as u64
             }
             Ok(Effect::Claimed(it)) if !self.receipts.lock().is_first(it.body.answer) => 0,
-            // Each standby that a server names may lodge them all again.
-            Ok(Effect::Lodged) | Err(_) => 0,
+            Err(_) => 0,
             Ok(_) => size,
         };
         let bytes: u64 = sizes.0.iter().zip(outcomes).map(earned).sum();

@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
-use tollgate_protocol::{AnswerRef, AnswerView, AuditView, GameView, Query, Reply};
+use tollgate_protocol::{AnswerRef, AnswerView, AuditView, GameView, Query, Reply, Side};
 use tollgate_service::Probes;
 
 use crate::consensus::reads::Asker;
@@ -202,9 +202,13 @@ fn describe_audit(audit: &AuditView) -> Value {
 
 fn describe_game(game: &GameView) -> Value {
     json!({
-        "challenger": game.challenger,
-        "rounds": game.rounds,
-        "resumptions": game.resumptions,
+        "party": game.party,
+        "side": game.side.to_string(),
+        "challenger": (game.side == Side::Challenger).then_some(game.party),
+        "moves": game.moves,
+        "rounds": game.moves / 2,
+        "resumptions": game.serial,
+        "excused": game.is_excused,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),
     })

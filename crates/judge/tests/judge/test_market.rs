@@ -6,9 +6,9 @@ use std::sync::Arc;
 use tollgate_client::{Client, Party};
 use tollgate_merkle::Tree;
 use tollgate_protocol::{
-    AnswerNo, Bisection, Claim, ClusterId, Credits, FloorSpeed, GameParams, Identity, Interval,
-    Lengths, LogTime, Manifest, NodeIndex, Order, PartyKey, Root, Sampling, StepIndex, Tariff,
-    Task, Token, Transaction,
+    AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Cut, Dissection, Fingerprint,
+    FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order,
+    PartyKey, Root, Sampling, StepIndex, Tariff, Task, Token, Transaction,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -147,22 +147,30 @@ impl TestMarket {
         Claim { order: user.sign(self.cluster, order), output_len, output_root, cache_root, root }
     }
 
-    pub fn dissection(&self, answer: AnswerNo, interval: Interval) -> Transaction {
+    /// The move that picks `path[number]`, in an answer's only game. The server makes the even ones.
+    pub fn reply(&self, answer: AnswerNo, number: usize) -> Transaction {
+        let interval = self.path[number];
         let cuts = Bisection::new(&self.manifest.graph, GameParams::default().arity).cuts(interval);
-        Transaction::Dissect {
-            answer,
-            interval,
-            roots: cuts.map(|cut| made_up(answer.0, cut)).collect(),
+        let cuts = cuts.filter(|_| interval.lone_step().is_none());
+        let fingerprint =
+            |cut| Fingerprint(*made_up(answer.0, cut).as_bytes().first_chunk().unwrap());
+        let mut fingerprints = Vec::from_iter(cuts.map(fingerprint));
+        // If the challenger states the end of the step, it must be true.
+        if number % 2 == 1 && number + 2 == self.path.len() {
+            let image = &self.manifest.image;
+            let root = image.run_step_from(|_, _| true, &self.first_step).unwrap().root;
+            let cut = Cut::Step(NodeIndex(0), StepIndex(1));
+            fingerprints[0] = Fingerprint::new(image.start_root(&self.task), cut, root);
         }
+        let dissection = Dissection::Stated(fingerprints.into());
+        let reply_to = AssertionNo(1 + number as u32);
+        Transaction::Move(Move { answer, reply_to, segment: 0, dissection })
     }
 
+    /// That of the step at the end of the path. The server loses it.
     pub fn proof(&self, answer: AnswerNo) -> Transaction {
-        Transaction::Prove {
-            answer,
-            node: NodeIndex(0),
-            step: StepIndex(0),
-            proof: self.first_step.clone(),
-        }
+        let assertion = AssertionNo(1 + self.path.len() as u32);
+        Transaction::Prove { answer, assertion, proof: self.first_step.clone() }
     }
 }
 

@@ -41,9 +41,9 @@ async fn none_of_fifty_step_proofs_that_come_after_the_verdict_reaches_the_log()
     let bench = Bench::new().await;
     let (answer, watcher) = (bench.sell(0).await, bench.test_market.party(&bench.client, 2).await);
     watcher.transact(Transaction::challenge(answer)).await.unwrap();
-    for (round, &interval) in (0..).zip(bench.test_market.path.split_last().unwrap().1) {
-        bench.server.transact(bench.test_market.dissection(answer, interval)).await.unwrap();
-        watcher.transact(Transaction::Pick { answer, round, segment: 0 }).await.unwrap();
+    let players = [&bench.server, &watcher].into_iter().cycle();
+    for (number, player) in players.take(bench.test_market.path.len()).enumerate() {
+        player.transact(bench.test_market.reply(answer, number)).await.unwrap();
     }
     watcher.transact(bench.test_market.proof(answer)).await.unwrap();
     let [leader, ..] = bench.roles();

@@ -14,7 +14,8 @@ use tollgate_client::{Client, Party};
 use tollgate_judge::host::Pool;
 use tollgate_judge::{Boot, Config, Host, Replica, Role};
 use tollgate_protocol::{
-    AnswerNo, Batch, Economics, GameParams, Genesis, Identity, LogTime, Transaction, encode,
+    AnswerNo, AssertionNo, Batch, Dissection, Economics, GameParams, Genesis, Identity, LogTime,
+    Move, Transaction, encode,
 };
 use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
 
@@ -235,5 +236,6 @@ impl Node {
 }
 
 fn picks() -> Vec<Transaction> {
-    vec![Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 }; 370]
+    let (answer, dissection) = (AnswerNo(0), Dissection::Stated([].into()));
+    vec![Transaction::Move(Move { answer, reply_to: AssertionNo(0), segment: 0, dissection }); 370]
 }

@@ -1,7 +1,7 @@
 //! How much of the log goes to transactions that the rules refuse, or that cost their sender
 //! nothing.
 
-use tollgate_protocol::{Answers, Chunk, ClaimPart, Effect, NodeIndex, Speed, StepIndex, Stream};
+use tollgate_protocol::{Answers, AssertionNo, Chunk, ClaimPart, Effect, Speed, Stream};
 use tollgate_wire::MIN_CREDIT;
 
 use super::*;
@@ -11,8 +11,8 @@ const MIB: u64 = 1 << 20;
 
 /// A full batch of proofs about an answer that does not exist.
 fn refused() -> Vec<Transaction> {
-    let (answer, proof) = (AnswerNo(1 << 40), vec![0; 4070].into());
-    vec![Transaction::Prove { answer, node: NodeIndex(0), step: StepIndex(0), proof }; 8]
+    let (answer, proof) = (AnswerNo(1 << 40), vec![0; 4074].into());
+    vec![Transaction::Prove { answer, assertion: AssertionNo(0), proof }; 8]
 }
 
 /// How much the log grows in the time that `flood` is given.

@@ -198,11 +198,7 @@ async fn open_disputes_put_a_snapshot_off_for_a_minute_at_most() {
     let answers = futures::future::join_all((0..4000).map(|nonce| bench.sell(nonce))).await;
     let dispute = async |answer| {
         watcher.transact(Transaction::challenge(answer)).await.unwrap();
-        bench
-            .server
-            .transact(bench.test_market.dissection(answer, bench.test_market.path[0]))
-            .await
-            .unwrap();
+        bench.server.transact(bench.test_market.reply(answer, 0)).await.unwrap();
     };
     futures::future::join_all(answers.into_iter().map(dispute)).await;
 

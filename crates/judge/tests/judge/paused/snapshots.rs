@@ -311,11 +311,7 @@ async fn a_holder_saves_a_storm_rather_than_replay_it_beside_its_own_copy() {
     let answers = futures::future::join_all((2..4000).map(|nonce| bench.sell(nonce))).await;
     let dispute = async |answer| {
         watcher.transact(Transaction::challenge(answer)).await.unwrap();
-        bench
-            .server
-            .transact(bench.test_market.dissection(answer, bench.test_market.path[0]))
-            .await
-            .unwrap();
+        bench.server.transact(bench.test_market.reply(answer, 0)).await.unwrap();
     };
     futures::future::join_all(answers.into_iter().map(dispute)).await;
     [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
