@@ -5,48 +5,49 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tollgate_client::{Feed, News};
-use tollgate_player::{Line, PartyNo};
+use tollgate_player::{GameTracker, Line, PartyNo};
 use tollgate_protocol::{
-    AnswerNo, Event, Interval, LogTime, Outcome, PendingMove, Scope, Status, Transaction,
+    AnswerNo, Event, LateServer, LogTime, Outcome, PendingMove, Scope, Status, Transaction,
 };
 
 /// Shards that are this far behind hold up the feed, which in the end tells them of a gap.
 const MOST_UNREAD_NEWS: usize = 256;
 
-pub(crate) enum Message<D> {
+pub(crate) enum Message {
     /// From the player runtime's owner.
-    Call(Box<dyn FnOnce(&mut D) + Send>),
+    Call(Box<dyn FnOnce(&mut GameTracker) + Send>),
     News(News, OwnedSemaphorePermit),
-    Move(Line, Interval, Transaction),
+    Move(Line, Transaction),
     /// Transcripts that were asked for have come.
     Fetched,
     Outcomes(PartyNo, Vec<(Transaction, Outcome)>),
     PendingMoves(PartyNo, Scope, Vec<PendingMove>),
-    Status(AnswerNo, Status, LogTime),
+    Status(AnswerNo, Status),
+    LateServer(LateServer),
 }
 
 /// It needs no bound: all but calls and news are replies to what its shard has asked for.
-pub(crate) type Inbox<D> = mpsc::UnboundedSender<Message<D>>;
+pub(crate) type Inbox = mpsc::UnboundedSender<Message>;
 
 /// Every shard's inbox.
-pub(crate) struct Inboxes<D>(Vec<Inbox<D>>);
+pub(crate) struct Inboxes(Vec<Inbox>);
 
-impl<D> Inboxes<D> {
+impl Inboxes {
     /// Also gives the receiving end of each.
-    pub fn new(shards: usize) -> (Self, Vec<mpsc::UnboundedReceiver<Message<D>>>) {
+    pub fn new(shards: usize) -> (Self, Vec<mpsc::UnboundedReceiver<Message>>) {
         let (inboxes, receivers) = (0..shards).map(|_| mpsc::unbounded_channel()).unzip();
         (Self(inboxes), receivers)
     }
 
-    pub fn of_shard(&self, number: usize) -> &Inbox<D> {
+    pub fn of_shard(&self, number: usize) -> &Inbox {
         &self.0[number]
     }
 
-    pub fn send(&self, answer: AnswerNo, message: Message<D>) {
+    pub fn send(&self, answer: AnswerNo, message: Message) {
         _ = self.0[self.shard_of(answer)].send(message);
     }
 
-    pub fn call_all(&self, call: impl FnOnce(&mut D) + Clone + Send + 'static) {
+    pub fn call_all(&self, call: impl FnOnce(&mut GameTracker) + Clone + Send + 'static) {
         self.0.iter().for_each(|inbox| _ = inbox.send(Message::Call(Box::new(call.clone()))));
     }
 

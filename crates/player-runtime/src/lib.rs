@@ -19,14 +19,15 @@ mod solver;
 mod spare;
 mod speeds;
 
+use std::marker::PhantomData;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
-pub use tollgate_player::{Challenger, Defender, PartyNo, Standby};
-use tollgate_player::{GameTracker, Trace};
+pub use tollgate_player::PartyNo;
+use tollgate_player::{GameTracker, Role, Trace};
 use tollgate_protocol::{AnswerNo, Event, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
@@ -42,10 +43,19 @@ pub use crate::speeds::Speeds;
 const MAX_QUERIES: usize = 32;
 
 /// A handle on a running player runtime, which stops when the last one is dropped.
-pub struct PlayerRuntime<D>(Arc<Handle<D>>);
+pub struct PlayerRuntime<D>(Arc<Handle>, PhantomData<fn() -> D>);
 
-struct Handle<D> {
-    shared: Arc<Shared<D>>,
+/// Marks a [`PlayerRuntime`] whose parties are servers.
+pub enum Defender {}
+
+/// Marks a [`PlayerRuntime`] whose party is the standby of some servers.
+pub enum Standby {}
+
+/// Marks a [`PlayerRuntime`] whose parties challenge, audit and volunteer.
+pub enum Challenger {}
+
+struct Handle {
+    shared: Arc<Shared>,
     _tasks: JoinSet<()>,
 }
 
@@ -67,20 +77,17 @@ pub struct Stats {
 impl PlayerRuntime<Defender> {
     /// Starts defending every answer of `servers`, on the current runtime.
     pub fn defend(client: &Client, servers: Vec<Party>, setup: Setup) -> Self {
-        let keys: Vec<_> = servers.iter().map(Party::key).collect();
-        Self::start(client, servers, &keys, setup, 1, || Defender::new(&keys))
+        Self::start(client, Role::Servers, servers, setup, 1)
     }
 }
 
 impl PlayerRuntime<Standby> {
-    /// Starts lodging the dissections that servers are late with, on the current runtime. Each server's
-    /// key comes with the standby that signs for it. An overloaded judge guarantees the owner of a
-    /// connection the rate of one server, so each needs a key and a client of its own to be safe from that.
-    pub fn stand_by(client: &Client, servers: Vec<(PartyKey, Party)>, setup: Setup) -> Self {
-        let (keys, standbys): (Vec<_>, _) = servers.into_iter().unzip();
-        let settings = client.genesis().settings;
-        let player_runtime =
-            Self::start(client, standbys, &keys, setup, 1, || Standby::new(&keys, &settings));
+    /// Starts volunteering for `servers` whenever they are late, on the current runtime. An overloaded judge
+    /// guarantees the owner of a connection the rate of one server, so each server needs a standby with a
+    /// key and a client of its own to be safe from that.
+    pub fn stand_by(client: &Client, standby: Party, servers: &[PartyKey], setup: Setup) -> Self {
+        let role = Role::Standby(servers.iter().copied().collect());
+        let player_runtime = Self::start(client, role, vec![standby], setup, 1);
         // Its servers may raise their speeds at any time, and do not tell it.
         player_runtime
             .0
@@ -94,16 +101,9 @@ impl PlayerRuntime<Standby> {
 impl PlayerRuntime<Challenger> {
     /// Starts playing every game of `challengers`, and doing their audits, on the current runtime.
     pub fn prosecute(client: &Client, challengers: Vec<Party>, setup: Setup) -> Self {
-        let keys: Vec<_> = challengers.iter().map(Party::key).collect();
-        let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
-        let strategy = setup.strategy.clone();
-        let tracker = || {
-            let tracker = Challenger::new(&keys, graph.clone(), settings, strategy.clone());
-            if (2..=MOST_KEYS).contains(&keys.len()) { tracker.with_arrivals() } else { tracker }
-        };
         // Keeping track of a move is a small part of working it out, so shards need be only few.
-        let shards = if keys.len() == 1 { 1 } else { setup.workers.count().get().isqrt() };
-        Self::start(client, challengers, &keys, setup, shards, tracker)
+        let shards = if challengers.len() == 1 { 1 } else { setup.workers.count().get().isqrt() };
+        Self::start(client, Role::Watchers { lot: setup.lot }, challengers, setup, shards)
     }
 
     /// Replays one more batch of an answer on the caller's thread, from `trace` if it has been begun.
@@ -138,7 +138,7 @@ impl PlayerRuntime<Challenger> {
             return;
         }
         let (answer, solver) = (transcript.answer, self.0.shared.solver.clone());
-        let call = move |tracker: &mut Challenger| {
+        let call = move |tracker: &mut GameTracker| {
             tracker.challenge(&transcript, &challengers);
             solver.expect_pending_moves(transcript);
         };
@@ -156,30 +156,36 @@ impl PlayerRuntime<Challenger> {
     }
 }
 
-impl<D: GameTracker + 'static> PlayerRuntime<D> {
+impl<D> PlayerRuntime<D> {
     /// Each of the `shards` sends in its own order of deadlines, and they share a key's rate of moves
     /// equally. Opponents choose answers, and so can starve one shard. So only a crowd of challengers
     /// in one process, which is promised nothing, may have more than one.
     fn start(
         client: &Client,
+        role: Role,
         parties: Vec<Party>,
-        principals: &[PartyKey],
         setup: Setup,
         shards: usize,
-        tracker: impl Fn() -> D,
     ) -> Self {
+        let keys: Vec<_> = parties.iter().map(Party::key).collect();
+        let (params, strategy) = (client.genesis().settings, setup.strategy.clone());
+        let takes_turns =
+            matches!(role, Role::Watchers { .. }) && (2..=MOST_KEYS).contains(&keys.len());
+        let tracker = || {
+            let tracker = GameTracker::new(role.clone(), &keys, params, strategy.clone());
+            if takes_turns { tracker.with_arrivals() } else { tracker }
+        };
         let (inboxes, messages) = Inboxes::new(shards);
         let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
         tasks.spawn(inboxes.clone().forward_feed(client.feed(tracker().topics())));
         let to_shards = inboxes.clone();
-        let deliver = move |answer, line, interval, transaction| {
-            to_shards.send(answer, Message::Move(line, interval, transaction));
+        let deliver = move |answer, line, transaction| {
+            to_shards.send(answer, Message::Move(line, transaction));
         };
         let shared = Arc::new(Shared {
             client: client.clone(),
-            keys: parties.iter().map(Party::key).collect(),
+            keys: keys.iter().copied().collect(),
             parties,
-            principals: principals.into(),
             solver: Solver::new(&setup, &client.genesis().settings, Box::new(deliver)),
             setup,
             inboxes,
@@ -191,7 +197,7 @@ impl<D: GameTracker + 'static> PlayerRuntime<D> {
             tasks.spawn(Shard::new(shared.clone(), number, tracker()).run(messages));
         }
         tasks.spawn(keep_up_with_declared_speeds(shared.clone()));
-        Self(Arc::new(Handle { shared, _tasks: tasks }))
+        Self(Arc::new(Handle { shared, _tasks: tasks }), PhantomData)
     }
 
     /// Has `party`, which is one of its own, declare `speed`, and works at that pace from now on.
@@ -236,7 +242,7 @@ impl<D: GameTracker + 'static> PlayerRuntime<D> {
 }
 
 /// A declaration outlasts a restart.
-async fn keep_up_with_declared_speeds<D>(shared: Arc<Shared<D>>) {
+async fn keep_up_with_declared_speeds(shared: Arc<Shared>) {
     for party in &shared.parties {
         if let Some(account) = shared.client.account(party.key()).await
             && account.speed > Speed::FLOOR
@@ -248,11 +254,11 @@ async fn keep_up_with_declared_speeds<D>(shared: Arc<Shared<D>>) {
 
 impl<D> Clone for PlayerRuntime<D> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), PhantomData)
     }
 }
 
-impl<D> Drop for Handle<D> {
+impl Drop for Handle {
     fn drop(&mut self) {
         self.shared.solver.close();
     }

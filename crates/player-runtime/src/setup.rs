@@ -46,6 +46,9 @@ pub struct Setup {
     pub manifest: Arc<Manifest>,
     /// How it plays.
     pub strategy: Arc<dyn Strategy>,
+    /// The secret that decides when challengers replay a late server's answer, to defend it if it is right.
+    /// With none, they never volunteer.
+    pub lot: Option<[u8; 16]>,
     /// Where it computes.
     pub workers: Arc<dyn Workers>,
     /// The most workers' cores that one replay borrows while those are idle.
@@ -68,6 +71,7 @@ impl Setup {
         Self {
             manifest: Arc::new(manifest),
             strategy,
+            lot: None,
             workers: Arc::new(Threads::new(cores)),
             threads_a_replay: 1,
             cache_bytes: *MEMORY_BYTES / 16,

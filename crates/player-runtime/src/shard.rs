@@ -13,8 +13,8 @@ use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
 use tollgate_player::{Arrival, GameTracker, PartyNo, Request};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Event, LogTime, Outcome, PartyKey, PendingMove, Refusal, Scope, Status,
-    Transaction, Turn,
+    AnswerNo, AnswerRef, Event, LogTime, Move, Outcome, PartyKey, PendingMove, Refusal, Scope,
+    Side, Status, Transaction, Turn,
 };
 
 use crate::inboxes::{Inbox, Inboxes, Message};
@@ -36,17 +36,18 @@ const MOST_FALLEN: usize = 1 << 14;
 type Fallen = Arc<Mutex<BTreeMap<AnswerNo, Status>>>;
 
 /// Passes the outcomes of one party's transactions to a shard.
-struct Forwarder<D> {
+struct Forwarder {
     party: PartyNo,
-    inbox: Inbox<D>,
+    inbox: Inbox,
     fallen: Fallen,
 }
 
-impl<D: 'static> Listener for Forwarder<D> {
+impl Listener for Forwarder {
     /// A move on an answer that has fallen while it waited gets the judge's refusal here. The judge would
     /// charge the connection for it, and hold the moves behind it to the guaranteed rate.
     fn wants(&self, transaction: &Transaction) -> bool {
-        let (&Transaction::Pick { answer, .. } | &Transaction::Prove { answer, .. }) = transaction
+        let (&Transaction::Move(Move { answer, .. }) | &Transaction::Prove { answer, .. }) =
+            transaction
         else {
             return true;
         };
@@ -62,26 +63,24 @@ impl<D: 'static> Listener for Forwarder<D> {
 }
 
 /// What a player runtime's shards have in common.
-pub(crate) struct Shared<D> {
+pub(crate) struct Shared {
     pub client: Client,
     /// Who signs for each of the game tracker's parties.
     pub parties: Vec<Party>,
-    /// Whose pending moves those are. Only a standby signs for someone else.
-    pub principals: Vec<PartyKey>,
     pub keys: BTreeSet<PartyKey>,
     pub setup: Setup,
     pub solver: Arc<Solver>,
-    pub inboxes: Arc<Inboxes<D>>,
+    pub inboxes: Arc<Inboxes>,
     pub query_permits: Semaphore,
     pub open_answers: AtomicUsize,
     /// The challenges that wait until it is fast enough again.
     pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
 }
 
-pub(crate) struct Shard<D> {
-    shared: Arc<Shared<D>>,
+pub(crate) struct Shard {
+    shared: Arc<Shared>,
     number: usize,
-    tracker: D,
+    tracker: GameTracker,
     /// For each party.
     listeners: Vec<Arc<dyn Listener>>,
     fallen: Fallen,
@@ -96,8 +95,8 @@ pub(crate) struct Shard<D> {
     may_have_room: bool,
 }
 
-impl<D: GameTracker + 'static> Shard<D> {
-    pub fn new(shared: Arc<Shared<D>>, number: usize, tracker: D) -> Self {
+impl Shard {
+    pub fn new(shared: Arc<Shared>, number: usize, tracker: GameTracker) -> Self {
         let inbox = shared.inboxes.of_shard(number);
         let fallen = Fallen::default();
         let listener = |party| {
@@ -120,7 +119,7 @@ impl<D: GameTracker + 'static> Shard<D> {
         }
     }
 
-    pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
+    pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message>) {
         let window_ms = self.shared.client.genesis().settings.response_window_ms;
         let lag_ms = window_ms / 10;
         let mut timer = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
@@ -169,10 +168,11 @@ impl<D: GameTracker + 'static> Shard<D> {
                             fallen.pop_first();
                         }
                     }
-                    if let Event::Dismissed { answer, challenger, by } = *event
-                        && self.shared.keys.contains(&challenger)
+                    if let Event::Dismissed { answer, party, side: Side::Challenger, by, .. } =
+                        *event
+                        && self.shared.keys.contains(&party)
                     {
-                        self.notify(Notice::Dismissed(answer, challenger, by));
+                        self.notify(Notice::Dismissed(answer, party, by));
                     }
                 }
                 self.tracker.handle_feed_time(now);
@@ -181,13 +181,13 @@ impl<D: GameTracker + 'static> Shard<D> {
         }
     }
 
-    fn handle_message(&mut self, message: Message<D>) {
+    fn handle_message(&mut self, message: Message) {
         match message {
             Message::Call(call) => call(&mut self.tracker),
             Message::News(news, _unread) => self.handle_news(news),
-            Message::Move(line, interval, transaction) => {
+            Message::Move(line, transaction) => {
                 self.may_have_room = true;
-                self.tracker.handle_move(line, interval, transaction);
+                self.tracker.handle_move(line, transaction);
             }
             Message::Fetched => self.may_have_room = true,
             Message::Outcomes(party, outcomes) => {
@@ -206,8 +206,9 @@ impl<D: GameTracker + 'static> Shard<D> {
                 }
                 self.tracker.handle_pending_moves(party, &scope, pending_moves);
             }
-            Message::Status(answer, status, now) => {
-                self.tracker.handle_status(answer, status, now);
+            Message::LateServer(late) => self.tracker.handle_late_server(late),
+            Message::Status(answer, status) => {
+                self.tracker.handle_status(answer, status);
                 if status != Status::Pending {
                     self.notify(Notice::Settled(answer, status));
                 }
@@ -217,8 +218,9 @@ impl<D: GameTracker + 'static> Shard<D> {
 
     /// A crowd's other parties may still have to challenge what one of them has.
     fn inherit(&self, pending_moves: &[PendingMove]) {
-        let is_game =
-            |pending_move: &&PendingMove| !matches!(pending_move.turn, Turn::Dissect | Turn::Audit);
+        let is_game = |pending_move: &&PendingMove| {
+            pending_move.side == Side::Challenger && pending_move.turn != Turn::Audit
+        };
         if self.shared.parties.len() == 1 {
             pending_moves
                 .iter()
@@ -268,12 +270,12 @@ impl<D: GameTracker + 'static> Shard<D> {
                     to_fetch.extend(scheduler.add(line, pending_move).then_some(answer));
                     None
                 }
-                Request::Promote(line, answer, interval, sequence) => {
-                    scheduler.promote(line, answer, interval, sequence);
+                Request::Promote(line, answer, subject, sequence) => {
+                    scheduler.promote(line, answer, subject, sequence);
                     None
                 }
-                Request::Withdraw(answer, interval) => {
-                    scheduler.withdraw(answer, interval);
+                Request::Withdraw(answer, subject) => {
+                    scheduler.withdraw(answer, subject);
                     None
                 }
                 Request::Forget(answer) => {
@@ -284,7 +286,9 @@ impl<D: GameTracker + 'static> Shard<D> {
                     discarded.extend(scheduler.abandon(answer));
                     Some(request)
                 }
-                Request::Reread(..) | Request::Report(..) => Some(request),
+                Request::Reread(..) | Request::ListLateServers | Request::Report(..) => {
+                    Some(request)
+                }
             };
             let rest = requests.into_iter().filter_map(plan).collect();
             to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
@@ -310,9 +314,14 @@ impl<D: GameTracker + 'static> Shard<D> {
             | Request::Withdraw(..)
             | Request::Forget(_) => {}
             // All shards want these at the same moments, so the first asks for them all.
-            Request::Reread(_, Scope::From(_)) if number > 0 => {}
+            Request::Reread(_, Scope::From(_)) | Request::ListLateServers if number > 0 => {}
+            Request::ListLateServers => self.ask(async move {
+                for late in shared.client.late_servers().await {
+                    shared.inboxes.send(late.answer, Message::LateServer(late));
+                }
+            }),
             Request::Reread(party, scope) => self.ask(async move {
-                let key = shared.principals[party.index()];
+                let key = shared.parties[party.index()].key();
                 let pending_moves = shared.client.pending_moves(key, scope.clone()).await;
                 match scope {
                     Scope::From(_) => {
@@ -333,7 +342,7 @@ impl<D: GameTracker + 'static> Shard<D> {
             // The feed may have skipped the verdict.
             Request::Close(answer, None) => self.ask(async move {
                 if let Some(view) = shared.client.answer(AnswerRef::No(answer)).await {
-                    shared.inboxes.send(answer, Message::Status(answer, view.status, view.now));
+                    shared.inboxes.send(answer, Message::Status(answer, view.status));
                 }
             }),
             Request::Report(party, answer, refusal) => {

@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-use tollgate_player::{Challenger, Defender, GameTracker, PartyNo};
+use tollgate_player::{GameTracker, PartyNo};
 use tollgate_protocol::{AnswerNo, Speed, Work};
 
-use crate::PlayerRuntime;
 use crate::shard::TRANSCRIPTS_AT_ONCE;
+use crate::{Challenger, Defender, PlayerRuntime};
 
 /// The least time between trials, while it is too slow and while it is not.
 const RECOVERY_REST: Duration = Duration::from_secs(1);
@@ -56,7 +56,7 @@ impl PlayerRuntime<Challenger> {
 
     /// Gives up the challenges that wait for stake or for speed, and takes on no more. Open games go on.
     pub fn stop_challenging(&self) {
-        self.0.shared.inboxes.call_all(Challenger::stop_challenging);
+        self.0.shared.inboxes.call_all(GameTracker::stop_challenging);
     }
 
     pub(crate) fn puts_off(&self, answer: AnswerNo, challengers: &[PartyNo]) -> bool {
@@ -110,7 +110,7 @@ impl PlayerRuntime<Defender> {
     }
 }
 
-impl<D: GameTracker + 'static> PlayerRuntime<D> {
+impl<D> PlayerRuntime<D> {
     /// Whether it has been found slower than it has declared, and so must take on nothing new. It never is
     /// unless somebody minds its speed.
     pub fn is_too_slow(&self) -> bool {

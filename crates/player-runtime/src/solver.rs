@@ -11,9 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tollgate_player::{Line, Preparation, Strategy, Trace};
-use tollgate_protocol::{
-    AnswerNo, Bisection, GameParams, Interval, Manifest, Transaction, Transcript, Turn,
-};
+use tollgate_protocol::{AnswerNo, Bisection, GameParams, Manifest, Transaction, Transcript, Turn};
 
 use crate::scheduler::{Job, RunningJobs, Scheduler};
 use crate::spare::{Audit, Check, SpareQueue, SpareWork, Stretch};
@@ -22,10 +20,10 @@ use crate::{Notice, Setup, Stats, Workers};
 /// The most short moves that a worker makes before it hands them over.
 const HANDED_OVER_TOGETHER: usize = 8;
 
-type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Transaction) + Send + Sync>;
+type Deliver = Box<dyn Fn(AnswerNo, Line, Transaction) + Send + Sync>;
 
 /// Moves that a worker has made, and has yet to hand over.
-type Made = Vec<(AnswerNo, Line, Interval, Transaction)>;
+type Made = Vec<(AnswerNo, Line, Transaction)>;
 
 pub(crate) struct Solver {
     manifest: Arc<Manifest>,
@@ -226,8 +224,8 @@ impl Solver {
     }
 
     fn hand_over(&self, made: &mut Made) {
-        for (answer, line, interval, transaction) in made.drain(..) {
-            (self.deliver)(answer, line, interval, transaction);
+        for (answer, line, transaction) in made.drain(..) {
+            (self.deliver)(answer, line, transaction);
         }
     }
 
@@ -268,17 +266,12 @@ impl Solver {
             if let Some(transaction) = self.strategy.audit(transcript, trace.as_mut()) {
                 let is_right = matches!(transaction, Transaction::Pass { .. });
                 (self.notify)(Notice::Audited { transcript: transcript.clone(), is_right });
-                made.push((
-                    pending_move.answer,
-                    line,
-                    bisection.whole(transcript.lengths()),
-                    transaction,
-                ));
+                made.push((pending_move.answer, line, transaction));
             }
         } else if let Some(transaction) =
             self.strategy.respond(line, transcript, bisection, trace.as_mut(), pending_move)
         {
-            made.push((pending_move.answer, line, pending_move.interval, transaction));
+            made.push((pending_move.answer, line, transaction));
         }
         if !job.is_short {
             self.hand_over(made);

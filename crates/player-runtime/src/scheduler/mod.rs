@@ -28,9 +28,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tollgate_player::{Arrival, Line, Trace};
+use tollgate_player::{Arrival, Line, Subject, Trace};
 use tollgate_protocol::{
-    AnswerNo, FloorSpeed, Interval, LogTime, PendingMove, SequenceNo, Speed, Transcript, Turn, Work,
+    AnswerNo, FloorSpeed, LogTime, PendingMove, SequenceNo, Speed, Transcript, Turn, Work,
 };
 
 use self::fetches::Fetches;
@@ -271,13 +271,13 @@ impl Scheduler {
 
     /// Gives a pending move an earlier sequence number, unless its move has been worked out
     /// already.
-    pub fn promote(&mut self, line: Line, answer: AnswerNo, interval: Interval, to: SequenceNo) {
+    pub fn promote(&mut self, line: Line, answer: AnswerNo, subject: Subject, to: SequenceNo) {
         let Some(entry) = self.entries.get_mut(&answer) else { return };
-        let is_it = |it: &(Line, PendingMove)| (it.0, it.1.interval) == (line, interval);
+        let is_it = |it: &(Line, PendingMove)| (it.0, Subject::of(&it.1)) == (line, subject);
         let held = entry
             .in_hand
             .iter_mut()
-            .find(|it| (it.line, it.pending_move.interval) == (line, interval));
+            .find(|it| (it.line, Subject::of(&it.pending_move)) == (line, subject));
         if let Some(InHand { hand, pending_move, .. }) = held {
             pending_move.sequence = Some(to);
             self.hands.set_urgency(*hand, Urgency::of(pending_move));
@@ -290,15 +290,15 @@ impl Scheduler {
         }
     }
 
-    /// Drops the pending move at `interval`, and has any worker that is on it stop.
-    pub fn withdraw(&mut self, answer: AnswerNo, interval: Interval) {
+    /// Drops one pending move, and has any worker that is on it stop.
+    pub fn withdraw(&mut self, answer: AnswerNo, subject: Subject) {
         let Some(entry) = self.entries.get_mut(&answer) else { return };
         let before = entry.pending_moves.len();
-        entry.pending_moves.retain(|(_, pending_move)| pending_move.interval != interval);
+        entry.pending_moves.retain(|(_, pending_move)| Subject::of(pending_move) != subject);
         self.stats.backlog -= before - entry.pending_moves.len();
         entry
             .in_hand
-            .extract_if(.., |it| it.pending_move.interval == interval)
+            .extract_if(.., |it| Subject::of(&it.pending_move) == subject)
             .for_each(InHand::abandon);
         self.relist(answer);
     }
@@ -606,8 +606,8 @@ impl Scheduler {
     }
 }
 
-fn rank((line, pending_move): &(Line, PendingMove)) -> (Urgency, Line, Interval) {
-    (Urgency::of(pending_move), *line, pending_move.interval)
+fn rank((line, pending_move): &(Line, PendingMove)) -> (Urgency, Line, Subject) {
+    (Urgency::of(pending_move), *line, Subject::of(pending_move))
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use tollgate_protocol::{
-    AnswerNo, FloorSpeed, Interval, Lengths, LogTime, PendingMove, Side, Speed, Turn, Work,
+    AnswerNo, FloorSpeed, Interval, Lengths, LogTime, PendingMove, Side, Speed, Work,
 };
 
 /// Few enough that each game is over before its followers have to move. Half as many left the judge
@@ -97,12 +97,11 @@ impl Pace {
 
     /// What the judge allows for working out the move of `pending_move`.
     pub fn work(&self, pending_move: &PendingMove, lengths: Lengths) -> Work {
-        let side = if pending_move.turn == Turn::Dissect { Side::Server } else { Side::Challenger };
         let steps = match pending_move.interval {
             Interval::Nodes { .. } => 0,
             Interval::Steps { end, .. } => end.0,
         };
-        self.floor.work(side, lengths, steps)
+        self.floor.work(pending_move.side, lengths, steps)
     }
 
     /// Whether the response window can spare a run of such moves, even at floor speed from nothing.

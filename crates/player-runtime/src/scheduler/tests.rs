@@ -1,4 +1,7 @@
-use tollgate_protocol::{AnswerId, NodeIndex, PartyKey, Root, Sampling, StepIndex, Task, Turn};
+use tollgate_protocol::{
+    AnswerId, AssertionNo, Interval, NodeIndex, PartyKey, Root, Sampling, Side, StepIndex, Task,
+    Turn,
+};
 
 use super::pace::MOST_IN_PLAY;
 use super::*;
@@ -21,6 +24,10 @@ impl Trace for Ballast {
     }
 
     fn roots(&mut self, _: Interval, _: &[u32]) -> Vec<Root> {
+        unreachable!()
+    }
+
+    fn start_root(&self) -> Root {
         unreachable!()
     }
 
@@ -90,18 +97,18 @@ fn transcript(answer: u64) -> Arc<Transcript> {
 
 fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
     let interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(deadline) };
+    let assertion = AssertionNo(deadline);
     let sequence = Some(SequenceNo(deadline.into()));
-    let (turn, deadline) = (Turn::Dissect, Some(LogTime(deadline.into())));
+    let (turn, deadline) = (Turn::Reply([].into()), Some(LogTime(deadline.into())));
     let pending_move = PendingMove {
         answer: AnswerNo(answer),
         interval,
-        round: 0,
+        side: Side::Server,
+        assertion,
         turn,
         deadline,
         sequence,
-        grace_ms: 0,
-        is_lodged: false,
-        is_following: false,
+        following: None,
     };
     if scheduler.add(Line::default(), pending_move) {
         scheduler.supply(transcript(answer));
@@ -111,13 +118,12 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 /// A pick, which has no deadline. With no `sequence` it is not owed.
 fn pick(answer: u64, sequence: Option<u64>) -> PendingMove {
     PendingMove {
-        grace_ms: 0,
-        is_lodged: false,
-        is_following: false,
+        following: None,
         answer: AnswerNo(answer),
         interval: PICKED_AT,
-        round: 0,
-        turn: Turn::Pick([].into()),
+        side: Side::Challenger,
+        assertion: AssertionNo(9),
+        turn: Turn::Reply([].into()),
         deadline: None,
         sequence: sequence.map(SequenceNo),
     }
@@ -130,7 +136,12 @@ fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
 }
 
 fn promote(scheduler: &mut Scheduler, answer: u64, sequence: u64) {
-    scheduler.promote(Line::default(), AnswerNo(answer), PICKED_AT, SequenceNo(sequence));
+    scheduler.promote(
+        Line::default(),
+        AnswerNo(answer),
+        Subject::Move(AssertionNo(9)),
+        SequenceNo(sequence),
+    );
 }
 
 fn work(scheduler: &mut Scheduler) -> u64 {
@@ -361,7 +372,7 @@ fn a_withdrawn_move_gets_no_more_time_and_the_answers_other_moves_go_on() {
     let job = scheduler.take().unwrap();
     for end in [2, 1].map(NodeIndex) {
         assert!(!scheduler.must_yield(&job));
-        scheduler.withdraw(AnswerNo(0), Interval::Nodes { start: NodeIndex(0), end });
+        scheduler.withdraw(AnswerNo(0), Subject::Move(AssertionNo(end.0)));
     }
     assert!(scheduler.must_yield(&job));
     scheduler.put_off(job);

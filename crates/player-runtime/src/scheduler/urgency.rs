@@ -2,8 +2,8 @@
 
 use tollgate_protocol::{LogTime, PendingMove, SequenceNo};
 
-/// The least goes first. A server's moves come with deadlines, and go by those. A challenger's go
-/// in the order in which the judge counted them.
+/// The least goes first. A move that comes with a deadline goes by that. The others go in the order in
+/// which the judge counted them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Urgency {
     deadline: Option<LogTime>,

@@ -1,6 +1,5 @@
 //! A shard whose judge's clock stands still, so that only its own messages can wake it.
 
-use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
 use futures::future::{BoxFuture, ready};
@@ -8,14 +7,14 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 use tollgate_model::Model;
-use tollgate_player::{Honest, Line};
+use tollgate_player::{Honest, Line, Role};
 use tollgate_protocol::*;
 use tollgate_wire::{
     Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission, Unavailable,
 };
 
 use super::*;
-use crate::{PlayerRuntime, Workers};
+use crate::{Defender, PlayerRuntime, Workers};
 
 const INTERVAL: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
 
@@ -86,38 +85,10 @@ impl Judge for Standstill {
     }
 }
 
-/// It asks for what a test has put in it, and nothing else.
-#[derive(Default)]
-struct Scripted(VecDeque<Request>);
-
-impl GameTracker for Scripted {
-    fn topics(&self) -> Topics {
-        Topics::default()
-    }
-
-    fn handle_gap(&mut self, _: LogTime) {}
-
-    fn handle_time(&mut self, _: LogTime) {}
-
-    fn handle_event(&mut self, _: &Event) {}
-
-    fn handle_pending_moves(&mut self, _: PartyNo, _: &Scope, _: Vec<PendingMove>) {}
-
-    fn handle_move(&mut self, _: Line, _: Interval, _: Transaction) {}
-
-    fn handle_outcome(&mut self, _: PartyNo, _: Transaction, _: Outcome) {}
-
-    fn poll_request(&mut self) -> Option<Request> {
-        self.0.pop_front()
-    }
-
-    fn poll_transactions(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
-        None
-    }
-
-    fn open_answers(&self) -> usize {
-        0
-    }
+/// A reply to an assertion at which nothing is owed.
+fn stray_move(answer: AnswerNo) -> Transaction {
+    let dissection = Dissection::Stated([].into());
+    Transaction::Move(Move { answer, reply_to: AssertionNo(9), segment: 0, dissection })
 }
 
 /// The tests make the moves.
@@ -131,7 +102,7 @@ impl Workers for Absent {
     fn spawn(&self, _: Box<dyn FnOnce() + Send>) {}
 }
 
-struct Rig(PlayerRuntime<Scripted>, Standstill);
+struct Rig(PlayerRuntime<Defender>, Standstill);
 
 impl Rig {
     fn new(prompt_len: usize) -> Self {
@@ -148,23 +119,27 @@ impl Rig {
         let setup = Setup::new(manifest, Arc::new(Honest::single_threaded(model)));
         let setup = Setup { workers: Arc::new(Absent), ..setup };
         let client = Client::new(genesis, judge.clone(), 0);
-        Self(PlayerRuntime::start(&client, vec![], &[], setup, 1, Scripted::default), judge)
+        let server = client.party(Identity::from_secret([1; 32]));
+        Self(PlayerRuntime::defend(&client, vec![server], setup), judge)
     }
 
     fn owe(&self, answers: std::ops::Range<u64>) {
         let pending_move = |answer| PendingMove {
             answer: AnswerNo(answer),
             interval: INTERVAL,
-            round: 0,
-            turn: Turn::Dissect,
-            deadline: Some(LogTime(answer)),
+            side: Side::Server,
+            assertion: AssertionNo(1),
+            turn: Turn::Reply([].into()),
+            deadline: Some(LogTime(60_000 + answer)),
             sequence: Some(SequenceNo(answer)),
-            grace_ms: 0,
-            is_lodged: false,
-            is_following: false,
+            following: None,
         };
-        let requests = answers.map(move |it| Request::Respond(Line::default(), pending_move(it)));
-        self.0.0.shared.inboxes.call_all(|tracker| tracker.0.extend(requests));
+        let scope = Scope::Only(answers.clone().map(AnswerNo).collect());
+        self.0.0.shared.inboxes.send_pending_moves(
+            PartyNo(0),
+            &scope,
+            answers.map(pending_move).collect(),
+        );
     }
 
     /// How many transcripts have been asked for, once nothing is left to run.
@@ -192,28 +167,29 @@ async fn more_transcripts_are_fetched_as_soon_as_a_move_has_made_room() {
 
     let Shared { solver, inboxes, .. } = &*rig.0.0.shared;
     solver.plan(|scheduler| scheduler.take().map(|job| scheduler.finish(job))).unwrap();
-    let transaction = Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 };
-    inboxes.send(AnswerNo(0), Message::Move(Line::default(), INTERVAL, transaction));
+    inboxes.send(AnswerNo(0), Message::Move(Line::default(), stray_move(AnswerNo(0))));
     assert_eq!(rig.asked().await, 8);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent() {
     let rig = Rig::new(1);
-    let mut shard = Shard::new(rig.0.0.shared.clone(), 0, Scripted::default());
-    let (inbox, mut messages) = mpsc::unbounded_channel::<Message<Scripted>>();
+    let shared = rig.0.0.shared.clone();
+    let strategy = shared.setup.strategy.clone();
+    let tracker = GameTracker::new(Role::Servers, &[], GameParams::default(), strategy);
+    let mut shard = Shard::new(shared, 0, tracker);
+    let (inbox, mut messages) = mpsc::unbounded_channel();
     let listener = Forwarder { party: PartyNo(0), inbox, fallen: shard.fallen.clone() };
     let (answer, status) = (AnswerNo(7), Status::Overturned(By::Step));
-    let pick = |answer| Transaction::Pick { answer, round: 0, segment: 0 };
-    assert!(listener.wants(&pick(answer)));
+    assert!(listener.wants(&stray_move(answer)));
 
     let settled =
         Event::Settled { answer, id: AnswerId([0; 32]), server: PartyKey([0; 32]), status };
     shard.handle_news(News::Events { now: LogTime(0), events: vec![settled] });
-    assert!(listener.wants(&pick(AnswerNo(8))) && messages.is_empty());
-    assert!(!listener.wants(&pick(answer)), "it is sent");
+    assert!(listener.wants(&stray_move(AnswerNo(8))) && messages.is_empty());
+    assert!(!listener.wants(&stray_move(answer)), "it is sent");
     let Ok(Message::Outcomes(_, outcomes)) = messages.try_recv() else {
         panic!("it is not heard of")
     };
-    assert_eq!(outcomes, [(pick(answer), Err(Refusal::Settled(status)))]);
+    assert_eq!(outcomes, [(stray_move(answer), Err(Refusal::Settled(status)))]);
 }

@@ -24,7 +24,6 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::rough_span;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, load};
-use tollgate_player::GameTracker;
 use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Root, Side, Status};
 use tollgate_service::Probes;
@@ -282,10 +281,7 @@ pub(crate) fn log(notice: Notice) {
     }
 }
 
-pub(crate) fn publish_defence<D: GameTracker + 'static>(
-    probes: &Probes,
-    player_runtime: &PlayerRuntime<D>,
-) {
+pub(crate) fn publish_defence<D: 'static>(probes: &Probes, player_runtime: &PlayerRuntime<D>) {
     let stats = || {
         let player_runtime = player_runtime.clone();
         move || player_runtime.stats()

@@ -108,7 +108,7 @@ async fn start(
         }
         log(notice);
     });
-    let player_runtime = PlayerRuntime::stand_by(&client, vec![(server, party.clone())], setup);
+    let player_runtime = PlayerRuntime::stand_by(&client, party.clone(), &[server], setup);
     publish_defence(probes, &player_runtime);
     let coverage = Coverage::publish(probes, &party, vec![server], manifest.root());
 

@@ -186,6 +186,7 @@ async fn start(
     let (data, cluster) = (args.data.clone(), client.cluster());
     link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
     link::publish(probes, &client, &directory);
+    let lot = blake3::derive_key("tollgate 1 watcher's lot", &identity.secret());
     let party = starting.party.get_or_init(|| client.party(identity)).clone();
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
@@ -219,6 +220,7 @@ async fn start(
     let first_new = AnswerNo(overview.counts.claimed);
     setup.notify =
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
+    setup.lot = lot.first_chunk().copied();
     let setup = hooks.adapt_games(&client, &engine, setup);
     let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
     let (judged, stopping) = (soundness.clone(), player_runtime.clone());
