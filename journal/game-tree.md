@@ -109,7 +109,7 @@ New refusals are `Moot` (nobody backs that any more), `UnknownDissection`, and `
 A party now hears of a move only as its clock starts. So the sum of work that was told and not yet clocked, which every challenger's deadline had to include, is gone.
 
 **Rows.** A dispute has the tree's header, three paged lists (assertions by number, players by party, side and serial, and stances by player and assertion), its backups, and a stack of tasks that overflows into rows.
-Dissections are rows by answer and hash. A live assertion past the first page has a row under its parent, pick and hash. A move in a cold dispute read up to 12 rows at first. It reads 8 in the same tests now,
+Dissections are rows by answer and hash. A live assertion past the first page has a row under its parent, pick and hash. Both keys are hashed to 32 bytes. A move in a cold dispute read up to 12 rows at first. It reads 8 in the same tests now,
 since a dispute of over five pages leaves its deferred steps to ticks. By reading, a named move in a far larger one can still reach about 12.
 
 **Deadlines.** The formula is unchanged. A reply is given one replay, the steps to the end of the assertion's interval (or of the longest node, if it may hand over), and the delivery of a full dissection.
@@ -134,6 +134,14 @@ That is one run each, in the test profile on a busy machine. Half of it is the p
 
 8,000 stalled 7B answers of 1,020 + 129 tokens take 18.2 hours, where they took 27.7 (calculated: six windows for ten). At arity 34 or more that answer has a round fewer, and takes 15.8.
 A standby or false volunteers as fast as the server add the same moves again and half an allowance, so 34.4 hours in all, where a standby made it 29.7.
+
+**What the rules' own tests missed.** Three faults showed only when the judge and the client were brought over.
+
+- Those two keys were 40 bytes or more, and the judge's store holds 32. The first checkpoint of a game stopped every replica. The rules' memory store took any key, and now checks the length.
+  A hash cut to 24 bytes would have kept an answer's rows together, but a cheater chooses both dissections, so that leaves 96 bits. The keys are now random, and what that costs compaction in a storm is not measured.
+- A full batch of 515-byte moves costs 72,704, which was over the least credit of 65,536. So an overloaded judge served one such batch in two ticks, where deadlines allow 1.78.
+  The old dissections fitted by luck, at the default arity. The least credit is now two ticks' guaranteed cost.
+- A subscriber to games alone was woken only by games' events, and `ServerLate` is not one.
 
 ## Still to build
 
