@@ -1,12 +1,11 @@
 //! Disputes as people see them: names for what the judge knows by number, and evidence that can be
 //! kept in a file and checked with no judge at hand. Nothing here decides a verdict.
 
+mod hex_value;
 mod legend;
 mod receipt;
 mod step;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tollgate_protocol::{By, Credits, GameView, Side, Status};
 
 pub use crate::legend::{Legend, Scale};
@@ -32,26 +31,8 @@ pub fn settlement(status: Status, price: Credits, collateral: Credits) -> Option
 }
 
 /// Sorts an answer's games so that those that decided it come first: the ones that their
-/// challengers have not lost, and of those the longest.
+/// challengers have not lost, and of those the longest. Volunteers' games come last.
 pub fn precedence(game: &GameView) -> impl Ord + use<> {
     let is_lost = game.verdict.is_some_and(|verdict| verdict.winner == Side::Server);
-    (is_lost, std::cmp::Reverse(game.rounds))
-}
-
-/// A value that a file holds as its one encoding, in hexadecimal.
-#[derive(Clone, Debug)]
-struct Hex<T>(T);
-
-impl<T: BorshSerialize> Serialize for Hex<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&hex::encode(tollgate_protocol::encode(&self.0)))
-    }
-}
-
-impl<'de, T: BorshDeserialize> Deserialize<'de> for Hex<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = <String as Deserialize>::deserialize(deserializer)?;
-        let bytes = hex::decode(text).map_err(de::Error::custom)?;
-        borsh::from_slice(&bytes).map(Self).map_err(de::Error::custom)
-    }
+    (game.side == Side::Server, is_lost, std::cmp::Reverse(game.moves))
 }

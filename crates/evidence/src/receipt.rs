@@ -7,7 +7,7 @@ use serde::Deserialize;
 use tollgate_protocol::{AnswerId, Credits, Genesis, LogTime, Receipt, Root, Signed, Token};
 use tollgate_vm::tokens_root;
 
-use crate::Hex;
+use crate::hex_value::Hex;
 
 /// The part of a completion that the judge vouches for. Any JSON object with a completion's `id`
 /// and `receipt` is one, so a response of the gateway can be saved as it is.

@@ -3,30 +3,50 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AnswerId, GameHistory, HistoryRound, Manifest, Root, Side};
+use tollgate_protocol::{
+    AnswerId, GameHistory, HistoryRound, Interval, Manifest, Root, Side, Span,
+};
 use tollgate_vm::{BadProof, Image, Register, Stepped, describe_step, step_instruction};
 
-use crate::{Hex, Legend};
+use crate::hex_value::Hex;
+use crate::legend::Legend;
 
-/// A step proof, between the two roots that the game had come to.
+/// A step proof, between the two states that the game had come to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct SavedStep {
-    format: Format,
-    /// The answer in dispute. Only the judge's log ties the roots to it.
+    #[serde(flatten)]
+    ends: Ends,
+    /// The answer in dispute. Only the judge's log ties the states to it.
     pub answer: AnswerId,
     /// The step's place in the run, in words.
     pub place: String,
     image: Hex<Image>,
-    agreed: Hex<Root>,
-    disputed: Hex<Root>,
     proof: Hex<Arc<[u8]>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Format {
+/// The states before and after the step, as each format of the file names them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "format", deny_unknown_fields)]
+enum Ends {
+    /// From a game in which only the server dissected, and stated whole roots.
     #[serde(rename = "tollgate step proof 1")]
-    First,
+    Roots { agreed: Hex<Root>, disputed: Hex<Root> },
+    #[serde(rename = "tollgate step proof 2")]
+    Fingerprints {
+        start_root: Hex<Root>,
+        span: Hex<Span>,
+        /// The most steps that the step's node may take.
+        node_steps: u32,
+        #[serde(with = "SideName")]
+        end_asserted_by: Side,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Side", rename_all = "lowercase")]
+enum SideName {
+    Server,
+    Challenger,
 }
 
 /// Why a saved step proof shows nothing.
@@ -35,6 +55,9 @@ pub enum BadStep {
     /// No judge would have registered it.
     #[error("no model has such an address space; save the proof again")]
     Image,
+    /// No game could have come to it.
+    #[error("no run has such a step; save the proof again")]
+    Place,
     /// The judge would have refused it.
     #[error(transparent)]
     Proof(#[from] BadProof),
@@ -51,13 +74,15 @@ pub struct Ruling {
     pub operands: Vec<Operand>,
     /// The segment of memory that it wrote to.
     pub written: Option<String>,
-    /// The state before it, which both players accept.
+    /// The state before it, which both players accept. Each state is a fingerprint, or a root in format 1.
     pub agreed: String,
-    /// The state after it, according to the server.
+    /// The state after it, according to one side.
     pub claimed: String,
+    /// That side: `server` or `challenger`.
+    pub claimed_by: String,
     /// The state after it.
     pub result: String,
-    /// `server` if those two are the same, and else `challenger`.
+    /// The side that made the claim if the result is the same, and else the other.
     pub winner: String,
     /// The size of the proof.
     pub proof_bytes: usize,
@@ -75,27 +100,52 @@ pub struct Operand {
 }
 
 impl SavedStep {
-    /// The last step of `story`, if it has been proven.
-    pub fn of(answer: AnswerId, manifest: &Manifest, story: &GameHistory) -> Option<Self> {
-        Some(Self::new(answer, manifest, *story.rounds.last()?, story.proof.clone()?))
+    /// The last step of a game's `history`, if it has been proven.
+    pub fn of(answer: AnswerId, manifest: &Manifest, history: &GameHistory) -> Option<Self> {
+        let last = *history.rounds.last()?;
+        Self::new(answer, manifest, history.start_root, last, history.proof.clone()?)
     }
 
-    /// The step that is all of the `last` round's interval, with its `proof`.
+    /// The step that the `last` assertion of a game has picked, with its `proof`. None if it has
+    /// picked more than a step.
     pub fn new(
         answer: AnswerId,
         manifest: &Manifest,
+        start_root: Root,
         last: HistoryRound,
         proof: Arc<[u8]>,
+    ) -> Option<Self> {
+        let (node, _) = last.span.interval.lone_step()?;
+        let ends = Ends::Fingerprints {
+            start_root: Hex(start_root),
+            span: Hex(last.span),
+            node_steps: manifest.graph.steps(node),
+            end_asserted_by: last.end_asserted_by,
+        };
+        Some(Self::with_ends(answer, manifest, last.span.interval, ends, proof))
+    }
+
+    /// A `step` of a game that an earlier release played, between two roots that the server stated.
+    pub fn between_roots(
+        answer: AnswerId,
+        manifest: &Manifest,
+        step: Interval,
+        [agreed, disputed]: [Root; 2],
+        proof: Arc<[u8]>,
     ) -> Self {
-        Self {
-            format: Format::First,
-            answer,
-            place: Legend::new(manifest).describe(last.interval),
-            image: Hex(manifest.image),
-            agreed: Hex(last.agreed),
-            disputed: Hex(last.disputed),
-            proof: Hex(proof),
-        }
+        let ends = Ends::Roots { agreed: Hex(agreed), disputed: Hex(disputed) };
+        Self::with_ends(answer, manifest, step, ends, proof)
+    }
+
+    fn with_ends(
+        answer: AnswerId,
+        manifest: &Manifest,
+        step: Interval,
+        ends: Ends,
+        proof: Arc<[u8]>,
+    ) -> Self {
+        let place = Legend::new(manifest).describe(step);
+        Self { ends, answer, place, image: Hex(manifest.image), proof: Hex(proof) }
     }
 
     /// The text of its file.
@@ -105,21 +155,43 @@ impl SavedStep {
 
     /// Runs the step, with the code that the judge runs it with.
     pub fn check(&self) -> Result<Ruling, BadStep> {
-        let (Hex(image), Hex(agreed), Hex(disputed), Hex(proof)) =
-            (&self.image, &self.agreed, &self.disputed, &self.proof);
+        let Self { image: Hex(image), proof: Hex(proof), .. } = self;
         if !image.is_valid() {
             return Err(BadStep::Image);
         }
-        let stepped = image.run_step(*agreed, proof)?;
-        let winner = if stepped.root == *disputed { Side::Server } else { Side::Challenger };
+        let (stepped, [agreed, claimed, result], claimed_by) = match self.ends {
+            Ends::Roots { agreed: Hex(agreed), disputed: Hex(disputed) } => {
+                let stepped = image.run_step(agreed, proof)?;
+                let states = [agreed, disputed, stepped.root].map(|root| root.to_string());
+                (stepped, states, Side::Server)
+            }
+            Ends::Fingerprints {
+                start_root: Hex(start_root),
+                span: Hex(span),
+                node_steps,
+                end_asserted_by,
+            } => {
+                // The judge makes its own spans, but a file's may have any numbers.
+                let step = span.interval.lone_step();
+                if !step.is_some_and(|(node, step)| node.0 < u32::MAX && step.0 < node_steps) {
+                    return Err(BadStep::Place);
+                }
+                let (stepped, reached) = span.run_step(image, |_| node_steps, start_root, proof)?;
+                let result = reached.map_or("not halted".into(), |reached| reached.to_string());
+                (stepped, [span.start.to_string(), span.end.to_string(), result], end_asserted_by)
+            }
+        };
+        let server_wins = (result == claimed) == (claimed_by == Side::Server);
+        let winner = if server_wins { Side::Server } else { Side::Challenger };
         Ok(Ruling {
             model: image.root.to_string(),
             instruction: describe_step(proof),
             operands: operands(proof, &stepped),
             written: stepped.written.map(|segment| format!("{segment:?}").to_lowercase()),
-            agreed: agreed.to_string(),
-            claimed: disputed.to_string(),
-            result: stepped.root.to_string(),
+            agreed,
+            claimed,
+            claimed_by: claimed_by.to_string(),
+            result,
             winner: winner.to_string(),
             proof_bytes: proof.len(),
         })

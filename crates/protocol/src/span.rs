@@ -5,7 +5,7 @@
 //! hand-over from the graph to the VM is checked in the proof, which carries the whole machine.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_vm::{BadProof, Machine};
+use tollgate_vm::{BadProof, Image, Machine, Stepped};
 
 use crate::{Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, StepIndex};
 
@@ -59,6 +59,20 @@ impl Span {
         start_root: Root,
         proof: &[u8],
     ) -> Result<bool, BadProof> {
+        let steps = |node| manifest.graph.steps(node);
+        let (_, reached) = self.run_step(&manifest.image, steps, start_root, proof)?;
+        Ok(reached == Some(self.end))
+    }
+
+    /// Runs its one step, and gives the fingerprint that its end should have. There is none if the
+    /// machine has not halted after all the `steps` that its node may take.
+    pub fn run_step(
+        self,
+        image: &Image,
+        steps: impl FnOnce(NodeIndex) -> u32,
+        start_root: Root,
+        proof: &[u8],
+    ) -> Result<(Stepped, Option<Fingerprint>), BadProof> {
         let (node, step) = self.interval.lone_step().ok_or(BadProof::Start)?;
         let fingerprint = |cut, root| Fingerprint::new(start_root, cut, root);
         let is_start = |machine: &Machine, memory| match step {
@@ -68,15 +82,16 @@ impl Span {
             }
             _ => fingerprint(Cut::Step(node, step), machine.root(memory)) == self.start,
         };
-        let stepped = manifest.image.run_step_from(is_start, proof)?;
+        let stepped = image.run_step_from(is_start, proof)?;
 
         let next = StepIndex(step.0 + 1);
-        Ok(if next.0 == manifest.graph.steps(node) {
-            stepped.after == Machine::HALTED
-                && fingerprint(Cut::Node(NodeIndex(node.0 + 1)), stepped.memory) == self.end
+        let reached = if next.0 == steps(node) {
+            let after_node = Cut::Node(NodeIndex(node.0 + 1));
+            (stepped.after == Machine::HALTED).then(|| fingerprint(after_node, stepped.memory))
         } else {
-            fingerprint(Cut::Step(node, next), stepped.root) == self.end
-        })
+            Some(fingerprint(Cut::Step(node, next), stepped.root))
+        };
+        Ok((stepped, reached))
     }
 }
 
