@@ -91,7 +91,14 @@ impl FarJudge {
                 self.account.lock().unwrap().speed = speed;
             }
             if let &Transaction::Seat { version, model, is_taken } = transaction {
-                let seat = SeatView { model, version, is_taken, bond: Credits::ZERO, audits: 0 };
+                let seat = SeatView {
+                    model,
+                    version,
+                    is_taken,
+                    bond: Credits::ZERO,
+                    audits: 0,
+                    reports: None,
+                };
                 self.account.lock().unwrap().seats = vec![seat];
             }
         }

@@ -81,8 +81,8 @@ impl AuditStatus {
 pub struct AuditView {
     /// Where it stands.
     pub status: AuditStatus,
-    /// Whether the order asked for it. The user then pays for a pass, unless the answer falls. Otherwise the
-    /// server does.
+    /// Whether the order asked for it. The user then pays for a pass, unless the answer falls. The server
+    /// pays for one that was drawn.
     pub is_ordered: bool,
     /// What a pass earns.
     pub price: Credits,
@@ -94,6 +94,8 @@ pub struct AuditView {
     pub sequence: Option<SequenceNo>,
     /// The auditor that has paid the user the price of an ordered audit, and pays for a pass in its place.
     pub refunded_by: Option<PartyKey>,
+    /// The challenger whose timeout forced it. A pass is then paid out of that one's lost bond.
+    pub forced_by: Option<PartyKey>,
 }
 
 /// How one model's audits are staffed.
@@ -107,6 +109,9 @@ pub struct Staffing {
     pub waiting: u64,
     /// What taking a seat would lock now.
     pub seat_bond: Credits,
+    /// Answers that were claimed before this log time no longer wait for the seats'
+    /// [reports](crate::Transaction::Report). With no seat, it is the present.
+    pub frontier: LogTime,
 }
 
 /// One party's seat for one model, held now or earlier.
@@ -123,6 +128,20 @@ pub struct SeatView {
     pub bond: Credits,
     /// The audits that it owes or has challenged.
     pub audits: u64,
+    /// Its reports, while it is taken.
+    pub reports: Option<ReportView>,
+}
+
+/// Where a seat stands with its [reports](crate::Transaction::Report).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportView {
+    /// Its latest report. Before the first, the time at which the seat was taken.
+    pub checked_before: LogTime,
+    /// The last moment for its next report. The seat's allowance runs from a challenge window after
+    /// `checked_before`, and ends here.
+    pub deadline: LogTime,
+    /// Its model's [frontier](Staffing::frontier). It may challenge any answer claimed since then.
+    pub frontier: LogTime,
 }
 
 /// What the operator has decided about one party's seats.

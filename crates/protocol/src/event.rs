@@ -169,7 +169,8 @@ pub struct Transcript {
     pub output: Vec<Token>,
     /// The claimed final state.
     pub root: Root,
-    /// No challenge is accepted from this time on.
+    /// From this time on, only its auditor may challenge it, or a seat until the
+    /// [frontier](crate::Staffing::frontier) has passed it.
     pub window_closes_at: LogTime,
 }
 

@@ -159,7 +159,8 @@ pub struct Overview {
     pub terms_version: u64,
     /// The running totals.
     pub counts: Counts,
-    /// Every answer before this one is past its window.
+    /// Every answer before this one is past its window, and past its model's
+    /// [frontier](Staffing::frontier).
     pub first_open: AnswerNo,
     /// The games and step proofs of every answer before this one have been
     /// [pruned](crate::Transaction::Prune).
@@ -258,7 +259,7 @@ pub struct Obligation {
     pub answers: u64,
     /// The games that it has started as a challenger or a volunteer and that are not over, and the audits that it owes.
     pub games: u64,
-    /// Only an auditor can challenge one of those answers from then on. Games may go on for longer.
+    /// Only a seat can challenge one of those answers from then on. Games may go on for longer.
     pub last_window_closes_at: LogTime,
 }
 

@@ -18,9 +18,9 @@ pub enum Side {
 /// Where an answer stands. It only ever moves from pending to one of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Status {
-    /// Its window is open, or a game on it is, or its audit is.
+    /// Its window is open, or a game on it is, or its audit is, or it waits for its seats' reports.
     Pending,
-    /// Its window has closed with no game and no audit open. The server is paid.
+    /// Its window has closed and its seats have reported, with no game and no audit open. The server is paid.
     Final,
     /// The server has lost. The user is refunded.
     Overturned(By),

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerNo, Answers, AssertionNo, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics,
-    Equivocation, Manifest, Move, PartyKey, Permit, Refusal, Root, Speed, Stream, Tariff, Token,
-    encoded_len,
+    Equivocation, LogTime, Manifest, Move, PartyKey, Permit, Refusal, Root, Speed, Stream, Tariff,
+    Token, encoded_len,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -176,6 +176,16 @@ pub enum Transaction {
         /// amount.
         id: u64,
     },
+    /// A seat says how far it has checked its model's answers. An answer is final only once half of its
+    /// seats have reported past it, and until then a seat may challenge it. A seat that misses the
+    /// [deadline](crate::ReportView::deadline) for its next report is left, and keeps its bond.
+    Report {
+        /// The model's root.
+        model: Root,
+        /// It has dealt with the answers that were claimed before this log time. That is later than its
+        /// last report, and not in the future.
+        checked_before: LogTime,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -248,9 +258,11 @@ impl Transaction {
     /// The queue that it waits in.
     pub fn lane(&self) -> TrafficClass {
         match self {
-            Self::Move(_) | Self::Volunteer { .. } | Self::Prove { .. } | Self::Pass { .. } => {
-                TrafficClass::Moves
-            }
+            Self::Move(_)
+            | Self::Volunteer { .. }
+            | Self::Prove { .. }
+            | Self::Pass { .. }
+            | Self::Report { .. } => TrafficClass::Moves,
             Self::Challenge { .. }
             | Self::ChallengeMany { .. }
             | Self::ChallengeAgain { .. }
@@ -293,6 +305,7 @@ impl Transaction {
             | Self::Register(_)
             | Self::Pass { .. }
             | Self::Seat { .. }
+            | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
             | Self::Amend { .. } => 0,
@@ -332,6 +345,7 @@ impl Transaction {
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Seat { .. }
+            | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
             | Self::Amend { .. } => None,
@@ -375,6 +389,7 @@ impl Transaction {
             | Self::NameStandby { .. }
             | Self::Pass { .. }
             | Self::Seat { .. }
+            | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
             | Self::Issue { .. } => Ok(()),

@@ -214,6 +214,7 @@ impl<S: Store> Rules<S> {
             Transaction::Seat { version, model, is_taken } => {
                 self.state.take_or_leave_seat(party, *version, *model, *is_taken)
             }
+            Transaction::Report { .. } => Err(Refusal::OutOfTurn),
             Transaction::Permit { to, permit } => self.state.permit(signer, *to, *permit),
             Transaction::Prune { before } => self.prune(signer, *before),
             Transaction::Stake { total } => self.state.stake(party, *total),

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use tollgate_client::{Client, Relay};
+use tollgate_client::{Client, Party, Relay};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
@@ -34,7 +34,9 @@ use crate::checker::Checker;
 pub struct Config {
     /// Its secret decides which answers come first when there is not time for all.
     pub identity: Identity,
-    /// Answers before this one are passed over, as are all whose windows have closed.
+    /// The parties whose reports it sends, whenever they have a seat for its model.
+    pub seats: Vec<Party>,
+    /// Answers before this one are passed over, as are all that it can no longer challenge.
     pub from: AnswerNo,
     /// Later answers to pass over. The watcher adds those that it finds right, for the next to start with.
     pub checked: Checked,

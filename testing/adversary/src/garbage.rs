@@ -60,6 +60,7 @@ fn botched(due: &Transaction) -> Transaction {
         | Transaction::Register(_)
         | Transaction::Pass { .. }
         | Transaction::Seat { .. }
+        | Transaction::Report { .. }
         | Transaction::Permit { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => {}

@@ -122,6 +122,7 @@ fn holds_up(pending_move: &PendingMove, transaction: &Transaction) -> bool {
         | Transaction::Register(_)
         | Transaction::Pass { .. }
         | Transaction::Seat { .. }
+        | Transaction::Report { .. }
         | Transaction::Permit { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => false,

@@ -130,6 +130,7 @@ impl Market {
             deadline: None,
             sequence: None,
             refunded_by: None,
+            forced_by: None,
         };
         AnswerView {
             receipt: Receipt {
@@ -210,6 +211,7 @@ impl State for Market {
                 seats: 50,
                 waiting: 0,
                 seat_bond: Credits(0),
+                frontier: self.now,
             }]),
             Query::Overview => Reply::Overview(Overview {
                 now: self.now,

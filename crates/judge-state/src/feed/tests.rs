@@ -193,6 +193,7 @@ async fn an_auditor_that_follows_only_games_is_woken_by_its_draw() {
         deadline: Some(LogTime(9)),
         sequence: Some(SequenceNo(1)),
         refunded_by: None,
+        forced_by: None,
     });
     let drawn = vec![Event::Audit { answer: AnswerNo(0), id: AnswerId([0; 32]), audit }];
     feed.publish(Cursor::at(1), LogTime(1), drawn.clone(), &[]);

@@ -89,6 +89,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::NameStandby { .. } => "a change to an account",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } => "a change of seat",
+        Transaction::Report { .. } => "a seat's report",
         Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Amend { .. }

@@ -195,6 +195,7 @@ fn describe_audit(audit: &AuditView) -> Value {
     json!({
         "status": audit.status.to_string(),
         "ordered": audit.is_ordered,
+        "forced_by": audit.forced_by,
         "auditor": audit.auditor,
         "deadline_ms": audit.deadline,
     })

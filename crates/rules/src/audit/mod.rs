@@ -364,6 +364,7 @@ impl State {
             deadline: owed.map(|(debt, _)| debt.deadline),
             sequence: owed.map(|(_, sequence)| sequence),
             refunded_by: refunded_by.map(|no| self.ledger[no].key),
+            forced_by: None,
         })
     }
 

@@ -98,6 +98,7 @@ impl Auditor {
             is_taken: seat.is_taken(),
             bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond) + seat.withheld,
             audits: seat.tenure.map_or(0, |tenure| tenure.audits),
+            reports: None,
         };
         self.seats.iter().map(view).collect()
     }
@@ -351,6 +352,7 @@ impl State {
             seats: self.rosters.of(model).len() as u32,
             waiting: self.open_audits.count_waiting(model),
             seat_bond: seat_bond(self.head.terms, self.manifest(model)),
+            frontier: self.head.now,
         };
         self.models().map(staffing).collect()
     }

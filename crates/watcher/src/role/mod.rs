@@ -29,8 +29,8 @@ use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Identity, Manifest, Refusal, Root, Side, Speed,
-    Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Status,
+    Transcript,
 };
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -232,7 +232,7 @@ async fn start(
     let (accuse, challenge_lies) =
         accuser(player_runtime.clone(), bookmark.clone(), soundness.clone(), probes);
     let mirror = link::relay(probes, args.mirror);
-    let config = checks(party.identity(), &bookmark, args.share, mirror, accuse);
+    let config = checks(&party, &bookmark, args.share, mirror, accuse);
 
     fitness(&model, &manifest, probes).await.inspect_err(|_| disown_finds_now(&bookmark))?;
     // Windows close during each round trip, so these two and the checks go on side by side.
@@ -294,16 +294,17 @@ async fn start(
 
 /// Checks that take up where `bookmark` left off.
 fn checks(
-    identity: &Identity,
+    party: &Party,
     bookmark: &Arc<Bookmark>,
     share: f64,
     mirror: Option<Arc<Relay>>,
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
 ) -> Config {
-    let is_in_share = secret_share(identity, share);
+    let is_in_share = secret_share(party.identity(), share);
     let earlier = bookmark.clone();
     Config {
-        identity: identity.clone(),
+        identity: party.identity().clone(),
+        seats: vec![party.clone()],
         from: bookmark.start(),
         checked: bookmark.checked().clone(),
         mirror,

@@ -4,7 +4,7 @@ use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
     GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
     Offer, Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record,
-    Reply, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
+    Reply, ReportView, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -67,9 +67,12 @@ messages! {
     PendingMove => Duty { answer, side, assertion, interval, turn, deadline, sequence, following }
     LateServer => LateServer { answer, server, contest }
 
-    AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence, refunded_by }
-    Staffing => Staffing { model, seats, waiting, seat_bond }
-    SeatView => SeatView { model, version, is_taken, bond, audits }
+    AuditView => AuditView {
+        status, is_ordered, price, auditor, deadline, sequence, refunded_by, forced_by
+    }
+    Staffing => Staffing { model, seats, waiting, seat_bond, frontier }
+    SeatView => SeatView { model, version, is_taken, bond, audits, reports }
+    ReportView => ReportView { checked_before, deadline, frontier }
     Permit => Permit { version, is_granted }
 
     Page<AccountView> => OfferPage { items, next }

@@ -112,7 +112,8 @@ impl TestMarket {
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
         let (from, select) = (AnswerNo(0), Arc::new(|_: &Transcript| true));
         let identity = parties[0].identity().clone();
-        let config = Config { identity, from, checked, mirror: None, select, accuse };
+        let seats = parties.to_vec();
+        let config = Config { identity, seats, from, checked, mirror: None, select, accuse };
         Watcher::start(&self.client, player_runtime.clone(), config)
     }
 

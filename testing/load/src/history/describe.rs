@@ -96,6 +96,7 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
         | Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Seat { .. }
+        | Transaction::Report { .. }
         | Transaction::Permit { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),

@@ -56,7 +56,7 @@ pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
 
 /// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
 pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
-    let Config { identity, checked, mirror, select, accuse, .. } = config;
+    let Config { identity, seats, checked, mirror, select, accuse, .. } = config;
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
@@ -73,7 +73,15 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
             });
         }
     };
-    Config { identity, from, checked, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
+    Config {
+        identity,
+        seats,
+        from,
+        checked,
+        mirror,
+        select: Arc::new(select),
+        accuse: Arc::new(accuse),
+    }
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {
@@ -110,6 +118,7 @@ fn config(
 ) -> Config {
     Config {
         identity: stage.briefing.cast.identity(stage.members[0]),
+        seats: Vec::new(),
         from: stage.briefing.first_answer,
         checked: Checked::default(),
         mirror: None,

@@ -45,6 +45,7 @@ impl Actor {
         };
         let config = Config {
             identity,
+            seats: parties,
             from: AnswerNo(0),
             checked: Checked::default(),
             mirror: None,

@@ -245,6 +245,7 @@ impl History {
             | Transaction::Issue { .. }
             | Transaction::Register(_)
             | Transaction::Seat { .. }
+            | Transaction::Report { .. }
             | Transaction::Permit { .. }
             | Transaction::Prune { .. }
             | Transaction::Amend { .. } => true,
