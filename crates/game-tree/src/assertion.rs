@@ -54,6 +54,30 @@ impl Assertion {
     /// The depth of a contest's challenge. Its claim is the only assertion above it.
     pub const CHALLENGE_DEPTH: u8 = 1;
 
+    /// The record of a move that was made outside any contest, against an end that the server asserted.
+    pub fn unbacked(
+        no: AssertionNo,
+        reply: Option<Reply>,
+        depth: u8,
+        span: Span,
+        poster: PlayerId,
+    ) -> Self {
+        Self {
+            no,
+            reply,
+            depth,
+            span,
+            end_asserted_by: Side::Server,
+            poster,
+            is_proven: false,
+            is_refuted: false,
+            backers: 0,
+            last_backer: poster,
+            last_child: None,
+            previous_sibling: None,
+        }
+    }
+
     /// The side that backs it.
     pub fn side(&self) -> Side {
         self.poster.side

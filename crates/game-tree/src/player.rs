@@ -70,7 +70,8 @@ pub struct Stance<T> {
 }
 
 impl<T> Stance<T> {
-    pub(crate) fn new(player: PlayerId, assertion: AssertionNo) -> Self {
+    /// One that owes nothing and has no reply.
+    pub fn new(player: PlayerId, assertion: AssertionNo) -> Self {
         Self { player, assertion, debt: None, reply: None, previous_backer: None }
     }
 }

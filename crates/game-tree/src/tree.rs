@@ -59,6 +59,11 @@ impl Contest {
 }
 
 impl Tree {
+    /// One with no contest, whose host has stored [unbacked](Assertion::unbacked) assertions before `next`.
+    pub fn starting_at(next: AssertionNo, has_fallen: bool) -> Self {
+        Self { assertions: next.0, has_fallen, ..Self::default() }
+    }
+
     /// The contest that is under way.
     pub fn contest(&self) -> Option<Contest> {
         self.contest

@@ -384,6 +384,9 @@ pub struct HistoryRound {
     pub span: Span,
     /// The side that stands by the end of that.
     pub end_asserted_by: Side,
+    /// The whole roots at its start and its end, if it was played before an upgrade from a release that
+    /// had no fingerprints. Its proof is then checked against these.
+    pub roots: Option<[Root; 2]>,
 }
 
 /// A contest that may need volunteers.

@@ -20,6 +20,8 @@ pub(crate) struct Dispute {
     pub answer: Answer,
     pub tree: Tree,
     pub assertions: PagedList<Assertion>,
+    /// Those before this one have been [imported](crate::import) by an upgrade.
+    pub imported: AssertionNo,
     /// Games that have ended stay, so that a replayed transaction cannot start one again.
     pub players: PagedList<Player>,
     pub stances: PagedList<Stance>,
@@ -48,6 +50,7 @@ impl Dispute {
         Self {
             tree: Tree::default(),
             assertions: PagedList::new(answer.no),
+            imported: AssertionNo(0),
             players: PagedList::new(answer.no),
             stances: PagedList::new(answer.no),
             backups: Backups::default(),

@@ -74,7 +74,7 @@ impl State {
     }
 
     /// Puts a challenger in the tree, or among the backups. Only the tree changes.
-    fn enter(
+    pub fn enter(
         &mut self,
         dispute: &mut Dispute,
         id: PlayerId,

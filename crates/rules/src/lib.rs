@@ -34,6 +34,7 @@ mod effort;
 mod entry;
 mod event_buffer;
 mod game;
+mod import;
 mod inline_vec;
 mod ledger;
 mod obligations;
@@ -60,6 +61,7 @@ use tollgate_protocol::{
     TrafficClass, Transaction,
 };
 
+pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound};
 pub use crate::outlook::Outlook;
 use crate::paging::DisputeCache;
 pub use crate::paging::{

@@ -24,19 +24,19 @@ const BACKUPS_A_STEP: u32 = 32;
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payout {
     /// What the server has lost and is not burned. It is zero for an answer that is final.
-    reward: Credits,
+    pub reward: Credits,
     /// The most of that which may go to fees.
-    for_fees: Credits,
+    pub for_fees: Credits,
     /// How much has been paid out for fees.
-    repaid: Credits,
+    pub repaid: Credits,
     /// The finder, if the answer fell with its audit in a seat's hands.
-    auditor: Option<AccountNo>,
+    pub auditor: Option<AccountNo>,
     /// Otherwise, the finder among the games released so far, after its number of earlier games.
-    finder: Option<(u32, AccountNo)>,
+    pub finder: Option<(u32, AccountNo)>,
     /// How many backups have had their bonds back. The tree has released every other player before them.
-    backups_done: u32,
+    pub backups_done: u32,
     /// How many assertions' dissections have been cleared away. They come last.
-    assertions_done: u32,
+    pub assertions_done: u32,
 }
 
 impl Payout {

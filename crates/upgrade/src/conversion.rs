@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use borsh::BorshDeserialize;
 use tollgate_judge_state::Position;
@@ -24,7 +24,7 @@ pub const STRAY_TICKS_MS: u64 = 250;
 /// The new chain begins with a hash of all the converted rows, and is itself one of the first rows. So
 /// the file is read once to find that hash, and again for each copy of the rows.
 pub struct Conversion {
-    path: PathBuf,
+    state: State,
     genesis: Genesis,
     start: ChainStart,
     /// The old chain's latest heads, by number. The last is that of the backup.
@@ -43,9 +43,10 @@ struct Converted {
 impl Conversion {
     /// Fails unless `path` is a whole backup of the judge of `genesis`, by an earlier release.
     pub fn open(path: &Path, genesis: &Genesis) -> io::Result<Self> {
-        let Converted { state, old_heads, old_rules } = convert(path, genesis)?;
-        let start = ChainStart::of(state.into_rows())?.ok_or_else(damaged)?;
-        Ok(Self { path: path.to_owned(), genesis: genesis.clone(), start, old_heads, old_rules })
+        let Converted { mut state, old_heads, old_rules } = convert(path, genesis)?;
+        let start = ChainStart::of(state.rows()?)?.ok_or_else(damaged)?;
+        state.put(CHAIN_ROW, start.chain_row.clone());
+        Ok(Self { state, genesis: genesis.clone(), start, old_heads, old_rules })
     }
 
     /// Whether `path` begins as a backup that needs a conversion does.
@@ -54,8 +55,7 @@ impl Conversion {
         if !path.is_file() {
             return false;
         }
-        let state = BackupRows::open(path).and_then(State::new);
-        let version = state.ok().and_then(|state| rules_version(&state));
+        let version = read(path).ok().and_then(|state| rules_version(&state));
         version.is_some_and(|version| version < FORMAT)
     }
 
@@ -81,18 +81,13 @@ impl Conversion {
 
     /// Whether the judge has had an account, or more log time than slips through while it is closed.
     pub fn has_served(&self) -> io::Result<bool> {
-        let first = convert(&self.path, &self.genesis)?.state.others.next().transpose()?;
+        let first = self.state.rows()?.nth(self.state.singles.len()).transpose()?;
         Ok(first.is_some() || self.head().now.0 > STRAY_TICKS_MS)
     }
 
     /// The whole first state.
     pub fn rows(&self) -> io::Result<Rows> {
-        let Converted { mut state, old_heads, .. } = convert(&self.path, &self.genesis)?;
-        if old_heads != self.old_heads {
-            return Err(io::Error::other("the backup has been replaced meanwhile"));
-        }
-        state.put(CHAIN_ROW, self.start.chain_row.clone());
-        Ok(state.into_rows())
+        self.state.rows()
     }
 }
 
@@ -105,18 +100,20 @@ fn rules_version(state: &State) -> Option<u32> {
     state.singles.get(GENESIS)?.first_chunk().copied().map(u32::from_le_bytes)
 }
 
+fn read(path: &Path) -> io::Result<State> {
+    let path = path.to_owned();
+    State::new(move || Ok(Box::new(BackupRows::open(&path)?)))
+}
+
 fn convert(path: &Path, genesis: &Genesis) -> io::Result<Converted> {
-    let rows = BackupRows::open(path)?;
-    if rows.cluster != genesis.cluster {
+    if BackupRows::open(path)?.cluster != genesis.cluster {
         return Err(io::Error::other("it is a backup of another cluster"));
     }
-    let state = State::new(rows)?;
+    let state = read(path)?;
     let old_rules = rules_version(&state).ok_or_else(damaged)?;
     let mut state = state.migrate(old_rules)?;
 
-    let genesis_row = [&encode(&FORMAT)[..], &state.take(GENESIS)?[size_of::<u32>()..]].concat();
-    check_genesis(&genesis_row, genesis).map_err(io::Error::other)?;
-    state.put(GENESIS, genesis_row);
+    check_genesis(&state.singles[GENESIS], genesis).map_err(io::Error::other)?;
     state.put(GRACE, encode(&grace_ms(genesis)));
 
     let old_chain = state.take(CHAIN_ROW)?;

@@ -54,6 +54,12 @@ impl Dispute {
         [&mut self.assertions, &mut self.players, &mut self.stances]
     }
 
+    /// Writes all of a dispute that no cache holds, and that has no dissection.
+    pub(super) fn write(mut self, store: &mut impl Store) {
+        self.rolls_mut().into_iter().for_each(|roll| _ = roll.save(store, usize::MAX));
+        store.write(table(self.is_live()), &answer_key(self.answer.no), &self);
+    }
+
     /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
     pub fn pages(&self) -> usize {
         self.rolls().iter().map(|roll| roll.pages()).sum()

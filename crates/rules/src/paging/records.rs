@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, encode,
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
 };
 
 use super::store::{MAX_KEY_BYTES, decode, hashed_key};
@@ -25,6 +25,10 @@ pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
 
 fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
     encode(&(answer_key(answer), assertion.0.to_be_bytes()))
+}
+
+fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
+    encode(&(answer_key(answer), b'r', assertion.0.to_be_bytes()))
 }
 
 /// The key of the row that gives the number of the newest assertion that `reply` has made.
@@ -171,6 +175,18 @@ impl State {
     pub fn proof(&self, dispute: &Dispute, no: AssertionNo) -> Result<Option<Arc<[u8]>>, Refusal> {
         let row = self.rows.get(Table::Proofs, &proof_key(dispute.answer.no, no))?;
         Ok(row.map(|row| row[..].into()))
+    }
+
+    /// The whole roots at the ends of an assertion, if it has been imported.
+    pub fn roots(&self, dispute: &Dispute, no: AssertionNo) -> Result<Option<[Root; 2]>, Refusal> {
+        if no >= dispute.imported {
+            return Ok(None);
+        }
+        self.rows.read(Table::Pages, &roots_key(dispute.answer.no, no))
+    }
+
+    pub fn keep_roots(&mut self, dispute: &Dispute, no: AssertionNo, roots: [Root; 2]) {
+        self.rows.write(Table::Pages, &roots_key(dispute.answer.no, no), &roots);
     }
 
     pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, proof: &Arc<[u8]>) {

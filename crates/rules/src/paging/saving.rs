@@ -7,6 +7,7 @@ use tollgate_protocol::{Genesis, encode};
 use super::store::{FIRST_GAMES, FIRST_TOKENS, Rows, Store, Table};
 use super::{DisputeCache, Resident};
 use crate::audit::{OpenAudits, Rosters};
+use crate::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::Ledger;
 use crate::state::{Head, State};
@@ -73,6 +74,12 @@ impl<S: Store> Rules<S> {
         self.store.write(Table::Singles, GRACE, grace_ms);
         self.store.write(Table::Singles, b"drafts", drafts);
         self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
+    }
+
+    /// Writes a dispute that has been made outside any check. The rules see it once they are opened again.
+    pub(crate) fn save_whole(&mut self, dispute: Dispute) {
+        self.state.rows.hand_over(&mut self.store);
+        dispute.write(&mut self.store);
     }
 
     /// Roughly what a save would write. It takes time in proportion.

@@ -47,11 +47,13 @@ impl<S: Store> Rules<S> {
             _ => None,
         };
         let newest = self.read(dispute, || newest_assertion(dispute, player))?;
+        let imported = self.read(dispute, || imported_assertion(dispute, player))?;
+        let moves = |at: &Assertion| at.depth.saturating_sub(Assertion::CHALLENGE_DEPTH);
         Some(GameView {
             party: self.state.ledger[account(player.id)].key,
             side,
             serial: player.id.serial,
-            moves: newest.depth.saturating_sub(Assertion::CHALLENGE_DEPTH),
+            moves: moves(newest).saturating_add(imported.map_or(0, moves)),
             interval: newest.span.interval,
             verdict,
             is_excused: player.standing == Standing::Ended(Ending::Excused),
@@ -65,11 +67,14 @@ impl<S: Store> Rules<S> {
             let player = self.read(dispute, || dispute.last_challenge(challenger))??;
             let newest = self.read(dispute, || newest_assertion(dispute, &player))?;
             let fetch = |no| self.read(dispute, || dispute.assertion(no));
-            let path = iter::successors(Some(newest), |assertion| fetch(assertion.parent()?));
+            let path = |last| iter::successors(last, |it: &&Assertion| fetch(it.parent()?));
+            let imported = self.read(dispute, || imported_assertion(dispute, &player))?;
+            let path = path(Some(newest)).chain(path(imported));
             let round = |it: &Assertion| HistoryRound {
                 side: it.side(),
                 span: it.span,
                 end_asserted_by: it.end_asserted_by,
+                roots: self.read(dispute, || self.state.roots(dispute, it.no)).flatten(),
             };
             let mut rounds: Vec<_> = path.filter(|it| it.reply.is_some()).map(round).collect();
             rounds.reverse();
@@ -209,6 +214,19 @@ fn newest_assertion<'a>(dispute: &'a Dispute, player: &Player) -> Result<&'a Ass
     let stance = dispute.stances.last_up_to(stance_key(player.id, LAST_ASSERTION))?;
     let newest = stance.filter(|stance| stance.player == player.id).map(|it| it.assertion);
     dispute.assertion(newest.unwrap_or(AssertionNo(player.contest.0 + 1)))
+}
+
+/// Where a game stood when an upgrade had it start again.
+fn imported_assertion<'a>(
+    dispute: &'a Dispute,
+    player: &Player,
+) -> Result<Option<&'a Assertion>, Refusal> {
+    let Some(last) = dispute.imported.0.checked_sub(1).filter(|&it| it < player.contest.0) else {
+        return Ok(None);
+    };
+    let stance = dispute.stances.last_up_to(stance_key(player.id, AssertionNo(last)))?;
+    let stance = stance.filter(|stance| stance.player == player.id);
+    stance.map(|stance| dispute.assertion(stance.assertion)).transpose()
 }
 
 fn pending_move(dispute: &Dispute, id: PlayerId, at: &Assertion, turn: Turn) -> PendingMove {

@@ -2,12 +2,15 @@
 //!
 //! To add a step, name its module after the version that it reads, and list it in [`STEPS`]. A step
 //! decodes rows with its own frozen copies of the types that have changed, and passes all other rows on.
+//! The last step may write rows through the rules themselves.
 //! It must be deterministic, since every replica and mirror runs it and must get the same rows. It must
 //! also stream, since a state may be far larger than memory.
 
+mod frozen;
 mod rewriter;
 mod rules_30;
 mod rules_35;
+mod spill;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +20,7 @@ use tollgate_judge_state::host::Rows;
 use tollgate_rules::FORMAT;
 use tollgate_wire::Row;
 
+use self::spill::Source;
 use crate::backup::damaged;
 
 /// The number of the table of single values, in every version.
@@ -31,7 +35,7 @@ struct Step {
 /// In order. The last leads to [`FORMAT`].
 const STEPS: [Step; 2] = [
     Step { from: 30, to: 35, convert: rules_30::convert },
-    Step { from: 35, to: 36, convert: rules_35::convert },
+    Step { from: 35, to: 37, convert: rules_35::convert },
 ];
 
 const _: () = assert!(STEPS[STEPS.len() - 1].to == FORMAT, "new rules need a step from the last");
@@ -41,19 +45,19 @@ pub struct State {
     /// The first table, by key. It is small, and says how to read the others.
     pub singles: BTreeMap<Bytes, Bytes>,
     /// The other tables, in order of table and key.
-    pub others: Rows,
+    others: Source,
 }
 
 impl State {
-    /// Reads the first table of `rows`.
-    pub fn new(rows: impl Iterator<Item = io::Result<Row>> + Send + 'static) -> io::Result<Self> {
-        let mut rows = rows.peekable();
-        let mut singles = BTreeMap::new();
-        while let Some(row) = rows.next_if(|row| !matches!(row, Ok(row) if row.table != SINGLES)) {
-            let Row { key, value, .. } = row?;
-            singles.insert(key, value);
-        }
-        Ok(Self { singles, others: Box::new(rows) })
+    /// Reads the first table of the rows that `open` gives. They must be the same each time.
+    pub fn new(open: impl Fn() -> io::Result<Rows> + Send + Sync + 'static) -> io::Result<Self> {
+        let (singles, _) = split(open()?)?;
+        let expected = singles.clone();
+        let others = move || match split(open()?)? {
+            (singles, others) if singles == expected => Ok(others),
+            _ => Err(io::Error::other("the backup has been replaced meanwhile")),
+        };
+        Ok(Self { singles, others: Box::new(others) })
     }
 
     /// Removes a single value that every judge has.
@@ -84,10 +88,21 @@ impl State {
     }
 
     /// All the rows, in order of table and key.
-    pub fn into_rows(self) -> Rows {
+    pub fn rows(&self) -> io::Result<Rows> {
         let single = |(key, value)| Ok(Row { table: SINGLES, key, value });
-        Box::new(self.singles.into_iter().map(single).chain(self.others))
+        Ok(Box::new(self.singles.clone().into_iter().map(single).chain((self.others)()?)))
     }
+}
+
+/// The first table, and the rows after it.
+fn split(rows: Rows) -> io::Result<(BTreeMap<Bytes, Bytes>, Rows)> {
+    let mut rows = rows.peekable();
+    let mut singles = BTreeMap::new();
+    while let Some(row) = rows.next_if(|row| !matches!(row, Ok(row) if row.table != SINGLES)) {
+        let Row { key, value, .. } = row?;
+        singles.insert(key, value);
+    }
+    Ok((singles, Box::new(rows)))
 }
 
 #[test]

@@ -4,12 +4,22 @@ use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
     GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
     Offer, Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record,
-    Reply, ReportView, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
+    Reply, ReportView, Root, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{self, Nothing, answer_query, duty, query, reply};
+
+impl Convert<proto::RoundRoots> for [Root; 2] {
+    fn to_proto(&self) -> proto::RoundRoots {
+        proto::RoundRoots { agreed: self[0].to_proto(), disputed: self[1].to_proto() }
+    }
+
+    fn from_proto(roots: proto::RoundRoots) -> Converted<Self> {
+        Ok([get(roots.agreed)?, get(roots.disputed)?])
+    }
+}
 
 messages! {
     Overview => Overview {
@@ -62,7 +72,7 @@ messages! {
     GameView => GameView { party, side, serial, moves, interval, verdict, is_excused, fees }
     Verdict => Verdict { winner, by }
     GameHistory => Story { game, start_root, rounds, proof }
-    HistoryRound => StoryRound { side, span, end_asserted_by }
+    HistoryRound => StoryRound { side, span, end_asserted_by, roots }
     Span => Span { interval, start, end }
     PendingMove => Duty { answer, side, assertion, interval, turn, deadline, sequence, following }
     LateServer => LateServer { answer, server, contest }

@@ -1,0 +1,129 @@
+//! From version 35 of the rules to this release's.
+//!
+//! The game has changed, so each dispute is read whole and given to [`Rules::import`]. That changes
+//! accounts, whose table comes first. So one pass converts the disputes into temporary files, and the
+//! rows are then put together from those, the accounts in memory, and a further pass for the answers.
+
+mod disputes;
+mod fields;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use tollgate_judge_state::host::Rows;
+use tollgate_protocol::{Genesis, encode};
+use tollgate_rules::{FIRST_GAMES, FORMAT, GENESIS, Rules, Store, Table};
+use tollgate_wire::Row;
+
+use self::disputes::Disputes;
+use super::spill::{Source, Spill};
+use super::{SINGLES, State};
+
+const ACCOUNTS: u8 = 1;
+/// The tables of games are the last, and this is the first of them.
+const LIVE_DISPUTES: u8 = 6;
+
+pub fn convert(mut state: State) -> io::Result<State> {
+    let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
+    state.put(GENESIS, encode(&(FORMAT, &genesis)));
+    let first_games = state.singles.get(FIRST_GAMES).cloned().unwrap_or_default();
+
+    let mut store = Scratch::default();
+    let mut old_games = BTreeMap::new();
+    for row in state.rows()? {
+        match row? {
+            row @ Row { table: ..=ACCOUNTS, .. } => store.insert(fields::convert(row)?),
+            row @ Row { table: LIVE_DISPUTES.., .. } if row.key >= first_games => {
+                spill(&mut old_games, &row)?;
+            }
+            _ => {}
+        }
+    }
+
+    let mut rules = Rules::open(store, &genesis).map_err(io::Error::other)?;
+    let mut new_games = BTreeMap::new();
+    let mut disputes = Disputes::new(old_games)?;
+    while let Some((key, dispute)) = disputes.next()? {
+        rules.import(dispute).map_err(io::Error::other)?;
+        rules.store_mut().take_games(&key).iter().try_for_each(|row| spill(&mut new_games, row))?;
+    }
+    rules.save();
+
+    let (singles, held): (Vec<_>, Vec<_>) =
+        std::mem::take(rules.store_mut()).into_rows().partition(|row| row.table == SINGLES);
+    let mut sources: Vec<Source> = new_games.into_values().map(Spill::finish).try_collect()?;
+    sources.push(Box::new(move || Ok(Box::new(held.clone().into_iter().map(Ok)))));
+    sources.push(Box::new(move || Ok(between_accounts_and_games((state.others)()?))));
+    Ok(State {
+        singles: singles.into_iter().map(|row| (row.key, row.value)).collect(),
+        others: Box::new(move || merge(&sources)),
+    })
+}
+
+fn spill(tables: &mut BTreeMap<u8, Spill>, row: &Row) -> io::Result<()> {
+    match tables.get_mut(&row.table) {
+        Some(table) => table.push(row),
+        None => tables.entry(row.table).or_insert(Spill::new()?).push(row),
+    }
+}
+
+fn between_accounts_and_games(rows: Rows) -> Rows {
+    let rows = rows.take_while(|row| !matches!(row, Ok(Row { table: LIVE_DISPUTES.., .. })));
+    Box::new(rows.filter_ok(|row| row.table > ACCOUNTS).map(|row| fields::convert(row?)))
+}
+
+/// An error comes before any row.
+fn merge(sources: &[Source]) -> io::Result<Rows> {
+    let streams: Vec<Rows> = sources.iter().map(|source| source()).try_collect()?;
+    Ok(Box::new(streams.into_iter().kmerge_by(|left, right| match (left, right) {
+        (Ok(left), Ok(right)) => (left.table, &left.key) < (right.table, &right.key),
+        _ => left.is_err(),
+    })))
+}
+
+/// What the rules work on: the single values, the accounts, and the dispute that they have just written.
+#[derive(Default)]
+struct Scratch(BTreeMap<(u8, Bytes), Bytes>);
+
+impl Scratch {
+    fn insert(&mut self, row: Row) {
+        self.0.insert((row.table, row.key), row.value);
+    }
+
+    /// Removes the rows of games whose keys begin with `answer`. An open game may have a few others.
+    fn take_games(&mut self, answer: &Bytes) -> Vec<Row> {
+        let mut rows = Vec::new();
+        for table in Table::Disputes as u8..Table::ALL.len() as u8 {
+            let keys = self.0.range((table, answer.clone())..).map(|(key, _)| key.clone());
+            let keys = keys.take_while(|key| key.0 == table && key.1.starts_with(answer));
+            for key in keys.collect_vec() {
+                rows.extend(self.0.remove(&key).map(|value| Row { table, key: key.1, value }));
+            }
+        }
+        rows
+    }
+
+    fn into_rows(self) -> impl Iterator<Item = Row> {
+        self.0.into_iter().map(|((table, key), value)| Row { table, key, value })
+    }
+}
+
+impl Store for Scratch {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        self.0.get(&(table as u8, Bytes::copy_from_slice(key))).cloned()
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        self.insert(Row { table: table as u8, key: Bytes::copy_from_slice(key), value });
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.0.remove(&(table as u8, Bytes::copy_from_slice(key)));
+    }
+
+    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
+        self.0.iter().filter(|(key, _)| key.0 == table as u8).for_each(|(_, row)| visit(row));
+    }
+}
