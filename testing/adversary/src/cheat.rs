@@ -8,11 +8,12 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Honest, Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Bisection, Interval, Lengths, PendingMove, Root, Task, Token, Transaction,
-    Transcript, encode,
+    AnswerId, AnswerNo, Bisection, Fingerprint, Interval, PendingMove, Task, Token, Transaction,
+    Transcript, Turn, encode,
 };
 
 use crate::lie::coarsened;
+use crate::moves::{picked, reply, round_of, stating};
 use crate::tamperer::Tamperer;
 use crate::{Assignment, Edit, EditedReplay, Forgery, Lie, Play, Rng};
 
@@ -110,6 +111,28 @@ impl Cheat {
         }
     }
 
+    /// Defends the false run on the way to the lie, and makes fingerprints up everywhere else.
+    fn scatter(
+        &self,
+        id: AnswerId,
+        bisection: Bisection<'_>,
+        trace: &mut dyn Trace,
+        pending_move: &PendingMove,
+    ) -> Option<Transaction> {
+        let interval = pending_move.interval;
+        let mut rng = Rng::new(self.seed, &[b"story", &id.0, &encode(&interval)]);
+        let mut segment = rng.below(bisection.segments(interval).into()) as u8;
+        if self.is_about_the_lie(id, interval) {
+            let made = reply(bisection, trace, pending_move)?;
+            if self.is_about_the_lie(id, picked(bisection, pending_move, made.segment)?) {
+                return Some(Transaction::Move(made));
+            }
+            segment = made.segment;
+        }
+        let cuts = bisection.cuts(picked(bisection, pending_move, segment)?);
+        Some(stating(pending_move, segment, cuts.map(|_| Fingerprint(rng.bytes())).collect()))
+    }
+
     /// Whether the way to the corrupted node leads through `interval`.
     fn is_about_the_lie(&self, id: AnswerId, interval: Interval) -> bool {
         lock(&self.edits).get(&id).is_none_or(|edit| match interval {
@@ -146,35 +169,13 @@ impl Strategy for Cheat {
                     return None;
                 }
             }
-            Some(Play::Scatter) if !self.is_about_the_lie(*id, interval) => {
-                let mut rng = Rng::new(self.seed, &[b"story", &id.0, &encode(&interval)]);
-                let roots =
-                    bisection.cuts(interval).map(|_| Root::from(rng.bytes::<32>())).collect();
-                return Some(Transaction::Dissect { answer, interval, roots });
+            Some(Play::Scatter) if pending_move.turn != Turn::Prove => {
+                return self.scatter(*id, bisection, trace, pending_move);
             }
             _ => {}
         }
         respond(bisection, trace, pending_move)
     }
-}
-
-/// How many picks lead to `interval`. The feed does not tell a server.
-fn round_of(bisection: Bisection<'_>, lengths: Lengths, interval: Interval) -> u32 {
-    let leads_there = |outer: &Interval| match (*outer, interval) {
-        (Interval::Nodes { start, end }, Interval::Nodes { start: node, .. })
-        | (Interval::Nodes { start, end }, Interval::Steps { node, .. }) => {
-            (start..end).contains(&node)
-        }
-        (Interval::Steps { node, start, end }, Interval::Steps { node: own, start: step, .. }) => {
-            node == own && (start..end).contains(&step)
-        }
-        (Interval::Steps { .. }, Interval::Nodes { .. }) => false,
-    };
-    let inner = |&outer: &Interval| {
-        let segments = (0..).map_while(|index| bisection.segment(outer, index));
-        segments.filter(|_| outer != interval).find(leads_there)
-    };
-    std::iter::successors(Some(bisection.whole(lengths)), inner).count() as u32 - 1
 }
 
 pub(crate) fn remember<K: Ord, V>(memory: &Mutex<BTreeMap<K, V>>, key: K, value: V) {

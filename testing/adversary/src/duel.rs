@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use tollgate_player::{Strategy, Trace};
 use tollgate_protocol::{
-    Bisection, Identity, Interval, PendingMove, Refusal, Root, Transaction, Transcript, Verdict,
+    Bisection, Dissection, Fingerprint, Identity, Interval, PendingMove, Refusal, Side,
+    Transaction, Transcript, Turn, Verdict,
 };
 
 use crate::garbage::garbage;
+use crate::moves::picked;
 use crate::{Arena, Play};
 
 /// One side of a duel.
@@ -35,14 +37,16 @@ pub struct Chronicle {
     pub verdict: Verdict,
 }
 
-/// A dissection and a pick.
+/// A dissection, and the other side's pick from it.
 #[derive(Clone, Debug)]
 pub struct Round {
+    /// Who dissected. The server does first, and then the sides alternate.
+    pub side: Side,
     /// What was in dispute.
     pub interval: Interval,
-    /// The server's roots at the cuts.
-    pub roots: Arc<[Root]>,
-    /// The segment that the challenger picked, if it did.
+    /// The dissector's fingerprints at the cuts.
+    pub fingerprints: Arc<[Fingerprint]>,
+    /// The segment that the other side picked, if it did.
     pub segment: Option<u8>,
 }
 
@@ -64,19 +68,30 @@ impl Arena {
         }
         let mut rounds: Vec<Round> = Vec::new();
         while let Some(pending_move) = self.pending_moves(key, answer).pop() {
-            let mut owed = self.pending_moves(server.identity.key(), answer).into_iter();
-            let made = match owed.find(|owed| owed.interval == pending_move.interval) {
-                Some(owed) => self.take_turn(transcript, server, &owed),
-                None => self.take_turn(transcript, challenger, &pending_move),
+            let (party, owed) = match pending_move.turn {
+                Turn::Wait => {
+                    let mut owed = self.pending_moves(server.identity.key(), answer).into_iter();
+                    (&mut *server, owed.find(|owed| owed.assertion == pending_move.assertion))
+                }
+                _ => (&mut *challenger, Some(pending_move)),
             };
-            match (made, rounds.last_mut()) {
-                (Some(Transaction::Dissect { interval, roots, .. }), _) => {
-                    rounds.push(Round { interval, roots, segment: None });
-                }
-                (Some(Transaction::Pick { segment, .. }), Some(round)) => {
-                    round.segment = Some(segment)
-                }
-                _ => {}
+            let Some(owed) = owed else {
+                // The judge has left the demand for the next move to a tick.
+                self.rules.tick(1);
+                continue;
+            };
+            let Some(Transaction::Move(made)) = self.take_turn(transcript, party, &owed) else {
+                continue;
+            };
+            if let Some(round) = rounds.last_mut() {
+                round.segment = Some(made.segment);
+            }
+            let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity);
+            let interval = picked(bisection, &owed, made.segment).expect("the judge accepted it");
+            if let (Dissection::Stated(fingerprints), None) =
+                (made.dissection, interval.lone_step())
+            {
+                rounds.push(Round { side: owed.side, interval, fingerprints, segment: None });
             }
         }
         let story = self.story(answer, key).expect("the challenge was accepted");

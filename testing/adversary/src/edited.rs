@@ -15,6 +15,8 @@ use crate::edit::Patch;
 /// A run in which at most one [`Edit`] happens, and all else is right.
 pub struct EditedReplay {
     replay: Replay,
+    /// The root that the order implies. A run on other inputs is passed off as starting there.
+    pub(crate) start_root: Root,
     /// None if there is no edit, or if the run has turned out to stop before it.
     patch: Option<Patch>,
     /// Once the edit has been made, the leaves that it leaves otherwise than its node would.
@@ -27,7 +29,8 @@ pub struct EditedReplay {
 
 impl From<Replay> for EditedReplay {
     fn from(replay: Replay) -> Self {
-        Self { replay, patch: None, effect: None, roots: Vec::new(), checkpoint: None }
+        let start_root = replay.start_root();
+        Self { replay, start_root, patch: None, effect: None, roots: Vec::new(), checkpoint: None }
     }
 }
 
@@ -204,6 +207,10 @@ impl Trace for EditedReplay {
             move |prover: &mut Prover| patch.run(rom, node, prover, leg)
         });
         prover.roots_after(rom, legs)
+    }
+
+    fn start_root(&self) -> Root {
+        self.start_root
     }
 
     fn cache_children(&mut self) -> [Root; 2] {

@@ -1,8 +1,8 @@
 //! What a party can send in place of a move, none of which may change anything.
 
 use tollgate_protocol::{
-    AnswerNo, Batch, ClusterId, Identity, Interval, MAX_TRANSACTION_BYTES, NodeIndex, Root,
-    StepIndex, Transaction, encode,
+    AnswerNo, AssertionNo, Batch, ClusterId, Dissection, Fingerprint, Identity,
+    MAX_TRANSACTION_BYTES, Move, Transaction, encode,
 };
 
 use crate::Rng;
@@ -14,24 +14,31 @@ pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Transaction) 
     let signed_for =
         |cluster, transactions| encode(&sender.sign_batch(cluster, Batch { transactions }));
     let signed = |transaction| signed_for(cluster, vec![transaction]);
-    let prove =
-        |node, step, proof: &[u8]| Transaction::Prove { answer, node, step, proof: proof.into() };
+    let prove = |proof: &[u8]| Transaction::Prove {
+        answer,
+        assertion: AssertionNo(0),
+        proof: proof.into(),
+    };
+    let reply = |reply_to, segment| {
+        let dissection = Dissection::Stated([].into());
+        Transaction::Move(Move { answer, reply_to, segment, dissection })
+    };
 
     let mut forged = signed(due.clone());
     let cut_short = forged[..forged.len() / 2].to_vec();
     *forged.last_mut().expect("a batch ends in its signature") ^= 1;
-    let nowhere = Interval::Nodes { start: NodeIndex(u32::MAX), end: NodeIndex(0) };
+    let due_at = if let Transaction::Move(due) = due { due.reply_to } else { AssertionNo(0) };
     [
         rng.bytes::<200>().to_vec(),
         cut_short,
         forged,
-        signed(prove(NodeIndex(0), StepIndex(0), &[0; MAX_TRANSACTION_BYTES])),
+        signed(prove(&[0; MAX_TRANSACTION_BYTES])),
         signed_for(ClusterId(rng.bytes()), vec![due.clone()]),
         signed(botched(due)),
         signed(replayed(answer, due)),
-        signed(Transaction::Pick { answer, round: u8::MAX, segment: 0 }),
-        signed(Transaction::Dissect { answer, interval: nowhere, roots: [].into() }),
-        signed(prove(NodeIndex(0), StepIndex(0), &rng.bytes::<1000>())),
+        signed(reply(due_at, u8::MAX)),
+        signed(reply(AssertionNo(u32::MAX), 0)),
+        signed(prove(&rng.bytes::<1000>())),
     ]
 }
 
@@ -39,39 +46,22 @@ pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Transaction) 
 fn botched(due: &Transaction) -> Transaction {
     let mut transaction = due.clone();
     match &mut transaction {
-        Transaction::Dissect { roots, .. } => {
-            *roots = [roots, &[Root::from([0; 32])][..]].concat().into()
+        Transaction::Move(Move { dissection: Dissection::Stated(stated), .. }) => {
+            *stated = [stated, &[Fingerprint([0; 16])][..]].concat().into()
         }
-        Transaction::Pick { segment, .. } => *segment = u8::MAX,
+        Transaction::Move(Move { dissection: Dissection::Named(hash), .. }) => {
+            hash.0 = Default::default()
+        }
         Transaction::Prove { proof, .. } => *proof = proof.iter().map(|byte| byte ^ 1).collect(),
-        Transaction::Claim(_)
-        | Transaction::Challenge { .. }
-        | Transaction::ChallengeMany { .. }
-        | Transaction::Resume { .. }
-        | Transaction::Contradict(_)
-        | Transaction::Stake { .. }
-        | Transaction::Unstake { .. }
-        | Transaction::Raise { .. }
-        | Transaction::Declare { .. }
-        | Transaction::Offer { .. }
-        | Transaction::Confine { .. }
-        | Transaction::NameStandby { .. }
-        | Transaction::Issue { .. }
-        | Transaction::Register(_)
-        | Transaction::Pass { .. }
-        | Transaction::Seat { .. }
-        | Transaction::Report { .. }
-        | Transaction::Permit { .. }
-        | Transaction::Prune { .. }
-        | Transaction::Amend { .. } => {}
+        _ => {}
     }
     transaction
 }
 
-/// A challenger's challenge once more, or a server's dissection in a game that does not exist.
+/// The reply that is due, in a game that does not exist, or else the sender's challenge once more.
 fn replayed(answer: AnswerNo, due: &Transaction) -> Transaction {
-    let Transaction::Dissect { interval, roots, .. } = due.clone() else {
-        return Transaction::challenge(answer);
-    };
-    Transaction::Dissect { answer: AnswerNo(u64::MAX), interval, roots }
+    match due.clone() {
+        Transaction::Move(due) => Transaction::Move(Move { answer: AnswerNo(u64::MAX), ..due }),
+        _ => Transaction::challenge(answer),
+    }
 }

@@ -14,6 +14,7 @@ mod forger;
 mod garbage;
 mod lie;
 mod mob;
+mod moves;
 mod play;
 mod rng;
 mod shirker;

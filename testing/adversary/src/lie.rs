@@ -137,9 +137,10 @@ impl Assignment<'_> {
     pub fn forge(self, lie: Lie, altered: impl FnOnce() -> Arc<Model>, rng: &mut Rng) -> Forgery {
         match lie {
             Lie::Weights => {
-                Assignment { engine: &Engine::single_threaded(altered()), ..self }.truth()
+                let engine = &Engine::single_threaded(altered());
+                self.pass_off(Assignment { engine, ..self }.truth())
             }
-            Lie::Input => self.on_another_prompt(rng),
+            Lie::Input => self.pass_off(self.on_another_prompt(rng)),
             Lie::Output => self.with_other_tokens(rng),
             Lie::Stop => self.stopping_elsewhere(rng),
             Lie::First | Lie::Last | Lie::Anywhere => {
@@ -153,6 +154,12 @@ impl Assignment<'_> {
                 self.corrupt(&truth, node, step, rng)
             }
         }
+    }
+
+    /// Binds the fingerprints of another assignment's run to this one's start root.
+    fn pass_off(self, mut other: Forgery) -> Forgery {
+        other.trace.start_root = self.engine.model().image().start_root(self.task);
+        other
     }
 
     fn on_another_prompt(self, rng: &mut Rng) -> Forgery {

@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex};
 use tollgate_player::{Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerNo, Bisection, PartyKey, PendingMove, Transaction, Transcript, Turn,
+    AnswerNo, Bisection, Fingerprint, Interval, PartyKey, PendingMove, Transaction, Transcript,
+    Turn,
 };
 
 use crate::cheat::{lock, remember};
+use crate::moves::{reply, round_of, stating};
 use crate::tamperer::Tamperer;
 use crate::{Cheat, Play, Rng};
 
@@ -28,6 +30,8 @@ enum Aim {
     Silence(u16),
     /// The truth, until this round.
     Throw(u16),
+    /// The common step, by way of the false fingerprints that all others with this number state.
+    Vary(u16),
 }
 
 impl Aim {
@@ -38,12 +42,13 @@ impl Aim {
             Self::Step(number) => (0, number),
             Self::Silence(round) => (1, round),
             Self::Throw(round) => (2, round),
+            Self::Vary(number) => (3, number),
         };
         Line(kind << 16 | u32::from(number))
     }
 
     fn of(line: Line) -> Self {
-        [Self::Step, Self::Silence, Self::Throw][(line.0 >> 16) as usize](line.0 as u16)
+        [Self::Step, Self::Silence, Self::Throw, Self::Vary][(line.0 >> 16) as usize](line.0 as u16)
     }
 }
 
@@ -72,7 +77,7 @@ impl Mob {
 }
 
 impl Strategy for Mob {
-    fn resumes(&self) -> bool {
+    fn plays_again(&self) -> bool {
         false
     }
 
@@ -88,6 +93,7 @@ impl Strategy for Mob {
             Play::Scatter => Aim::Step(draw()),
             Play::Silent => Aim::Silence(draw()),
             Play::Throw => Aim::Throw(draw()),
+            Play::Vary => Aim::Vary(draw()),
         };
         aim.to_line()
     }
@@ -100,15 +106,16 @@ impl Strategy for Mob {
         truth: &mut dyn Trace,
         pending_move: &PendingMove,
     ) -> Option<Transaction> {
-        let PendingMove { answer, interval, round, .. } = *pending_move;
-        let (aim, is_wrong) =
-            (Aim::of(line), self.cheat.plot(transcript.id, &transcript.task).is_some());
-        let rounds = u16::from(bisection.round_bound(transcript.lengths()));
+        let interval = pending_move.interval;
+        let aim = Aim::of(line);
+        let is_wrong = self.cheat.plot(transcript.id, &transcript.task).is_some();
+        let round = round_of(bisection, transcript.lengths(), interval);
+        let rounds = u32::from(bisection.round_bound(transcript.lengths()));
         let has_come =
-            |draw: u16| u16::from(round) >= draw % rounds || pending_move.turn == Turn::Prove;
+            |draw: u16| round >= u32::from(draw) % rounds || pending_move.turn == Turn::Prove;
         match (aim, &pending_move.turn) {
             (Aim::Silence(draw), _) if has_come(draw) => return None,
-            (_, Turn::Pick(_)) => {}
+            (_, Turn::Reply(_)) => {}
             // After the lie, only the liar's own run opens the agreed state.
             _ if is_wrong => {
                 return respond(bisection, self.cheat.trace(transcript).as_mut(), pending_move);
@@ -116,31 +123,50 @@ impl Strategy for Mob {
             _ => return respond(bisection, truth, pending_move),
         }
 
-        let number = if let Aim::Step(number) = aim { number } else { Aim::COMMON };
-        let subject = [&transcript.id.0[..], &number.to_le_bytes(), &[round]];
-        let mut rng = Rng::new(self.cheat.seed, &subject);
+        let draws = |purpose: &[u8], number: u16| {
+            let subject = [purpose, &transcript.id.0, &number.to_le_bytes(), &round.to_le_bytes()];
+            Rng::new(self.cheat.seed, &subject)
+        };
+        let mut rng = draws(b"pick", if let Aim::Step(own) = aim { own } else { Aim::COMMON });
         let segments = u32::from(bisection.segments(interval));
         let mut segment = rng.below(segments) as u8;
-        if is_wrong
-            && let Some(Transaction::Pick { segment: honest, .. }) =
-                respond(bisection, truth, pending_move)
-        {
-            let would_win = bisection.segment(interval, honest)?.lone_step().is_some();
+        if is_wrong {
+            let honest = reply(bisection, truth, pending_move)?;
+            let towards_the_lie = bisection.segment(interval, honest.segment)?;
             let must_stray = match aim {
-                Aim::Throw(draw) if !has_come(draw) && !would_win => {
-                    return Some(Transaction::Pick { answer, round, segment: honest });
+                Aim::Throw(draw) if !has_come(draw) && !ends_soon(bisection, towards_the_lie) => {
+                    return Some(Transaction::Move(honest));
                 }
                 Aim::Throw(_) => true,
-                Aim::Step(_) | Aim::Silence(_) => would_win,
+                _ => towards_the_lie.lone_step().is_some(),
             };
-            if must_stray && segment == honest {
-                segment = rng.other_than(honest.into(), segments) as u8;
+            if must_stray && segment == honest.segment {
+                segment = rng.other_than(segment.into(), segments) as u8;
             }
         }
-        Some(Transaction::Pick { answer, round, segment })
+
+        // The defender picks the first segment whose end it rejects, so the first false fingerprint
+        // steers it. A true one just after the lie would let a liar pick the step that it loses.
+        let picked = bisection.segment(interval, segment)?;
+        let cuts: Vec<_> = bisection.cuts(picked).collect();
+        let may_state_truth = !(cuts.is_empty() || is_wrong && ends_soon(bisection, picked));
+        let true_cuts = if may_state_truth { rng.below(cuts.len() as u32) as usize } else { 0 };
+        let mut stated = match true_cuts {
+            0 => Vec::new(),
+            _ => truth.fingerprints(picked, &cuts[..true_cuts]),
+        };
+        let mut rng = draws(b"state", if let Aim::Vary(own) = aim { own } else { Aim::COMMON });
+        stated.resize_with(cuts.len(), || Fingerprint(rng.bytes()));
+        Some(stating(pending_move, segment, stated.into()))
     }
 
     fn stagger_ms(&self, _: u32, _: u64) -> u64 {
         0
     }
+}
+
+/// Whether `interval` is a single step, or the next pick can lead to one.
+fn ends_soon(bisection: Bisection<'_>, interval: Interval) -> bool {
+    // No segment is shorter than the first.
+    interval.lone_step().or_else(|| bisection.segment(interval, 0)?.lone_step()).is_some()
 }

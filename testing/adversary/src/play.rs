@@ -22,10 +22,20 @@ pub enum Play {
     /// A challenger makes an honest one's moves until a random round, and then plays to lose. On a
     /// right answer, and for a server, it is `Prompt`.
     Throw,
+    /// Challengers head for the same step, but each states false fingerprints of its own, so each
+    /// needs replies of its own. For a server it is `Prompt`.
+    Vary,
 }
 
 impl Play {
     /// Every play.
-    pub const ALL: [Self; 6] =
-        [Self::Prompt, Self::LastMoment, Self::Silent, Self::Garbage, Self::Scatter, Self::Throw];
+    pub const ALL: [Self; 7] = [
+        Self::Prompt,
+        Self::LastMoment,
+        Self::Silent,
+        Self::Garbage,
+        Self::Scatter,
+        Self::Throw,
+        Self::Vary,
+    ];
 }

@@ -35,7 +35,7 @@ impl Shirker {
 }
 
 impl Strategy for Shirker {
-    fn resumes(&self) -> bool {
+    fn plays_again(&self) -> bool {
         false
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_client::{Client, Listener, Party};
 use tollgate_player_runtime::Courier;
 use tollgate_protocol::{
-    AnswerNo, GameParams, PartyKey, PendingMove, Refusal, Scope, Transaction, Turn,
+    AnswerNo, GameParams, PartyKey, PendingMove, Refusal, Scope, Side, Transaction, Turn,
 };
 
 use crate::Play;
@@ -33,9 +33,12 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
         listener: &Arc<dyn Listener>,
     ) {
         let play = |transaction: &Transaction| {
-            let moved_in = transaction
-                .answer()
-                .filter(|_| !matches!(transaction, Transaction::Challenge { .. }));
+            let moved_in = transaction.answer().filter(|_| {
+                !matches!(
+                    transaction,
+                    Transaction::Challenge { .. } | Transaction::Volunteer { .. }
+                )
+            });
             moved_in.map_or(Play::Prompt, |answer| (self.play)(party.key(), answer))
         };
         let late: Vec<_> = transactions
@@ -73,15 +76,16 @@ async fn dawdle(
     for transaction in transactions {
         let from = pending_moves
             .partition_point(|pending_move| Some(pending_move.answer) < transaction.answer());
-        let mut own = pending_moves[from..]
+        let own = pending_moves[from..]
             .iter()
             .take_while(|pending_move| Some(pending_move.answer) == transaction.answer());
-        let pending_move = own.find(|pending_move| holds_up(pending_move, &transaction));
+        let pending_move = own.filter(|pending_move| holds_up(pending_move, &transaction)).last();
         let wait_ms = pending_move
             .and_then(|pending_move| pending_move.deadline)
             .map_or(0, |at| at.since(send_by));
-        // A follower has no deadline until it is called, and then at least a window.
-        let is_following = pending_move.is_some_and(|pending_move| pending_move.is_following);
+        // A backup challenger has no deadline until it is called, and then at least a window.
+        let is_following =
+            pending_move.is_some_and(|pending_move| pending_move.following.is_some());
         let wait_ms = if is_following { settings.response_window_ms / 2 } else { wait_ms };
         let is_a_later_move =
             pending_move.is_some_and(|pending_move| is_after(&transaction, pending_move));
@@ -103,34 +107,19 @@ fn margin_ms(settings: &GameParams) -> u64 {
 
 /// Whether `transaction` is the move for `pending_move`, or one that must follow it.
 fn holds_up(pending_move: &PendingMove, transaction: &Transaction) -> bool {
-    match *transaction {
-        Transaction::Dissect { interval, .. } => pending_move.interval == interval,
-        Transaction::Pick { round, .. } => pending_move.round <= round,
-        Transaction::Prove { .. } | Transaction::Contradict(_) => pending_move.turn == Turn::Prove,
-        Transaction::Claim(_)
-        | Transaction::Challenge { .. }
-        | Transaction::ChallengeMany { .. }
-        | Transaction::Resume { .. }
-        | Transaction::Stake { .. }
-        | Transaction::Unstake { .. }
-        | Transaction::Raise { .. }
-        | Transaction::Declare { .. }
-        | Transaction::Offer { .. }
-        | Transaction::Confine { .. }
-        | Transaction::NameStandby { .. }
-        | Transaction::Issue { .. }
-        | Transaction::Register(_)
-        | Transaction::Pass { .. }
-        | Transaction::Seat { .. }
-        | Transaction::Report { .. }
-        | Transaction::Permit { .. }
-        | Transaction::Prune { .. }
-        | Transaction::Amend { .. } => false,
+    match transaction {
+        Transaction::Move(made) if pending_move.side == Side::Server => {
+            pending_move.assertion == made.reply_to
+        }
+        Transaction::Move(made) => pending_move.assertion <= made.reply_to,
+        Transaction::Prove { assertion, .. } => pending_move.assertion == *assertion,
+        Transaction::Contradict(_) => pending_move.turn == Turn::Prove,
+        _ => false,
     }
 }
 
 fn is_after(transaction: &Transaction, pending_move: &PendingMove) -> bool {
-    matches!(*transaction, Transaction::Pick { round, .. } if round > pending_move.round)
+    matches!(transaction, Transaction::Move(made) if made.reply_to > pending_move.assertion)
 }
 
 async fn litter(
@@ -139,11 +128,8 @@ async fn litter(
     transactions: Vec<Transaction>,
     listener: Arc<dyn Listener>,
 ) {
-    // Of a run of picks, only the first is due.
-    let due = transactions
-        .chunk_by(|a, b| matches!(a, Transaction::Pick { .. }) && a.answer() == b.answer());
-    for run in due {
-        for message in garbage(party.identity(), client.cluster(), &run[0]) {
+    for due in &transactions {
+        for message in garbage(party.identity(), client.cluster(), due) {
             _ = client.submit(message).await;
         }
     }

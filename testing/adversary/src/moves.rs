@@ -1,0 +1,65 @@
+//! The parts from which dishonest strategies build their moves.
+
+use std::sync::Arc;
+
+use tollgate_player::{Trace, respond};
+use tollgate_protocol::{
+    Bisection, Dissection, Fingerprint, Interval, Lengths, Move, PendingMove, Transaction, Turn,
+};
+
+/// The reply of a player that believes in `trace`. None if no reply is due.
+pub(crate) fn reply(
+    bisection: Bisection<'_>,
+    trace: &mut dyn Trace,
+    pending_move: &PendingMove,
+) -> Option<Move> {
+    match respond(bisection, trace, pending_move)? {
+        Transaction::Move(made) => Some(made),
+        _ => None,
+    }
+}
+
+/// The interval that a reply has to dissect if it picks `segment`.
+pub(crate) fn picked(
+    bisection: Bisection<'_>,
+    pending_move: &PendingMove,
+    segment: u8,
+) -> Option<Interval> {
+    match &pending_move.turn {
+        Turn::Reply(stated) if stated.is_empty() => Some(pending_move.interval),
+        _ => bisection.segment(pending_move.interval, segment),
+    }
+}
+
+/// The reply that picks `segment` and states these `fingerprints` about it.
+pub(crate) fn stating(
+    pending_move: &PendingMove,
+    segment: u8,
+    fingerprints: Arc<[Fingerprint]>,
+) -> Transaction {
+    Transaction::Move(Move {
+        answer: pending_move.answer,
+        reply_to: pending_move.assertion,
+        segment,
+        dissection: Dissection::Stated(fingerprints),
+    })
+}
+
+/// How many picks lead to `interval`.
+pub(crate) fn round_of(bisection: Bisection<'_>, lengths: Lengths, interval: Interval) -> u32 {
+    let leads_there = |outer: &Interval| match (*outer, interval) {
+        (Interval::Nodes { start, end }, Interval::Nodes { start: node, .. })
+        | (Interval::Nodes { start, end }, Interval::Steps { node, .. }) => {
+            (start..end).contains(&node)
+        }
+        (Interval::Steps { node, start, end }, Interval::Steps { node: own, start: step, .. }) => {
+            node == own && (start..end).contains(&step)
+        }
+        (Interval::Steps { .. }, Interval::Nodes { .. }) => false,
+    };
+    let inner = |&outer: &Interval| {
+        let segments = (0..).map_while(|index| bisection.segment(outer, index));
+        segments.filter(|_| outer != interval).find(leads_there)
+    };
+    std::iter::successors(Some(bisection.whole(lengths)), inner).count() as u32 - 1
+}
