@@ -1,8 +1,8 @@
 //! A mirror's history of the market, in one SQLite file.
 //!
 //! The archive repeats none of the rules. An entry only marks the answers and accounts that it has
-//! touched, and their rows are then copied from the rules' state. Only what that state forgets is taken
-//! from the entry itself: tokens, challenges, dissections, picks and step proofs.
+//! touched, and their rows are then copied from the rules' state. Assertions and step proofs are
+//! copied at once, since the state may prune them. Tokens and games are taken from the entry itself.
 //!
 //! A [`Recorder`] gathers those changes on the thread that verifies the log, and another thread writes
 //! them. Each transaction also holds the index of its last entry. Entries up to that index are
@@ -23,8 +23,8 @@ mod write;
 pub use crate::conversion::convert;
 pub use crate::read::{Answers, Archive, Found, Parties};
 pub use crate::records::{
-    Account, Answer, Audit, Deviation, Game, GameHistory, Gap, Head, Party, Pick, Round, Seats,
-    Signature, Tokens,
+    Account, Answer, Assertion, Audit, Branch, Deviation, EarlierGame, Ending, Game, GameId, Gap,
+    Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AuditStatus, By, Counts, Credits, Funds, Interval, Lengths, LogTime,
-    Offer, PartyKey, Receipt, Record, Root, Side, Speed, Status, Task, Token, Verdict,
+    AccountView, AnswerNo, AssertionNo, AuditStatus, By, Counts, Credits, Fingerprint, Funds,
+    HistoryRound, Interval, Lengths, LogTime, Offer, PartyKey, Receipt, Record, Root, Side, Speed,
+    Status, Task, Token, Verdict,
 };
 
 /// How far the archive has come, and how its mirror is doing.
@@ -150,7 +151,7 @@ pub struct Answer {
     pub refunded_by: Option<Party>,
     /// None if no audit was ordered or drawn.
     pub audit: Option<Audit>,
-    /// How many games it has had.
+    /// How many games its challengers have started.
     pub games: u64,
     /// How many of them are in play.
     pub open_games: u64,
@@ -182,43 +183,143 @@ pub struct Tokens {
     pub output: Vec<Token>,
 }
 
-/// One challenger's game on one answer.
+/// Names one game among those on its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GameId {
+    /// Whose it is. A standby's game is its server's.
+    pub party: PartyKey,
+    /// The side that it plays.
+    pub side: Side,
+    /// Tells the party's games on that side apart. A challenger's count from 0.
+    pub serial: u32,
+}
+
+/// How a game has ended while its answer stood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The player has lost.
+    Lost(By),
+    /// It was a defender, and the last challenger has lost in this way.
+    Defended(By),
+}
+
+/// One game of a challenger, a volunteer or a standby.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Game {
     /// The answer.
     pub answer: AnswerNo,
-    /// Whose game it is.
-    pub challenger: Party,
+    /// Whose game it is. A standby's is its server's.
+    pub party: Party,
+    /// The side that it plays.
+    pub side: Side,
+    /// See [`GameId::serial`].
+    pub serial: u32,
     /// When it began. None if that was in a [`Gap`].
     pub started_at: Option<LogTime>,
-    /// Its picks so far.
-    pub picks: Vec<Pick>,
-    /// How the challenger has lost, if it has.
-    pub lost_by: Option<By>,
-    /// How often it has timed out before, and been resumed.
-    pub resumptions: u8,
+    /// The last assertion that it has backed or has had to answer. None if an earlier release played all of it.
+    pub newest: Option<AssertionNo>,
+    /// How many moves of either side lead there. With no assertion, it counts the challenger's picks.
+    pub moves: u8,
+    /// None if it is open, or was when its answer fell.
+    pub ending: Option<Ending>,
+    /// If an earlier release began it: how often it timed out there, and was resumed.
+    pub resumptions: Option<u8>,
 }
 
 impl Game {
-    /// Whether it may have ended in a [`Gap`], and was pruned before its `answer` could be copied.
-    /// One that had timed out before may have been resumed since.
-    pub fn is_outcome_unknown(&self, answer: &Answer) -> bool {
-        let was_open = matches!(self.lost_by, None | Some(By::Timeout));
-        was_open && answer.was_pruned && answer.settled_at.is_none()
+    /// Its name among the games on its answer.
+    pub fn id(&self) -> GameId {
+        GameId { party: self.party.key, side: self.side, serial: self.serial }
     }
 
-    /// How it has ended. None while it is open, or if that is [unknown](Self::is_outcome_unknown).
+    /// How many segments have been picked in it. The first move of a tree picks none.
+    pub fn rounds(&self) -> u8 {
+        self.moves.saturating_sub(self.newest.is_some().into())
+    }
+
+    /// Whether it may have ended in a [`Gap`], and was pruned before its `answer` could be copied.
+    /// Under an earlier release, one that had timed out may have been resumed in the gap.
+    pub fn is_outcome_unknown(&self, answer: &Answer) -> bool {
+        let may_resume = self.newest.is_none() && self.ending == Some(Ending::Lost(By::Timeout));
+        (self.ending.is_none() || may_resume) && answer.was_pruned && answer.settled_at.is_none()
+    }
+
+    /// Whether it is a defender's that was in play when the server lost the `answer` by itself.
+    pub fn is_excused(&self, answer: &Answer) -> bool {
+        let has_fallen = matches!(answer.status, Status::Overturned(_));
+        let was_in_play = self.ending.is_none() && !self.is_outcome_unknown(answer);
+        self.side == Side::Server && has_fallen && was_in_play
+    }
+
+    /// How it has ended. None while it is open, if it is [excused](Self::is_excused), or if that is
+    /// [unknown](Self::is_outcome_unknown).
     pub fn verdict(&self, answer: &Answer) -> Option<Verdict> {
-        match (self.lost_by, answer.status) {
-            _ if self.is_outcome_unknown(answer) => None,
-            (Some(by), _) => Some(Verdict { winner: Side::Server, by }),
-            (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
-            (None, Status::Pending | Status::Final) => None,
-        }
+        let (winner, by) = match (self.side, self.ending, answer.status) {
+            _ if self.is_outcome_unknown(answer) => return None,
+            (Side::Challenger, Some(Ending::Lost(by)), _) | (_, Some(Ending::Defended(by)), _) => {
+                (Side::Server, by)
+            }
+            (Side::Server, Some(Ending::Lost(by)), _)
+            | (Side::Challenger, None, Status::Overturned(by)) => (Side::Challenger, by),
+            (_, None, _) => return None,
+        };
+        Some(Verdict { winner, by })
     }
 }
 
-/// A challenger's move.
+/// A move that a dispute waits for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// Who owes it.
+    pub party: Party,
+    /// The side that it plays.
+    pub side: Side,
+    /// The last moment for it.
+    pub deadline: LogTime,
+}
+
+/// A node of an answer's game tree: a challenge, or a pick with a dissection of what it picks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Assertion {
+    /// Its number.
+    pub no: AssertionNo,
+    /// The assertion that it replies to.
+    pub parent: AssertionNo,
+    /// The segment of that which it picks.
+    pub segment: u8,
+    /// How many moves lead from the challenge to it.
+    pub moves: u8,
+    /// Its side, and the ends of that segment.
+    pub round: HistoryRound,
+    /// Its fingerprints at the cuts of the segment.
+    pub dissection: Vec<Fingerprint>,
+    /// Who stated it first.
+    pub poster: Party,
+    /// When. None if that was in a [`Gap`].
+    pub at: Option<LogTime>,
+}
+
+/// The proof of a step that the judge has run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proof {
+    /// The root that the run starts with, to which every fingerprint is bound.
+    pub start_root: Root,
+    /// The proof.
+    pub bytes: Vec<u8>,
+    /// When it was checked. None if that was in a [`Gap`].
+    pub at: Option<LogTime>,
+}
+
+/// A path in an answer's game tree.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Branch {
+    /// From a challenge down. Its top may be missing while the answer waits to be copied.
+    pub assertions: Vec<Assertion>,
+    /// The proof, if the last is a step that has been proven.
+    pub proof: Option<Proof>,
+}
+
+/// A challenger's move in an [`EarlierGame`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pick {
     /// The segment, counted from 0.
@@ -227,18 +328,18 @@ pub struct Pick {
     pub at: Option<LogTime>,
 }
 
-/// A game, round by round.
+/// What a release before the game tree played of a game. Only the server dissected, with whole roots.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct GameHistory {
-    /// The game.
-    pub game: Game,
+pub struct EarlierGame {
+    /// The challenger's picks.
+    pub picks: Vec<Pick>,
     /// Each interval that it has been at, the present one last.
     pub rounds: Vec<Round>,
     /// The step proof, if the last interval is a step that has been proven.
     pub proof: Option<Vec<u8>>,
 }
 
-/// An interval that a game has reached. A [`Gap`] can leave any of the rest unknown.
+/// An interval that an [`EarlierGame`] has reached. A [`Gap`] can leave any of the rest unknown.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Round {
     /// The interval.

@@ -14,7 +14,7 @@ use crate::{Error, Head, Result, pages};
 
 pub const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -78,6 +78,7 @@ CREATE TABLE answers (
     audit_is_ordered INTEGER,
     audit_price INTEGER,
     auditor INTEGER,
+    -- These two count only challengers' games.
     games INTEGER NOT NULL DEFAULT 0,
     lost_games INTEGER NOT NULL DEFAULT 0,
     -- Whether the judge had pruned its games when it was copied from a snapshot.
@@ -95,9 +96,20 @@ CREATE INDEX answers_by_user ON answers (user);
 CREATE INDEX answers_by_server ON answers (server);
 CREATE INDEX overturned_by_server ON answers (server) WHERE status = 2;
 CREATE INDEX challenged ON answers (number) WHERE games > 0;
+CREATE INDEX disputed_by_server ON answers (server) WHERE status = 0 AND games > lost_games;
 CREATE INDEX open_audits ON answers (number) WHERE audit < 4;
 CREATE INDEX answers_by_audit ON answers (audit) WHERE audit NOT NULL;
 CREATE INDEX answers_by_auditor ON answers (auditor) WHERE auditor NOT NULL;
+
+-- What each server's answers come to, for each `status`.
+CREATE TABLE takings (
+    server INTEGER NOT NULL,
+    status INTEGER NOT NULL,
+    price INTEGER NOT NULL,
+    collateral INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(server, status, price, collateral)) STORED,
+    PRIMARY KEY (server, status)
+) WITHOUT ROWID;
 
 CREATE TABLE tokens (
     answer INTEGER PRIMARY KEY,
@@ -107,20 +119,70 @@ CREATE TABLE tokens (
     checksum INTEGER AS (checksum(answer, task, prompt, output)) STORED
 );
 
--- `lost_by` is as `decided_by`, and null unless the challenger has lost.
+-- The games of challengers, and of those that `defend`: volunteers, and standbys under their servers' names.
+-- `newest` is the last assertion that the player has backed or has had to answer, and `moves` lead there.
+-- `lost_by` and `won_by` are as `decided_by`. A game that was open when its answer fell has neither.
+-- `resumptions` is null unless an earlier release began the game.
 CREATE TABLE games (
     answer INTEGER NOT NULL,
-    challenger INTEGER NOT NULL,
+    defends INTEGER NOT NULL,
+    party INTEGER NOT NULL,
+    serial INTEGER NOT NULL,
     started_at INTEGER,
-    rounds INTEGER NOT NULL DEFAULT 0,
+    newest INTEGER,
+    moves INTEGER NOT NULL,
     lost_by INTEGER,
-    resumptions INTEGER NOT NULL DEFAULT 0,
-    checksum INTEGER AS (checksum(answer, challenger, started_at, rounds, lost_by, resumptions)) STORED,
-    PRIMARY KEY (answer, challenger)
+    won_by INTEGER,
+    resumptions INTEGER,
+    checksum INTEGER AS (checksum(
+        answer, defends, party, serial, started_at, newest, moves, lost_by, won_by, resumptions
+    )) STORED,
+    PRIMARY KEY (answer, defends, party, serial)
 ) WITHOUT ROWID;
-CREATE INDEX games_by_challenger ON games (challenger, answer);
-CREATE INDEX leading_games ON games (answer, rounds) WHERE rounds > 0 AND lost_by IS NULL;
+CREATE INDEX games_by_party ON games (party, answer, defends, serial);
+CREATE INDEX leading_games ON games (answer, defends, moves) WHERE moves > 0 AND lost_by IS NULL;
 
+-- The nodes of each answer's game tree, below its claims. Each picks a `segment` of its `parent`, which is
+-- its `span`, and states a `dissection` of that. `moves` is 0 for a challenge, and odd for a defender's.
+CREATE TABLE assertions (
+    answer INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    parent INTEGER NOT NULL,
+    segment INTEGER NOT NULL,
+    moves INTEGER NOT NULL,
+    poster INTEGER NOT NULL,
+    at INTEGER,
+    span BLOB NOT NULL,
+    end_is_defenders INTEGER NOT NULL,
+    dissection BLOB NOT NULL,
+    checksum INTEGER AS (checksum(
+        answer, number, parent, segment, moves, poster, at, span, end_is_defenders, dissection
+    )) STORED,
+    UNIQUE (answer, number)
+);
+
+-- The proof of each step that the judge has run, with the root to which its fingerprints are bound.
+CREATE TABLE proofs (
+    answer INTEGER NOT NULL,
+    assertion INTEGER NOT NULL,
+    at INTEGER,
+    start_root BLOB NOT NULL,
+    proof BLOB NOT NULL,
+    checksum INTEGER AS (checksum(answer, assertion, at, start_root, proof)) STORED,
+    UNIQUE (answer, assertion)
+);
+
+-- For each answer in dispute, the move that its server owes, or else one that another player owes.
+CREATE TABLE turns (
+    answer INTEGER PRIMARY KEY,
+    party INTEGER NOT NULL,
+    defends INTEGER NOT NULL,
+    due_at INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(answer, party, defends, due_at)) STORED
+);
+
+-- The last two tables hold the games of earlier releases, in which only the server dissected, with whole
+-- roots, and only the challenger picked.
 CREATE TABLE picks (
     answer INTEGER NOT NULL,
     challenger INTEGER NOT NULL,

@@ -116,6 +116,9 @@ impl SavedStep {
         proof: Arc<[u8]>,
     ) -> Option<Self> {
         let (node, _) = last.span.interval.lone_step()?;
+        if let Some(roots) = last.roots {
+            return Some(Self::between_roots(answer, manifest, last.span.interval, roots, proof));
+        }
         let ends = Ends::Fingerprints {
             start_root: Hex(start_root),
             span: Hex(last.span),

@@ -68,6 +68,7 @@ pub use crate::paging::{
     FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, GRACE, MAX_KEY_BYTES, MemoryStore, Observer,
     PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
 };
+pub use crate::query::{AssertionCopy, NextMove};
 pub use crate::quote::{Quote, audit_price, seat_bond};
 use crate::state::State;
 pub use crate::tariff::{default_tariff, least_tariff};

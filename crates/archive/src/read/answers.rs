@@ -35,6 +35,7 @@ pub enum Answers {
     AuditedBy(PartyKey),
     SoldBy(PartyKey),
     OverturnedOf(PartyKey),
+    DisputedOf(PartyKey),
     BoughtBy(PartyKey),
 }
 
@@ -68,6 +69,10 @@ impl Archive {
             Answers::SoldBy(key) => (Some("answers_by_server"), "server = ?3", Some(key)),
             Answers::OverturnedOf(key) => {
                 (Some("overturned_by_server"), "server = ?3 AND status = 2", Some(key))
+            }
+            Answers::DisputedOf(key) => {
+                let condition = "server = ?3 AND status = 0 AND games > lost_games";
+                (Some("disputed_by_server"), condition, Some(key))
             }
             Answers::BoughtBy(key) => (Some("answers_by_user"), "user = ?3", Some(key)),
         };

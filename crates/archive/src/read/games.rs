@@ -1,138 +1,154 @@
-//! Games, round by round.
+//! Games, and the trees that they are played on.
 
 use rusqlite::Row;
-use tollgate_protocol::{AnswerNo, Bisection, Interval, LogTime, Manifest, PartyKey, Root, encode};
-use tollgate_vm::{entry_root, halted_root};
+use tollgate_protocol::{AnswerNo, AssertionNo, HistoryRound, LogTime, PartyKey, Side};
 
 use super::{Archive, party};
-use crate::schema::{integer, maybe_by, maybe_decoded, maybe_number, number};
-use crate::{Answer, Game, GameHistory, Pick, Result, Round};
+use crate::Result;
+use crate::records::{Assertion, Branch, Ending, Game, GameId, Proof, Turn};
+use crate::schema::{decoded, integer, maybe_by, maybe_number, number};
 
-const SELECT: &str = "SELECT answer, key, name, started_at, lost_by, resumptions";
+const SELECT: &str =
+    "SELECT answer, key, name, defends, serial, started_at, newest, moves, lost_by,
+                          won_by, resumptions";
 
 impl Archive {
-    /// The `most` first games on an answer, or those that come `after` a challenger's.
+    /// The `most` first games on an answer, or those that come `after` one. Challengers' come first.
     pub fn games_on(
         &self,
         answer: AnswerNo,
-        after: Option<PartyKey>,
+        after: Option<GameId>,
         most: u32,
     ) -> Result<Vec<Game>> {
         let select = format!(
-            "{SELECT} FROM games CROSS JOIN accounts ON id = challenger
-             WHERE answer = ? AND challenger > ? ORDER BY challenger LIMIT ?"
+            "{SELECT} FROM games CROSS JOIN accounts ON id = party
+             WHERE answer = ? AND (defends, party, serial) > (?, ?, ?)
+             ORDER BY defends, party, serial LIMIT ?"
         );
-        let after = after.map_or(Ok(Some(0)), |key| self.account_id(key))?;
-        self.with_picks(self.all(&select, (integer(answer.0), after, most), game)?)
-    }
-
-    /// The game on an answer that has got furthest, of those that have made a pick and are not lost.
-    pub fn leading_game(&self, answer: AnswerNo) -> Result<Option<Game>> {
-        let select = format!(
-            "{SELECT} FROM games INDEXED BY leading_games CROSS JOIN accounts ON id = challenger
-             WHERE answer = ? AND rounds > 0 AND lost_by IS NULL ORDER BY rounds DESC LIMIT 1"
-        );
-        Ok(self.with_picks(self.all(&select, [integer(answer.0)], game)?)?.pop())
-    }
-
-    /// A challenger's `most` newest games on answers whose numbers are below `before`.
-    pub fn games_of(&self, challenger: PartyKey, before: AnswerNo, most: u32) -> Result<Vec<Game>> {
-        let select = format!(
-            "{SELECT} FROM accounts CROSS JOIN games INDEXED BY games_by_challenger ON id = challenger
-             WHERE key = ? AND answer < ? ORDER BY answer DESC LIMIT ?"
-        );
-        self.with_picks(self.all(&select, (challenger.0, integer(before.0), most), game)?)
-    }
-
-    /// One game, with every interval that it has reached. `manifest` is that of the answer's model.
-    pub fn story(
-        &self,
-        answer: &Answer,
-        manifest: &Manifest,
-        challenger: PartyKey,
-    ) -> Result<Option<GameHistory>> {
-        let no = answer.receipt.answer;
-        let select = format!(
-            "{SELECT} FROM accounts CROSS JOIN games ON id = challenger WHERE key = ? AND answer = ?"
-        );
-        let games = self.all(&select, (challenger.0, integer(no.0)), game)?;
-        let Some(game) = self.with_picks(games)?.pop() else { return Ok(None) };
-
-        let bisection = Bisection::new(&manifest.graph, self.genesis.settings.arity);
-        let start = self.tokens(no)?.map(|it| manifest.image.start_root(&it.task));
-        let (top, mut proof) =
-            self.round(no, bisection.whole(answer.lengths), [start, Some(answer.receipt.root)])?;
-        let mut rounds = vec![top];
-        for pick in &game.picks {
-            let from = &rounds[rounds.len() - 1];
-            let Some(interval) = bisection.segment(from.interval, pick.segment) else { break };
-            let ends = ends(from, pick.segment.into(), bisection.segments(from.interval).into());
-            let ends = match (from.interval, interval) {
-                (Interval::Nodes { .. }, Interval::Steps { node, .. }) => {
-                    [ends[0].map(|root| entry_root(node, root)), ends[1].map(halted_root)]
-                }
-                _ => ends,
-            };
-            let round;
-            (round, proof) = self.round(no, interval, ends)?;
-            rounds.push(round);
-        }
-        Ok(Some(GameHistory { game, rounds, proof }))
-    }
-
-    /// What is known of an interval, whose ends have been `derived` as far as they can be, and its proof.
-    fn round(
-        &self,
-        answer: AnswerNo,
-        interval: Interval,
-        derived: [Option<Root>; 2],
-    ) -> Result<(Round, Option<Vec<u8>>)> {
-        let select =
-            "SELECT at, ends, roots, proof FROM intervals WHERE answer = ? AND interval = ?";
-        let read = |row: &Row| {
-            let copied: Option<[Root; 2]> = maybe_decoded(row, 1)?;
-            Ok((maybe_number(row, 0)?.map(LogTime), copied, maybe_decoded(row, 2)?, row.get(3)?))
+        let (defends, party, serial) = match after {
+            Some(id) => (id.side == Side::Server, self.account_id(id.party)?, id.serial),
+            None => (false, Some(0), 0),
         };
-        let found = self.first(select, (integer(answer.0), encode(&interval)), read)?;
-        let (at, copied, roots, proof) = found.unwrap_or_default();
-        let [agreed, disputed] = copied.map_or(derived, |ends| ends.map(Some));
-        Ok((Round { interval, agreed, disputed, roots, at }, proof))
+        self.all(&select, (integer(answer.0), defends, party, serial, most), game)
     }
 
-    /// Picks end at the first that is missing, as one may be while its answer waits to be copied.
-    fn with_picks(&self, mut games: Vec<Game>) -> Result<Vec<Game>> {
-        let select = "SELECT round, segment, at FROM accounts CROSS JOIN picks ON id = challenger
-                      WHERE key = ? AND answer = ? ORDER BY round";
-        for game in &mut games {
-            let picks =
-                self.all(select, (game.challenger.key.0, integer(game.answer.0)), |row| {
-                    let pick =
-                        Pick { segment: row.get(1)?, at: maybe_number(row, 2)?.map(LogTime) };
-                    Ok((number(row, 0)?, pick))
-                })?;
-            let in_order = (0..).zip(picks).take_while(|(place, (round, _))| place == round);
-            game.picks = in_order.map(|(_, (_, pick))| pick).collect();
+    /// The party's last game on that side whose serial is at most that of `id`.
+    pub fn game(&self, answer: AnswerNo, id: GameId) -> Result<Option<Game>> {
+        let select = format!(
+            "{SELECT} FROM accounts CROSS JOIN games ON id = party
+             WHERE key = ? AND answer = ? AND defends = ? AND serial <= ? ORDER BY serial DESC"
+        );
+        self.first(
+            &select,
+            (id.party.0, integer(answer.0), id.side == Side::Server, id.serial),
+            game,
+        )
+    }
+
+    /// The game on one `side` of an answer that has got furthest, of those that have moved and are not lost.
+    pub fn leading_game(&self, answer: AnswerNo, side: Side) -> Result<Option<Game>> {
+        let select = format!(
+            "{SELECT} FROM games INDEXED BY leading_games CROSS JOIN accounts ON id = party
+             WHERE answer = ? AND defends = ? AND moves > 0 AND lost_by IS NULL ORDER BY moves DESC"
+        );
+        self.first(&select, (integer(answer.0), side == Side::Server), game)
+    }
+
+    /// A party's `most` newest games, of those `before` its game with this answer, side and serial.
+    pub fn games_of(
+        &self,
+        party: PartyKey,
+        before: (AnswerNo, Side, u32),
+        most: u32,
+    ) -> Result<Vec<Game>> {
+        let select = format!(
+            "{SELECT} FROM accounts CROSS JOIN games INDEXED BY games_by_party ON id = party
+             WHERE key = ? AND (answer, defends, serial) < (?, ?, ?)
+             ORDER BY answer DESC, defends DESC, serial DESC LIMIT ?"
+        );
+        let (answer, side, serial) = before;
+        self.all(&select, (party.0, integer(answer.0), side == Side::Server, serial, most), game)
+    }
+
+    /// The move that an answer's server owes, or else one that another player owes.
+    pub fn turn(&self, answer: AnswerNo) -> Result<Option<Turn>> {
+        let select =
+            "SELECT key, name, defends, due_at FROM turns CROSS JOIN accounts ON id = party
+                      WHERE answer = ?";
+        self.first(select, [integer(answer.0)], |row| {
+            Ok(Turn {
+                party: party(row, 0)?,
+                side: side(row, 2)?,
+                deadline: LogTime(number(row, 3)?),
+            })
+        })
+    }
+
+    /// One assertion. Claims are not kept, since they say no more than their answer.
+    pub fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Result<Option<Assertion>> {
+        let select = "SELECT parent, segment, moves, moves % 2, span, end_is_defenders, dissection,
+                          key, name, at
+                      FROM assertions CROSS JOIN accounts ON id = poster
+                      WHERE answer = ? AND number = ?";
+        self.first(select, (integer(answer.0), no.0), |row| {
+            Ok(Assertion {
+                no,
+                parent: AssertionNo(row.get(0)?),
+                segment: row.get(1)?,
+                moves: row.get(2)?,
+                round: HistoryRound {
+                    side: side(row, 3)?,
+                    span: decoded(row, 4)?,
+                    end_asserted_by: side(row, 5)?,
+                    roots: None,
+                },
+                dissection: decoded(row, 6)?,
+                poster: party(row, 7)?,
+                at: maybe_number(row, 9)?.map(LogTime),
+            })
+        })
+    }
+
+    /// The path from its challenge down to assertion `last`.
+    pub fn branch(&self, answer: AnswerNo, last: AssertionNo) -> Result<Branch> {
+        let mut assertions = Vec::new();
+        let mut next = last;
+        while let Some(assertion) = self.assertion(answer, next)? {
+            next = assertion.parent;
+            assertions.push(assertion);
         }
-        Ok(games)
+        assertions.reverse();
+        let select = "SELECT start_root, proof, at FROM proofs WHERE answer = ? AND assertion = ?";
+        let proof = self.first(select, (integer(answer.0), last.0), |row| {
+            let at = maybe_number(row, 2)?.map(LogTime);
+            Ok(Proof { start_root: decoded(row, 0)?, bytes: row.get(1)?, at })
+        })?;
+        Ok(Branch { assertions, proof })
+    }
+
+    /// The `most` newest assertions on an answer whose steps have been proven.
+    pub fn proven_steps(&self, answer: AnswerNo, most: u32) -> Result<Vec<AssertionNo>> {
+        let select =
+            "SELECT assertion FROM proofs WHERE answer = ? ORDER BY assertion DESC LIMIT ?";
+        self.all(select, (integer(answer.0), most), |row| row.get(0).map(AssertionNo))
     }
 }
 
-/// The ends of one of the `segments` of `from`.
-fn ends(from: &Round, segment: usize, segments: usize) -> [Option<Root>; 2] {
-    [segment, segment + 1].map(|mark| match mark {
-        0 => from.agreed,
-        _ if mark == segments => from.disputed,
-        _ => from.roots.as_ref()?.get(mark - 1).copied(),
-    })
+/// A column that is true for the defenders' side.
+fn side(row: &Row, column: usize) -> rusqlite::Result<Side> {
+    Ok(if row.get(column)? { Side::Server } else { Side::Challenger })
 }
 
 fn game(row: &Row) -> rusqlite::Result<Game> {
     Ok(Game {
         answer: AnswerNo(number(row, 0)?),
-        challenger: party(row, 1)?,
-        started_at: maybe_number(row, 3)?.map(LogTime),
-        picks: Vec::new(),
-        lost_by: maybe_by(row, 4)?,
-        resumptions: row.get(5)?,
+        party: party(row, 1)?,
+        side: side(row, 3)?,
+        serial: row.get(4)?,
+        started_at: maybe_number(row, 5)?.map(LogTime),
+        newest: row.get::<_, Option<u32>>(6)?.map(AssertionNo),
+        moves: row.get(7)?,
+        ending: maybe_by(row, 8)?.map(Ending::Lost).or(maybe_by(row, 9)?.map(Ending::Defended)),
+        resumptions: row.get(10)?,
     })
 }

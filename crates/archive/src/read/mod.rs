@@ -3,6 +3,7 @@
 
 mod accounts;
 mod answers;
+mod earlier_games;
 mod games;
 mod search;
 

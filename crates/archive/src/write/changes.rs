@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, AnswerView, By, Effect, Event, Interval, LogTime, Manifest, PartyKey, Refusal, Root,
+    AnswerNo, AnswerView, AssertionNo, By, Effect, LogTime, Manifest, PartyKey, Refusal, Side,
     Transaction, Transcript,
 };
+use tollgate_rules::{AssertionCopy, NextMove};
 
-use crate::{Account, Gap, Head};
+use crate::records::{Account, Ending, GameId, Gap, Head};
+
+/// A signer's transactions, and what became of each.
+pub type Batch<'a> = (PartyKey, &'a [Transaction], &'a [Result<Effect, Refusal>]);
 
 /// One transaction's worth, or part of one.
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub struct Changes {
     pub copies: Vec<AnswerView>,
     /// Each with its time, unless it is copied from a snapshot.
     pub facts: Vec<(Option<LogTime>, Fact)>,
+    /// The move that each of these answers now waits for, if any.
+    pub next_moves: Vec<(AnswerNo, Option<NextMove>)>,
     /// Whether the totals have changed, or the wall clock has moved against log time.
     pub notes_totals: bool,
 }
@@ -29,102 +35,45 @@ pub struct Changes {
 /// Something that the rules' state does not keep for good.
 pub enum Fact {
     Claimed(Arc<Transcript>),
-    Challenged {
-        answer: AnswerNo,
-        challenger: PartyKey,
-    },
-    Dissected {
-        answer: AnswerNo,
-        interval: Interval,
-        roots: Arc<[Root]>,
-    },
-    Picked {
-        answer: AnswerNo,
-        challenger: PartyKey,
-        round: u8,
-        segment: u8,
-    },
-    Proved {
-        answer: AnswerNo,
-        interval: Interval,
-        proof: Arc<[u8]>,
-    },
-    /// Once more, or `count` times in all.
-    Resumed {
-        answer: AnswerNo,
-        challenger: PartyKey,
-        count: Option<u8>,
-    },
-    Lost {
-        answer: AnswerNo,
-        challenger: PartyKey,
-        by: By,
-    },
-    /// A snapshot tells the ends of an interval, though not the dissections that led there.
-    Reached {
-        answer: AnswerNo,
-        interval: Interval,
-        ends: Box<[Root; 2]>,
-    },
-    Clock {
-        at: LogTime,
-        unix_ms: u64,
-    },
+    Game(AnswerNo, GameFact),
+    Clock { at: LogTime, unix_ms: u64 },
     Gap(Gap),
 }
 
+/// Something that has happened in the dispute over one answer.
+pub enum GameFact {
+    /// A game exists. It is `at` an assertion, so many `moves` below the challenge.
+    Entered {
+        id: GameId,
+        at: Option<AssertionNo>,
+        moves: u8,
+    },
+    Asserted(AssertionNo, Arc<AssertionCopy>),
+    Proved(AssertionNo, Arc<AssertionCopy>),
+    /// A party's latest game on one side has backed an assertion, or must answer it.
+    Reached {
+        party: PartyKey,
+        side: Side,
+        assertion: AssertionNo,
+        moves: u8,
+    },
+    /// An earlier release played these rounds of a game. The state has their ends, but no dissections.
+    Imported(GameId, Vec<Arc<AssertionCopy>>),
+    Ended(GameId, Ending),
+    /// The last challenger has lost in this way, so the volunteers have won.
+    Cleared(By),
+}
+
 impl Fact {
-    /// Tells `note` what `transaction` has done, if it was done.
-    pub fn of_transaction(
-        challenger: PartyKey,
-        transaction: &Transaction,
-        outcome: &Result<Effect, Refusal>,
-        note: &mut impl FnMut(Self),
-    ) {
-        let Ok(done) = outcome else { return };
-        match *transaction {
-            Transaction::Challenge { answer, .. } => note(Self::Challenged { answer, challenger }),
-            Transaction::Resume { answer, .. } => {
-                note(Self::Resumed { answer, challenger, count: None })
-            }
-            Transaction::ChallengeMany { .. } => {
-                let Effect::Each(outcomes) = done else { return };
-                for (part, outcome) in transaction.parts().into_iter().flatten().zip(outcomes) {
-                    Self::of_transaction(challenger, &part, outcome, note);
-                }
-            }
-            Transaction::Pick { answer, round, segment } => {
-                note(Self::Picked { answer, challenger, round, segment });
-            }
-            Transaction::Prove { answer, node, step, ref proof } => {
-                let interval = Interval::of_step(node, step);
-                note(Self::Proved { answer, interval, proof: proof.clone() });
-            }
-            _ => {}
-        }
-    }
-
-    /// A dissection is taken from its event, since one that a standby has lodged may never count.
-    pub fn of_event(event: &Event) -> Option<Self> {
-        match *event {
-            Event::Claimed(ref transcript) => Some(Self::Claimed(transcript.clone())),
-            Event::Dissected { answer, interval, ref roots, .. } => {
-                Some(Self::Dissected { answer, interval, roots: roots.clone() })
-            }
-            Event::Dismissed { answer, challenger, by } => {
-                Some(Self::Lost { answer, challenger, by })
-            }
-            _ => None,
-        }
-    }
-
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
                 Self::Claimed(it) => size_of_val(&it.prompt[..]) + size_of_val(&it.output[..]),
-                Self::Dissected { roots, .. } => size_of_val(&roots[..]),
-                Self::Proved { proof, .. } => proof.len(),
+                Self::Game(_, GameFact::Asserted(_, it) | GameFact::Proved(_, it)) => {
+                    let proof = it.proof.as_ref().map_or(0, |(_, proof)| proof.len());
+                    size_of::<AssertionCopy>() + size_of_val(&it.dissection[..]) + proof
+                }
                 _ => 0,
             }
     }

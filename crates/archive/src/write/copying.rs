@@ -1,69 +1,74 @@
 //! Copying an answer from the rules' state, because its entries lie in a gap.
 //!
 //! The state has every answer and its verdict. It has the tokens until their retention ends, and the
-//! games and proofs until they are pruned. It has no time for any move, and no dissections to give.
+//! games, assertions and proofs until they are pruned. It has no time for any move.
 
-use tollgate_protocol::{AnswerNo, Bisection, GameHistory, GameView, HistoryRound, Manifest, Side};
+use std::sync::Arc;
 
-use super::changes::{Changes, Fact};
+use tollgate_protocol::{AnswerNo, AssertionNo, GameView, Side, Verdict};
+use tollgate_rules::AssertionCopy;
+
+use super::changes::{Changes, Fact, GameFact};
 use super::state::{self, State};
+use crate::records::{Ending, GameId};
 
 /// Adds all that `state` has on `answer` to `changes`.
-pub fn copy(
-    state: &dyn State,
-    (models, arity): (&[Manifest], u8),
-    answer: AnswerNo,
-    changes: &mut Changes,
-) {
+pub fn copy(state: &dyn State, answer: AnswerNo, changes: &mut Changes) {
     let Some(mut view) = state::answer(state, answer, 0) else { return };
-    let Some(manifest) = models.iter().find(|it| it.root() == view.model) else { return };
-    let bisection = Bisection::new(&manifest.graph, arity);
-    let mut note = |fact| changes.facts.push((None, fact));
     if let Some(transcript) = state::transcript(state, answer) {
-        note(Fact::Claimed(transcript.into()));
+        changes.facts.push((None, Fact::Claimed(transcript.into())));
+    }
+    let mut note = |fact| changes.facts.push((None, Fact::Game(answer, fact)));
+    let read = |no| state.assertion(answer, AssertionNo(no)).map(Arc::new);
+    let assertions = Vec::from_iter((0..).map_while(read));
+    let is_imported = |no: &AssertionNo| assertions[no.0 as usize].round.roots.is_some();
+    for (no, assertion) in (0..).map(AssertionNo).zip(&assertions).filter(|it| !is_imported(&it.0))
+    {
+        note(GameFact::Asserted(no, assertion.clone()));
+        if assertion.proof.is_some() {
+            note(GameFact::Proved(no, assertion.clone()));
+        }
     }
     loop {
-        for GameView { challenger, rounds, verdict, resumptions, .. } in
-            std::mem::take(&mut view.games.items)
-        {
-            note(Fact::Challenged { answer, challenger });
-            if resumptions > 0 {
-                note(Fact::Resumed { answer, challenger, count: Some(resumptions) });
+        for game in std::mem::take(&mut view.games.items) {
+            let GameView { party, side, serial, .. } = game;
+            let id = GameId { party, side, serial };
+            let newest = state.newest_assertions(answer, id);
+            let at = newest.iter().copied().find(|no| !is_imported(no));
+            let moves = at.map_or(0, |no| assertions[no.0 as usize].moves);
+            note(GameFact::Entered { id, at, moves });
+            if let Some(last) = newest.into_iter().find(is_imported) {
+                note(GameFact::Imported(id, path(&assertions, last)));
             }
-            if let Some(verdict) = verdict.filter(|it| it.winner == Side::Server) {
-                note(Fact::Lost { answer, challenger, by: verdict.by });
-            }
-            if rounds > 0
-                && let Some(story) = state::story(state, answer, challenger)
-            {
-                copy_story(bisection, answer, &story, &mut note);
-            }
+            ending(game).into_iter().for_each(|ending| note(GameFact::Ended(id, ending)));
         }
         match view.games.next.and_then(|next| state::answer(state, answer, next)) {
             Some(later) => view = later,
             None => break,
         }
     }
+    changes.next_moves.push((answer, state.next_move(answer)));
     changes.copies.push(view);
 }
 
-fn copy_story(
-    bisection: Bisection,
-    answer: AnswerNo,
-    story: &GameHistory,
-    note: &mut impl FnMut(Fact),
-) {
-    let challenger = story.game.challenger;
-    for &HistoryRound { interval, agreed, disputed } in &story.rounds {
-        note(Fact::Reached { answer, interval, ends: Box::new([agreed, disputed]) });
+/// The assertions from below a claim down to `last`.
+fn path(assertions: &[Arc<AssertionCopy>], last: AssertionNo) -> Vec<Arc<AssertionCopy>> {
+    let mut path = Vec::new();
+    let mut at = &assertions[last.0 as usize];
+    while let Some((parent, _)) = at.reply {
+        path.push(at.clone());
+        at = &assertions[parent.0 as usize];
     }
-    for (round, [from, to]) in (0..).zip(story.rounds.array_windows()) {
-        let leads_there = |&it: &u8| bisection.segment(from.interval, it) == Some(to.interval);
-        if let Some(segment) = (0..bisection.segments(from.interval)).find(leads_there) {
-            note(Fact::Picked { answer, challenger, round, segment });
-        }
-    }
-    if let Some(proof) = story.proof.clone() {
-        note(Fact::Proved { answer, interval: story.game.interval, proof });
+    path.reverse();
+    path
+}
+
+/// What the answer's own status does not tell of a game's end.
+fn ending(game: GameView) -> Option<Ending> {
+    let Verdict { winner, by } = game.verdict?;
+    match (game.side, winner) {
+        (Side::Challenger, Side::Challenger) => None,
+        (Side::Server, Side::Server) => Some(Ending::Defended(by)),
+        _ => Some(Ending::Lost(by)),
     }
 }

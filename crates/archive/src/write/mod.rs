@@ -2,19 +2,18 @@
 
 mod changes;
 mod copying;
+mod games;
 mod state;
 mod tables;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use tollgate_protocol::{
-    AnswerNo, By, Effect, Event, Genesis, HistoryRound, LogTime, Manifest, PartyKey, Refusal,
-    Status, Transaction,
-};
+use tollgate_protocol::{AnswerNo, Event, Genesis, LogTime, Manifest, Status};
 
+pub use self::changes::Batch;
 use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
@@ -33,13 +32,9 @@ const FLUSH_COPIES: usize = 32_768;
 /// The wall clock is noted when it has moved this far against log time.
 const CLOCK_TOLERANCE_MS: u64 = 200;
 
-/// A signer's transactions, and what became of each.
-pub type Batch<'a> = (PartyKey, &'a [Transaction], &'a [std::result::Result<Effect, Refusal>]);
-
 /// Writes an archive. Its caller waits only if the disk has fallen far behind.
 pub struct Recorder {
     directory: PathBuf,
-    arity: u8,
     writer: Writer,
     head: Head,
     /// Whether the state is as of [`Head::last_entry`]. After a restart it is older for a while.
@@ -49,6 +44,8 @@ pub struct Recorder {
     models: Vec<Manifest>,
     /// The answers that may have changed since the last flush, and when each was settled.
     touched: BTreeMap<AnswerNo, Option<LogTime>>,
+    /// The answers on which it may have become another's turn since then.
+    played: BTreeSet<AnswerNo>,
     facts: Vec<(Option<LogTime>, Fact)>,
     fact_bytes: usize,
     flushed_at: (LogTime, Instant),
@@ -61,7 +58,6 @@ impl Recorder {
         let head: Head = schema::single(&db, "head")?;
         Ok(Self {
             directory: directory.to_owned(),
-            arity: genesis.settings.arity,
             writer: Writer::start(db, mark)?,
             flushed_at: (head.now, Instant::now()),
             head,
@@ -69,6 +65,7 @@ impl Recorder {
             has_accounts_left: false,
             models: Vec::new(),
             touched: BTreeMap::new(),
+            played: BTreeSet::new(),
             facts: Vec::new(),
             fact_bytes: 0,
         })
@@ -127,8 +124,7 @@ impl Recorder {
         if index > self.head.last_entry {
             self.head.last_entry = index;
             self.head.now = now;
-            self.gather(now, batches, events);
-            self.gather_steps(batches, state);
+            self.gather(now, batches, events, state);
         }
         let (log_time, instant) = self.flushed_at;
         let is_due = now.since(log_time) >= FLUSH_INTERVAL_MS
@@ -137,40 +133,28 @@ impl Recorder {
         if is_due { self.flush(state).map(drop) } else { Ok(()) }
     }
 
-    fn gather(&mut self, now: LogTime, batches: &[Batch], events: &[Event]) {
+    fn gather(&mut self, now: LogTime, batches: &[Batch], events: &[Event], state: &dyn State) {
         let mut note = |fact: Fact| {
             self.fact_bytes += fact.bytes();
             self.facts.push((Some(now), fact));
         };
-        // A game can time out and be resumed in one entry, and never the other way round.
-        let is_timeout = |it: &&Event| matches!(it, Event::Dismissed { by: By::Timeout, .. });
-        events.iter().filter(is_timeout).filter_map(Fact::of_event).for_each(&mut note);
-        for &(signer, transactions, outcomes) in batches {
-            for (transaction, outcome) in transactions.iter().zip(outcomes) {
-                Fact::of_transaction(signer, transaction, outcome, &mut note);
-            }
+        for (answer, fact) in games::gather(batches, events, state) {
+            self.played.insert(answer);
+            note(Fact::Game(answer, fact));
         }
-        events.iter().filter(|it| !is_timeout(it)).filter_map(Fact::of_event).for_each(note);
         for event in events {
+            let answer = event.answer();
             match event {
-                Event::Demanded { .. } | Event::Dissected { .. } | Event::Called { .. } => {}
-                Event::Settled { answer, .. } => _ = self.touched.insert(*answer, Some(now)),
-                _ => _ = self.touched.entry(event.answer()).or_default(),
-            }
-        }
-    }
-
-    /// A proof can be checked only against its step's ends. Those follow from dissections, which may lie in a gap.
-    fn gather_steps(&mut self, batches: &[Batch], state: &dyn State) {
-        for &(signer, transactions, outcomes) in batches {
-            for (transaction, outcome) in transactions.iter().zip(outcomes) {
-                if let (&Transaction::Prove { answer, .. }, Ok(_)) = (transaction, outcome)
-                    && let Some(story) = state::story(state, answer, signer)
-                    && let Some(&HistoryRound { interval, agreed, disputed }) = story.rounds.last()
-                {
-                    let ends = Box::new([agreed, disputed]);
-                    self.facts.push((None, Fact::Reached { answer, interval, ends }));
+                Event::Claimed(transcript) => note(Fact::Claimed(transcript.clone())),
+                Event::Demanded { .. } | Event::Settled { status: Status::Overturned(_), .. } => {
+                    self.played.insert(answer);
                 }
+                _ => {}
+            }
+            match event {
+                Event::Demanded { .. } | Event::Asserted { .. } | Event::Called { .. } => {}
+                Event::Settled { .. } => _ = self.touched.insert(answer, Some(now)),
+                _ => _ = self.touched.entry(answer).or_default(),
             }
         }
     }
@@ -234,6 +218,8 @@ impl Recorder {
                 .filter(|view| !awaits_copy || view.status == Status::Pending);
             changes.answers.extend(view.zip(Some(settled_at)));
         }
+        let played = std::mem::take(&mut self.played).into_iter();
+        changes.next_moves = played.map(|answer| (answer, state.next_move(answer))).collect();
         changes.facts = std::mem::take(&mut self.facts);
         self.fact_bytes = 0;
 
@@ -243,7 +229,7 @@ impl Recorder {
         while size(changes) < most
             && let Some(answer) = self.head.uncopied.next_back()
         {
-            copying::copy(state, (&self.models, self.arity), AnswerNo(answer), changes);
+            copying::copy(state, AnswerNo(answer), changes);
         }
     }
 }

@@ -1,12 +1,12 @@
 //! What the archive reads of the rules.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, GameHistory, LogTime, Manifest, Overview,
+    AccountView, AnswerNo, AnswerRef, AnswerView, AssertionNo, LogTime, Manifest, Overview,
     PartyKey, Query, Reply, Scope, Staffing, Transcript,
 };
-use tollgate_rules::{Rules, Store};
+use tollgate_rules::{AssertionCopy, NextMove, Rules, Store};
 
-use crate::Seats;
+use crate::records::{GameId, Seats};
 
 /// The rules' state, between two entries. Each method is that of [`Rules`].
 #[expect(missing_docs, reason = "each is described in Rules")]
@@ -14,6 +14,9 @@ pub trait State {
     fn now(&self) -> LogTime;
     fn query(&self, query: &Query) -> Reply;
     fn changed_accounts(&mut self, most: usize) -> Vec<AccountView>;
+    fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Option<AssertionCopy>;
+    fn newest_assertions(&self, answer: AnswerNo, game: GameId) -> Vec<AssertionNo>;
+    fn next_move(&self, answer: AnswerNo) -> Option<NextMove>;
 }
 
 impl<S: Store> State for Rules<S> {
@@ -27,6 +30,18 @@ impl<S: Store> State for Rules<S> {
 
     fn changed_accounts(&mut self, most: usize) -> Vec<AccountView> {
         self.changed_accounts(most)
+    }
+
+    fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Option<AssertionCopy> {
+        self.assertion(answer, no)
+    }
+
+    fn newest_assertions(&self, answer: AnswerNo, game: GameId) -> Vec<AssertionNo> {
+        self.newest_assertions(answer, game.party, game.side, game.serial)
+    }
+
+    fn next_move(&self, answer: AnswerNo) -> Option<NextMove> {
+        self.next_move(answer)
     }
 }
 
@@ -61,6 +76,6 @@ pub fn transcript(state: &dyn State, answer: AnswerNo) -> Option<Transcript> {
     ask!(state, Transcripts(Scope::Only(vec![answer]))).items.pop()
 }
 
-pub fn story(state: &dyn State, answer: AnswerNo, challenger: PartyKey) -> Option<GameHistory> {
-    ask!(state, GameHistory { answer, challenger })
+pub fn account(state: &dyn State, key: PartyKey) -> Option<AccountView> {
+    ask!(state, Account(key))
 }

@@ -2,16 +2,18 @@
 //! may be there in part.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use rusqlite::{Connection, Params, params};
 use tollgate_protocol::{
-    AnswerNo, AnswerView, AuditStatus, LogTime, Manifest, PartyKey, Root, encode,
+    AnswerNo, AnswerView, AuditStatus, LogTime, Manifest, PartyKey, Root, Side, encode,
 };
+use tollgate_rules::{AssertionCopy, NextMove};
 
-use super::changes::{Changes, Fact};
+use super::changes::{Changes, Fact, GameFact};
 use crate::checksums::checked;
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
-use crate::{Account, Deviation, Head, Result};
+use crate::{Account, Deviation, Ending, GameId, Head, Result};
 
 pub struct Tables<'a> {
     db: &'a Connection,
@@ -40,6 +42,7 @@ impl<'a> Tables<'a> {
         facts
             .iter()
             .try_for_each(|(at, fact)| self.write_fact(at.map(|at| integer(at.0)), fact))?;
+        changes.next_moves.iter().try_for_each(|&(answer, next)| self.write_turn(answer, next))?;
         for (answer, [started, lost]) in std::mem::take(&mut self.tallies) {
             self.run(
                 "UPDATE answers SET games = games + ?, lost_games = lost_games + ? WHERE number = ?",
@@ -50,7 +53,7 @@ impl<'a> Tables<'a> {
         for view in copies {
             self.run(
                 "UPDATE answers SET (games, lost_games) =
-                 (SELECT count(*), count(lost_by) FROM games WHERE answer = ?1)
+                 (SELECT count(*), count(lost_by) FROM games WHERE answer = ?1 AND defends = 0)
                  WHERE number = ?1 AND EXISTS (SELECT 1 FROM games WHERE answer = ?1)",
                 [integer(view.receipt.answer.0)],
             )?;
@@ -176,56 +179,7 @@ impl<'a> Tables<'a> {
                 "INSERT OR IGNORE INTO tokens VALUES (?, ?, ?, ?)",
                 (integer(it.answer.0), encode(&it.task), pack(&it.prompt), pack(&it.output)),
             ),
-            Fact::Challenged { answer, challenger } => {
-                let game = (integer(answer.0), self.party(challenger)?, at);
-                let insert = "INSERT OR IGNORE INTO games (answer, challenger, started_at)
-                              VALUES (?, ?, ?)";
-                self.tallies.entry(answer).or_default()[0] += self.run(insert, game)?;
-                Ok(0)
-            }
-            Fact::Lost { answer, challenger, by } => {
-                let game = (by_code(by), integer(answer.0), self.party(challenger)?);
-                let update = "UPDATE games SET lost_by = ?
-                              WHERE answer = ? AND challenger = ? AND lost_by IS NULL";
-                self.tallies.entry(answer).or_default()[1] += self.run(update, game)?;
-                Ok(0)
-            }
-            Fact::Resumed { answer, challenger, count } => {
-                let game = (count, integer(answer.0), self.party(challenger)?);
-                let update = "UPDATE games
-                              SET lost_by = NULL, resumptions = coalesce(?, min(resumptions + 1, 255))
-                              WHERE answer = ? AND challenger = ?";
-                // A copy's games are counted afresh.
-                self.tallies.entry(answer).or_default()[1] -= self.run(update, game)?;
-                Ok(0)
-            }
-            Fact::Picked { answer, challenger, round, segment } => {
-                let (answer, challenger) = (integer(answer.0), self.party(challenger)?);
-                self.run(
-                    "INSERT OR IGNORE INTO picks VALUES (?, ?, ?, ?, ?)",
-                    (answer, challenger, round, segment, at),
-                )?;
-                self.run(
-                    "UPDATE games SET rounds = ?1 + 1
-                     WHERE answer = ?2 AND challenger = ?3 AND rounds <= ?1",
-                    (round, answer, challenger),
-                )
-            }
-            Fact::Dissected { answer, interval, ref roots } => self.run(
-                "INSERT INTO intervals (answer, interval, at, roots) VALUES (?, ?, ?, ?)
-                 ON CONFLICT DO UPDATE SET at = excluded.at, roots = excluded.roots",
-                (integer(answer.0), encode(&interval), at, encode(roots)),
-            ),
-            Fact::Proved { answer, interval, ref proof } => self.run(
-                "INSERT INTO intervals (answer, interval, at, proof) VALUES (?, ?, ?, ?)
-                 ON CONFLICT DO UPDATE SET at = coalesce(at, excluded.at), proof = excluded.proof",
-                (integer(answer.0), encode(&interval), at, &proof[..]),
-            ),
-            Fact::Reached { answer, interval, ref ends } => self.run(
-                "INSERT INTO intervals (answer, interval, ends) VALUES (?, ?, ?)
-                 ON CONFLICT DO UPDATE SET ends = excluded.ends WHERE ends IS NULL",
-                (integer(answer.0), encode(&interval), encode(ends)),
-            ),
+            Fact::Game(answer, ref fact) => self.write_game(answer, at, fact),
             Fact::Clock { at, unix_ms } => {
                 self.run("REPLACE INTO clock VALUES (?, ?)", [at.0, unix_ms].map(integer))
             }
@@ -235,5 +189,121 @@ impl<'a> Tables<'a> {
             ),
         }
         .map(drop)
+    }
+
+    fn write_turn(&mut self, answer: AnswerNo, next: Option<NextMove>) -> Result<()> {
+        let answer = integer(answer.0);
+        match next {
+            Some(NextMove { party, side, deadline }) => {
+                let turn = (answer, self.party(party)?, side == Side::Server, integer(deadline.0));
+                self.run("REPLACE INTO turns VALUES (?, ?, ?, ?)", turn)
+            }
+            None => self.run("DELETE FROM turns WHERE answer = ?", [answer]),
+        }
+        .map(drop)
+    }
+
+    fn write_game(&mut self, no: AnswerNo, at: Option<i64>, fact: &GameFact) -> Result<i64> {
+        let answer = integer(no.0);
+        match *fact {
+            GameFact::Entered { id: GameId { party, side, serial }, at: newest, moves } => {
+                let defends = side == Side::Server;
+                let newest = newest.map(|it| it.0);
+                let game = (answer, defends, self.party(party)?, serial, at, newest, moves);
+                let insert =
+                    "INSERT OR IGNORE INTO games VALUES (?, ?, ?, ?, ?, ?, ?, NULL, NULL, NULL)";
+                if self.run(insert, game)? > 0 {
+                    self.tallies.entry(no).or_default()[0] += i64::from(!defends);
+                    return Ok(1);
+                }
+                self.run(
+                    "UPDATE games SET newest = ?6, moves = ?7
+                     WHERE (answer, defends, party, serial) = (?1, ?2, ?3, ?4) AND ?6 NOT NULL",
+                    game,
+                )
+            }
+            GameFact::Reached { party, side, assertion, moves } => {
+                let game = (answer, side == Side::Server, self.party(party)?, assertion.0, moves);
+                // With no open game here, it began in a gap, and a copy will bring it.
+                self.run(
+                    "UPDATE games SET newest = ?4, moves = ?5
+                     WHERE (answer, defends, party) = (?1, ?2, ?3) AND coalesce(newest, -1) < ?4
+                         AND coalesce(lost_by, won_by) IS NULL AND serial = (SELECT max(serial)
+                             FROM games WHERE (answer, defends, party) = (?1, ?2, ?3))",
+                    game,
+                )
+            }
+            GameFact::Ended(GameId { party, side, serial }, ending) => {
+                let defends = side == Side::Server;
+                let (lost_by, won_by) = match ending {
+                    Ending::Lost(by) => (Some(by_code(by)), None),
+                    Ending::Defended(by) => (None, Some(by_code(by))),
+                };
+                let game = (lost_by, won_by, answer, defends, self.party(party)?, serial);
+                let update = "UPDATE games SET lost_by = ?, won_by = ?
+                              WHERE (answer, defends, party, serial) = (?, ?, ?, ?) AND lost_by IS NULL";
+                let ended = self.run(update, game)?;
+                self.tallies.entry(no).or_default()[1] += if defends { 0 } else { ended };
+                Ok(ended)
+            }
+            // A defender's serial names its contest. A later one may have begun in the same entry.
+            GameFact::Cleared(by) => self.run(
+                "UPDATE games SET won_by = ?2
+                 WHERE answer = ?1 AND defends = 1 AND coalesce(lost_by, won_by) IS NULL
+                     AND serial <= (SELECT max(number) FROM assertions WHERE answer = ?1)",
+                (answer, by_code(by)),
+            ),
+            GameFact::Asserted(number, ref it) => {
+                let Some((parent, segment)) = it.reply else { return Ok(0) };
+                let values = params![
+                    answer,
+                    number.0,
+                    parent.0,
+                    segment,
+                    it.moves,
+                    self.party(it.poster)?,
+                    at,
+                    encode(&it.round.span),
+                    it.round.end_asserted_by == Side::Server,
+                    encode(&it.dissection),
+                ];
+                self.run(
+                    "INSERT OR IGNORE INTO assertions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    values,
+                )
+            }
+            GameFact::Imported(id, ref rounds) => self.write_imported(answer, id, rounds),
+            GameFact::Proved(number, ref it) => {
+                let Some((start_root, proof)) = &it.proof else { return Ok(0) };
+                let values = (answer, number.0, at, encode(start_root), &proof[..]);
+                self.run("INSERT OR IGNORE INTO proofs VALUES (?, ?, ?, ?, ?)", values)
+            }
+        }
+    }
+
+    fn write_imported(
+        &mut self,
+        answer: i64,
+        id: GameId,
+        rounds: &[Arc<AssertionCopy>],
+    ) -> Result<i64> {
+        let party = self.party(id.party)?;
+        for (round, picked) in (0_u8..).zip(&rounds[1..]) {
+            let pick = (answer, party, round, picked.reply.map(|(_, segment)| segment));
+            self.run("INSERT OR IGNORE INTO picks VALUES (?, ?, ?, ?, NULL)", pick)?;
+        }
+        for it in rounds {
+            let proof = it.proof.as_ref().map(|(_, proof)| &proof[..]);
+            self.run(
+                "INSERT INTO intervals (answer, interval, ends, proof) VALUES (?, ?, ?, ?)
+                 ON CONFLICT DO UPDATE SET ends = excluded.ends, proof = coalesce(proof, excluded.proof)",
+                (answer, encode(&it.round.span.interval), it.round.roots.as_ref().map(encode), proof),
+            )?;
+        }
+        self.run(
+            "UPDATE games SET resumptions = serial, moves = iif(newest IS NULL, ?, moves)
+             WHERE (answer, defends, party, serial) = (?, 0, ?, ?)",
+            (rounds.len() as i64 - 1, answer, party, id.serial),
+        )
     }
 }

@@ -6,25 +6,29 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_archive::{Answer, Audit, Game};
 use tollgate_evidence::{Legend, settlement};
-use tollgate_protocol::{Bisection, LogTime, PartyKey, Status};
+use tollgate_protocol::{LogTime, Side, Status};
 
-use super::{PAGE_ROWS, Reply, Result, State, View, cut_page, read};
+use super::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, game_name, read};
 
 #[derive(Deserialize)]
 pub struct Place {
-    after: Option<PartyKey>,
+    after: Option<String>,
 }
 
 pub async fn standing(explorer: State, Path(name): Path<String>, place: Query<Place>) -> Reply {
+    let after = place.after.as_deref().map(|it| game_name::parse(it).ok_or(Failure::BAD_PAGE));
+    let after = after.transpose()?;
     read(explorer, move |view| {
         let answer = view.answer(&name)?;
         let number = answer.receipt.answer;
-        let mut games = view.archive.games_on(number, place.after, PAGE_ROWS + 1)?;
-        let next = cut_page(&mut games, |game| game.challenger.key);
-        // An answer may have thousands of games. The one that matters heads the first page.
-        if let Some(leading) = view.archive.leading_game(number)? {
-            games.retain(|game| game.challenger != leading.challenger);
-            games.splice(..0, place.after.is_none().then_some(leading));
+        let mut games = view.archive.games_on(number, after, PAGE_ROWS + 1)?;
+        let next = cut_page(&mut games, |game| game_name::spell(game.id()));
+        // An answer may have thousands of games. The one that matters on each side heads the first page.
+        for side in [Side::Server, Side::Challenger] {
+            if let Some(leading) = view.archive.leading_game(number, side)? {
+                games.retain(|game| game.id() != leading.id());
+                games.splice(..0, after.is_none().then_some(leading));
+            }
         }
         let mut body = view.details(&answer)?;
         body["games"] = games.iter().map(|game| view.game(&answer, game)).collect::<Result<_>>()?;
@@ -37,6 +41,7 @@ pub async fn standing(explorer: State, Path(name): Path<String>, place: Query<Pl
 impl View {
     /// What a list shows of an answer.
     pub(super) fn summary(&self, answer: &Answer) -> Result<Value> {
+        let turn = (answer.open_games > 0).then(|| self.turn(answer)).transpose()?;
         Ok(json!({
             "id": answer.receipt.id,
             "number": answer.receipt.answer,
@@ -49,6 +54,17 @@ impl View {
             "audit": answer.audit.as_ref().map(|audit| self.audit(audit)),
             "game_count": answer.games,
             "open_games": answer.open_games,
+            "turn": turn,
+        }))
+    }
+
+    fn turn(&self, answer: &Answer) -> Result<Value> {
+        let Some(turn) = self.archive.turn(answer.receipt.answer)? else { return Ok(Value::Null) };
+        Ok(json!({
+            "party": self.party(&turn.party),
+            "side": turn.side.to_string(),
+            "deadline": self.time(turn.deadline)?,
+            "left_ms": turn.deadline.since(self.archive.head.now),
         }))
     }
 
@@ -95,20 +111,27 @@ impl View {
 
     pub(super) fn game(&self, answer: &Answer, game: &Game) -> Result<Value> {
         let manifest = self.manifest(answer)?;
-        let bisection = Bisection::new(&manifest.graph, self.archive.genesis.settings.arity);
-        let mut picks = game.picks.iter();
-        let interval = picks.try_fold(bisection.whole(answer.lengths), |at, pick| {
-            bisection.segment(at, pick.segment)
-        });
+        let interval = match game.newest {
+            Some(no) => self.archive.assertion(game.answer, no)?.map(|it| it.round.span.interval),
+            None => {
+                let earlier = self.archive.earlier_game(answer, manifest, game)?;
+                earlier.rounds.last().map(|round| round.interval)
+            }
+        };
         let verdict = game.verdict(answer);
         Ok(json!({
-            "challenger": self.party(&game.challenger),
+            "id": game_name::spell(game.id()),
+            "challenger": self.party(&game.party),
+            "side": game.side.to_string(),
+            "serial": game.serial,
             "started_at": self.time(game.started_at)?,
-            "rounds": game.picks.len(),
-            "resumptions": game.resumptions,
+            "rounds": game.rounds(),
+            "moves": game.moves,
+            "resumptions": game.resumptions.unwrap_or(0),
             "place": interval.map(|interval| Legend::new(manifest).describe(interval)),
             "winner": verdict.map(|verdict| verdict.winner.to_string()),
             "by": verdict.map(|verdict| verdict.by.to_string()),
+            "is_excused": game.is_excused(answer),
             "is_outcome_unknown": game.is_outcome_unknown(answer),
         }))
     }

@@ -1,44 +1,76 @@
 //! One game, round by round.
 
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_archive::{Answer, GameHistory, Pick, Round};
+use tollgate_archive::{Answer, Branch, EarlierGame, Game, Party, Pick};
 use tollgate_evidence::{Legend, SavedStep, Scale};
-use tollgate_protocol::{Bisection, HistoryRound, Interval, Manifest, Root};
+use tollgate_protocol::{AssertionNo, Bisection, Interval, LogTime, Manifest, Side};
 
-use super::{Failure, Reply, Result, State, View, read};
+use super::{Failure, Reply, Result, State, View, game_name, read};
 
 type Names = Path<(String, String)>;
 
-pub async fn story(explorer: State, names: Names) -> Reply {
+#[derive(Deserialize)]
+pub struct Place {
+    /// The assertion to which the rounds lead, if not the game's newest. A player that has several
+    /// opponents plays on several branches.
+    to: Option<u32>,
+}
+
+/// A game as its page shows it.
+struct Story {
+    answer: Answer,
+    game: Game,
+    rounds: Vec<Round>,
+    /// The rounds that an earlier release played, if the upgrade started the game again.
+    earlier_rounds: Vec<Round>,
+    step: Option<SavedStep>,
+}
+
+/// An interval, one player's dissection of it, and the other's pick. A gap can leave most of it unknown.
+struct Round {
+    interval: Interval,
+    /// Who dissected it, or picked it if it is a single step.
+    player: (Party, Side),
+    ends: [Option<String>; 2],
+    end_asserted_by: Side,
+    cuts: Option<Vec<String>>,
+    /// When it was dissected, or proven.
+    at: Option<LogTime>,
+    pick: Option<Pick>,
+}
+
+pub async fn story(explorer: State, names: Names, place: Query<Place>) -> Reply {
     read(explorer, move |view| {
-        let (answer, story) = view.story(&names)?;
+        let Story { answer, game, rounds, earlier_rounds, step } = view.story(&names, &place)?;
         let manifest = view.manifest(&answer)?;
         let bisection = Bisection::new(&manifest.graph, view.archive.genesis.settings.arity);
-        let picks = story.game.picks.iter().map(Some).chain([None]);
-        let rounds = story.rounds.iter().zip(picks);
-        let rounds =
-            rounds.map(|(at, pick)| view.round(at, pick, bisection, Legend::new(manifest)));
+        let show = |round| view.round(round, bisection, Legend::new(manifest));
 
-        let mut body = view.game(&answer, &story.game)?;
+        let mut body = view.game(&answer, &game)?;
         body["answer"] = view.details(&answer)?;
         body["nodes"] = (answer.lengths.positions() * manifest.graph.nodes_per_position()).into();
         body["round_bound"] = bisection.round_bound(answer.lengths).into();
-        body["story"] = rounds.collect::<Result<_>>()?;
-        body["ruling"] = json!(step(&answer, manifest, &story).and_then(|step| step.check().ok()));
+        body["story"] = rounds.iter().map(show).collect::<Result<_>>()?;
+        body["earlier_story"] = earlier_rounds.iter().map(show).collect::<Result<_>>()?;
+        body["ruling"] = json!(step.and_then(|step| step.check().ok()));
         Ok(Json(body))
     })
     .await
 }
 
 /// The file that `tollgate verify` checks.
-pub async fn proof(explorer: State, names: Names) -> Result<impl IntoResponse> {
+pub async fn proof(
+    explorer: State,
+    names: Names,
+    place: Query<Place>,
+) -> Result<impl IntoResponse> {
     read(explorer, move |view| {
-        let (answer, story) = view.story(&names)?;
-        let step = step(&answer, view.manifest(&answer)?, &story);
+        let Story { answer, step, .. } = view.story(&names, &place)?;
         let step = step.ok_or(Failure::missing("The mirror has no step proof for this game."))?;
         let name = format!("attachment; filename=\"proof-{}.json\"", answer.receipt.answer.0);
         let headers = [(CONTENT_TYPE, "application/json".into()), (CONTENT_DISPOSITION, name)];
@@ -47,29 +79,100 @@ pub async fn proof(explorer: State, names: Names) -> Result<impl IntoResponse> {
     .await
 }
 
-fn step(answer: &Answer, manifest: &Manifest, story: &GameHistory) -> Option<SavedStep> {
-    let &Round { interval, agreed, disputed, .. } = story.rounds.last()?;
-    let last = HistoryRound { interval, agreed: agreed?, disputed: disputed? };
-    Some(SavedStep::new(answer.receipt.id, manifest, last, story.proof.as_deref()?.into()))
+/// The rounds along a `branch`. The first move dissects all that the challenge covers, and so takes its place.
+fn tree_rounds(
+    answer: &Answer,
+    manifest: &Manifest,
+    branch: Branch,
+) -> (Vec<Round>, Option<SavedStep>) {
+    let Branch { assertions, proof } = branch;
+    let replies = assertions.iter().skip(1).map(Some).chain([None]);
+    let shown =
+        assertions.iter().zip(replies).filter(|(it, reply)| it.moves > 0 || reply.is_none());
+    let rounds = Vec::from_iter(shown.map(|(it, reply)| {
+        let span = it.round.span;
+        let is_dissected = !it.dissection.is_empty();
+        Round {
+            interval: span.interval,
+            player: (it.poster.clone(), it.round.side),
+            ends: [span.start, span.end].map(|end| Some(end.to_string())),
+            end_asserted_by: it.round.end_asserted_by,
+            cuts: is_dissected.then(|| spell(&it.dissection)),
+            at: if is_dissected { it.at } else { proof.as_ref().and_then(|proof| proof.at) },
+            pick: reply.map(|reply| Pick { segment: reply.segment, at: reply.at }),
+        }
+    }));
+    let step = assertions.last().zip(proof).and_then(|(last, proof)| {
+        SavedStep::new(
+            answer.receipt.id,
+            manifest,
+            proof.start_root,
+            last.round,
+            proof.bytes.into(),
+        )
+    });
+    (rounds, step)
+}
+
+/// The rounds of a game that an earlier release played.
+fn earlier_rounds(
+    answer: &Answer,
+    manifest: &Manifest,
+    game: EarlierGame,
+) -> (Vec<Round>, Option<SavedStep>) {
+    let picks = game.picks.into_iter().map(Some).chain([None]);
+    let rounds = game.rounds.iter().zip(picks).map(|(it, pick)| Round {
+        interval: it.interval,
+        player: (answer.server.clone(), Side::Server),
+        ends: [it.agreed, it.disputed].map(|end| end.map(|root| root.to_string())),
+        end_asserted_by: Side::Server,
+        cuts: it.roots.as_deref().map(spell),
+        at: it.at,
+        pick,
+    });
+    let step = game.rounds.last().zip(game.proof).and_then(|(last, proof)| {
+        let ends = [last.agreed?, last.disputed?];
+        Some(SavedStep::between_roots(
+            answer.receipt.id,
+            manifest,
+            last.interval,
+            ends,
+            proof.into(),
+        ))
+    });
+    (rounds.collect(), step)
+}
+
+fn spell(states: &[impl ToString]) -> Vec<String> {
+    states.iter().map(ToString::to_string).collect()
 }
 
 impl View {
-    fn story(&self, (answer, challenger): &(String, String)) -> Result<(Answer, GameHistory)> {
+    fn story(&self, (answer, game): &(String, String), place: &Place) -> Result<Story> {
         let missing = || Failure::missing("The mirror has no game of this party's on this answer.");
-        let challenger = challenger.parse().map_err(|_| missing())?;
+        let id = game_name::parse(game).ok_or_else(missing)?;
         let answer = self.answer(answer)?;
-        let story = self.archive.story(&answer, self.manifest(&answer)?, challenger)?;
-        Ok((answer, story.ok_or_else(missing)?))
+        let manifest = self.manifest(&answer)?;
+        let game = self.archive.game(answer.receipt.answer, id)?;
+        let game = game.filter(|it| [it.serial, game_name::LATEST].contains(&id.serial));
+        let game = game.ok_or_else(missing)?;
+
+        let mut earlier = Default::default();
+        if game.resumptions.is_some() {
+            let played = self.archive.earlier_game(&answer, manifest, &game)?;
+            earlier = earlier_rounds(&answer, manifest, played);
+        }
+        let (rounds, step) = match place.to.map(AssertionNo).or(game.newest) {
+            Some(last) => tree_rounds(&answer, manifest, self.archive.branch(game.answer, last)?),
+            None => std::mem::take(&mut earlier),
+        };
+        if rounds.is_empty() {
+            return Err(Failure::missing("The mirror does not have this game's moves."));
+        }
+        Ok(Story { answer, game, rounds, earlier_rounds: earlier.0, step })
     }
 
-    /// An interval, its segments, the server's roots between them, and the challenger's pick.
-    fn round(
-        &self,
-        at: &Round,
-        pick: Option<&Pick>,
-        bisection: Bisection,
-        legend: Legend,
-    ) -> Result<Value> {
+    fn round(&self, at: &Round, bisection: Bisection, legend: Legend) -> Result<Value> {
         let (scale, range) = legend.measure(at.interval);
         let count =
             if at.interval.lone_step().is_some() { 0 } else { bisection.segments(at.interval) };
@@ -80,7 +183,6 @@ impl View {
         };
         let (Interval::Nodes { start: first, .. } | Interval::Steps { node: first, .. }) =
             at.interval;
-        let spell = |root: &Root| root.to_string();
         Ok(json!({
             "scale": scale,
             "start": range.start,
@@ -89,12 +191,15 @@ impl View {
             "position": legend.position(first),
             "node": (scale == Scale::Step).then(|| legend.name(first)),
             "segments": Vec::from_iter(segments.map(label)),
-            "agreed": at.agreed.as_ref().map(spell),
-            "disputed": at.disputed.as_ref().map(spell),
-            "roots": at.roots.as_ref().map(|roots| Vec::from_iter(roots.iter().map(spell))),
+            "player": self.party(&at.player.0),
+            "side": at.player.1.to_string(),
+            "agreed": at.ends[0],
+            "disputed": at.ends[1],
+            "end_asserted_by": at.end_asserted_by.to_string(),
+            "roots": at.cuts,
             "at": self.time(at.at)?,
-            "pick": pick.map(|pick| pick.segment),
-            "picked_at": self.time(pick.and_then(|pick| pick.at))?,
+            "pick": at.pick.map(|pick| pick.segment),
+            "picked_at": self.time(at.pick.and_then(|pick| pick.at))?,
         }))
     }
 }

@@ -5,9 +5,9 @@ use axum::extract::{Path, Query};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_archive::{Answer, Answers, Game, Party};
-use tollgate_protocol::{AnswerNo, AnswerRef, PartyKey};
+use tollgate_protocol::{AnswerNo, AnswerRef, PartyKey, Side};
 
-use super::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, read};
+use super::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, game_name, read};
 
 /// The most matches of each kind that a search gives.
 const MATCHES: u32 = 10;
@@ -36,6 +36,7 @@ impl Place {
             ("unaudited", None) => Answers::Unaudited,
             ("sold", Some(key)) => Answers::SoldBy(key),
             ("overturned", Some(key)) => Answers::OverturnedOf(key),
+            ("disputed", Some(key)) => Answers::DisputedOf(key),
             ("bought", Some(key)) => Answers::BoughtBy(key),
             ("audits", Some(key)) => Answers::AuditedBy(key),
             _ => return None,
@@ -53,10 +54,29 @@ pub async fn answers(explorer: State, place: Query<Place>) -> Reply {
     .await
 }
 
-pub async fn games_of(explorer: State, Path(key): Path<PartyKey>, place: Query<Place>) -> Reply {
+#[derive(Deserialize)]
+pub struct GamesPlace {
+    /// An answer's number, with the suffix of one of the party's games on it or without.
+    before: Option<String>,
+}
+
+pub async fn games_of(
+    explorer: State,
+    Path(key): Path<PartyKey>,
+    place: Query<GamesPlace>,
+) -> Reply {
+    let before = match place.before.as_deref() {
+        Some(name) => {
+            let (answer, side, serial) =
+                game_name::split(name).unwrap_or((name, Side::Challenger, 0));
+            (AnswerNo(answer.parse().map_err(|_| Failure::BAD_PAGE)?), side, serial)
+        }
+        None => (AnswerNo(u64::MAX), Side::Challenger, 0),
+    };
     read(explorer, move |view| {
-        let mut games = view.archive.games_of(key, place.before(), PAGE_ROWS + 1)?;
-        let next = cut_page(&mut games, |game| game.answer);
+        let mut games = view.archive.games_of(key, before, PAGE_ROWS + 1)?;
+        let next =
+            cut_page(&mut games, |it| format!("{}{}", it.answer.0, game_name::suffix(it.id())));
         let rows = games.iter().filter_map(|game| view.game_with_answer(game).transpose());
         Ok(Json(json!({"rows": rows.collect::<Result<Value>>()?, "next": next})))
     })

@@ -2,6 +2,7 @@
 
 mod answer;
 mod game;
+mod game_name;
 mod lists;
 mod market;
 mod parties;
@@ -45,8 +46,8 @@ pub fn routes(explorer: Arc<Explorer>) -> Router {
         .route("/answers/{answer}", get(answer::standing))
         .route("/answers/{answer}/text", get(text::claimed))
         .route("/answers/{answer}/right-text", get(text::right))
-        .route("/answers/{answer}/games/{challenger}", get(game::story))
-        .route("/answers/{answer}/games/{challenger}/proof", get(game::proof))
+        .route("/answers/{answer}/games/{game}", get(game::story))
+        .route("/answers/{answer}/games/{game}/proof", get(game::proof))
         .fallback(async || Failure::missing("The explorer has nothing at this address."))
         .with_state(explorer)
 }
@@ -119,6 +120,9 @@ fn cut_page<T, K>(items: &mut Vec<T>, key: impl Fn(&T) -> K) -> Option<K> {
 impl Failure {
     const DAMAGED: Self =
         Self(StatusCode::INTERNAL_SERVER_ERROR, "The mirror's archive cannot be read.");
+
+    const BAD_PAGE: Self =
+        Self(StatusCode::BAD_REQUEST, "Name a page by the `next` of the page before it.");
 
     fn missing(why: &'static str) -> Self {
         Self(StatusCode::NOT_FOUND, why)

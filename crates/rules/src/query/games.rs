@@ -17,7 +17,7 @@ use crate::paging::Item;
 use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
 use crate::{Rules, Store};
 
-const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);
+pub(super) const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);
 
 impl<S: Store> Rules<S> {
     /// A page of all games but the server's own. Its cursor is a player's key.
@@ -70,12 +70,7 @@ impl<S: Store> Rules<S> {
             let path = |last| iter::successors(last, |it: &&Assertion| fetch(it.parent()?));
             let imported = self.read(dispute, || imported_assertion(dispute, &player))?;
             let path = path(Some(newest)).chain(path(imported));
-            let round = |it: &Assertion| HistoryRound {
-                side: it.side(),
-                span: it.span,
-                end_asserted_by: it.end_asserted_by,
-                roots: self.read(dispute, || self.state.roots(dispute, it.no)).flatten(),
-            };
+            let round = |at| self.round(dispute, at);
             let mut rounds: Vec<_> = path.filter(|it| it.reply.is_some()).map(round).collect();
             rounds.reverse();
             Some(GameHistory {
@@ -207,17 +202,29 @@ impl<S: Store> Rules<S> {
             None => Turn::Reply(Arc::default()),
         })
     }
+
+    pub(super) fn round(&self, dispute: &Dispute, at: &Assertion) -> HistoryRound {
+        HistoryRound {
+            side: at.side(),
+            span: at.span,
+            end_asserted_by: at.end_asserted_by,
+            roots: self.read(dispute, || self.state.roots(dispute, at.no)).flatten(),
+        }
+    }
 }
 
 /// The last that a player has backed or has had to answer. A backup is at the challenge.
-fn newest_assertion<'a>(dispute: &'a Dispute, player: &Player) -> Result<&'a Assertion, Refusal> {
+pub(super) fn newest_assertion<'a>(
+    dispute: &'a Dispute,
+    player: &Player,
+) -> Result<&'a Assertion, Refusal> {
     let stance = dispute.stances.last_up_to(stance_key(player.id, LAST_ASSERTION))?;
     let newest = stance.filter(|stance| stance.player == player.id).map(|it| it.assertion);
     dispute.assertion(newest.unwrap_or(AssertionNo(player.contest.0 + 1)))
 }
 
 /// Where a game stood when an upgrade had it start again.
-fn imported_assertion<'a>(
+pub(super) fn imported_assertion<'a>(
     dispute: &'a Dispute,
     player: &Player,
 ) -> Result<Option<&'a Assertion>, Refusal> {

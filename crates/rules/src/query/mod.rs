@@ -1,6 +1,7 @@
 //! Reading the state, a bounded page at a time.
 
 mod games;
+mod tree;
 
 use std::iter;
 
@@ -9,6 +10,7 @@ use tollgate_protocol::{
     Scope, Status, Transcript,
 };
 
+pub use self::tree::{AssertionCopy, NextMove};
 use crate::ledger::AccountNo;
 use crate::{Rules, Store};
 
