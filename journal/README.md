@@ -34,6 +34,7 @@ and [rejoining](rejoining.md).
 
 | The game | |
 |---|---|
+| [arity](arity.md) | Why a new cluster dissects into up to 64 segments |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |

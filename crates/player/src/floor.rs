@@ -31,7 +31,8 @@ const HASHED_BYTE_PS: u64 = 2000;
 const STEP_NS: u64 = 40;
 
 /// A move is allowed for this many roots inside a position, each of which hashes all that the
-/// position writes. That is the default arity; most of those bytes do not change from root to root.
+/// position writes. A dissection may have more cuts, but each root hashes only what has changed since
+/// the one before.
 const ROOTS_A_MOVE: u64 = 32;
 
 /// About how much batched work the trial of a machine takes at floor speed.

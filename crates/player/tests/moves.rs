@@ -8,23 +8,37 @@ use tollgate_protocol::{
     Bisection, Cut, Fingerprint, GameParams, Lengths, MAX_TRANSACTION_BYTES, Move, NodeIndex,
     Sampling, Span, Task,
 };
+use tollgate_rules::Outlook;
 use tollgate_vm::tokens_root;
 
 /// A game in which only the server dissects has a dissection and a pick in each round, and a proof.
+/// It was played at arity 32.
 #[test]
 fn a_game_in_which_both_sides_dissect_has_at_most_half_as_many_moves_and_two() {
     for (shape, lengths, one_sided, moves) in [
-        (Shape::TINY, Lengths::plain(64, 64), 13, 8),
-        (Shape::LLAMA_2_7B, Lengths::plain(64, 64), 19, 11),
-        (Shape::LLAMA_2_7B, Lengths::plain(6300, 250), 21, 12),
+        (Shape::TINY, Lengths::plain(64, 64), 13, [8, 8]),
+        (Shape::LLAMA_2_7B, Lengths::plain(64, 64), 19, [11, 10]),
+        (Shape::LLAMA_2_7B, Lengths::plain(1020, 129), 21, [12, 10]),
+        (Shape::LLAMA_2_7B, Lengths::plain(6300, 250), 21, [12, 11]),
     ] {
         let manifest = outline(&shape, "model").unwrap();
-        let bisection = Bisection::new(&manifest.graph, GameParams::default().arity);
-        assert_eq!(2 * bisection.round_bound(lengths) + 1, one_sided);
-        assert_eq!(bisection.move_bound(lengths), moves);
-        assert!(moves <= one_sided / 2 + 2);
+        let bisections =
+            [32, GameParams::default().arity].map(|arity| Bisection::new(&manifest.graph, arity));
+        assert_eq!(2 * bisections[0].round_bound(lengths) + 1, one_sided);
+        assert_eq!(bisections.map(|bisection| bisection.move_bound(lengths)), moves);
+        assert!(moves.iter().all(|&moves| moves <= one_sided / 2 + 2));
         assert!(manifest.image.max_proof_bytes() + Move::FRAMING_BYTES <= MAX_TRANSACTION_BYTES);
     }
+}
+
+#[test]
+fn eight_thousand_stalled_7b_answers_fall_within_17_hours_at_the_default_arity() {
+    let challenge_window_ms = 3_600_000;
+    let horizon_ms = GameParams::usual_horizon_ms(challenge_window_ms);
+    let params = GameParams { challenge_window_ms, horizon_ms, ..GameParams::default() };
+    let manifest = outline(&Shape::LLAMA_2_7B, "model").unwrap();
+    let outlook = Outlook::new(&params, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
+    assert!(outlook.stalling_ms <= 17 * 3_600_000, "{outlook:?}");
 }
 
 /// Always to pick the first segment leads to the hand-over, and the last to the check of the halt.

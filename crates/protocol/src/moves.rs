@@ -106,7 +106,7 @@ mod tests {
     fn the_widest_move_takes_under_half_of_a_transaction() {
         let bytes = |dissection| 1 + encoded_len(&with(dissection));
         assert_eq!(bytes(stated(0)), Move::FRAMING_BYTES);
-        assert_eq!(bytes(stated(GameParams::default().arity - 1)), 515);
+        assert_eq!(bytes(stated(GameParams::default().arity - 1)), 1027);
         assert_eq!(bytes(Dissection::Named(stated(1).hash())), 47);
         assert!(bytes(stated(GameParams::MAX_ARITY - 1)) <= MAX_TRANSACTION_BYTES / 2);
     }

@@ -60,7 +60,8 @@ impl Default for GameParams {
     fn default() -> Self {
         const HOUR_MS: u64 = 3_600_000;
         Self {
-            arity: 32,
+            // Chosen in journal/arity.md.
+            arity: 64,
             challenge_window_ms: 7 * 24 * HOUR_MS,
             response_window_ms: 10_000,
             allowance_ms: 4 * HOUR_MS,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{AnswerNo, AssertionNo, AssertionView};
 
-/// About 40 MB at the default arity. One that is forgotten costs a query if it turns out to be needed.
+/// About 40 MB, with dissections of 32 segments. One that is forgotten costs a query if it turns out to be needed.
 const CAPACITY: usize = 1 << 16;
 
 const FIRST: AssertionNo = AssertionNo(0);
