@@ -109,11 +109,11 @@ pub type TableNo = u8;
 /// For each table, the rows to write and (with no value) those to delete.
 pub type Changes = Vec<BTreeMap<Key, Option<Bytes>>>;
 
-/// A row's key, in the order of its bytes. It is held in place and compared as two numbers: a move
+/// A row's key, in the order of its bytes. It is held in place and compared as three numbers: a move
 /// searches for a few rows, and following a pointer at each comparison was most of what that cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key {
-    padded: [[u8; 16]; 2],
+    padded: [[u8; 16]; 3],
     len: u8,
 }
 
@@ -124,12 +124,12 @@ impl Key {
     /// # Panics
     /// If there are more than [`MAX_BYTES`](Self::MAX_BYTES).
     pub fn new(bytes: &[u8]) -> Self {
-        let mut padded = [[0; 16]; 2];
+        let mut padded = [[0; 16]; 3];
         padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
         Self { padded, len: bytes.len() as u8 }
     }
 
-    fn rank(&self) -> ([u128; 2], u8) {
+    fn rank(&self) -> ([u128; 3], u8) {
         (self.padded.map(u128::from_be_bytes), self.len)
     }
 }

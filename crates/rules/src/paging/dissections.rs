@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_meter::prepaid;
-use tollgate_protocol::{AnswerNo, DissectionHash, Fingerprint, MAX_TRANSACTION_BYTES, Refusal};
+use tollgate_protocol::{
+    AnswerNo, DissectionHash, Fingerprint, MAX_TRANSACTION_BYTES, Refusal, encode,
+};
 
 use super::Resident;
 use super::paged_list::Weight;
 use super::prefetch::prefetch;
-use super::store::{MAX_KEY_BYTES, Store, Table, charge_cached_row, charge_row, hashed_key};
+use super::store::{Store, Table, charge_cached_row, charge_row};
 
 /// As many as the longest game has at the usual arity.
 const MOST_HELD: usize = 12;
@@ -27,8 +29,8 @@ pub(crate) struct Dissections {
     has_no_rows: bool,
 }
 
-fn key(answer: AnswerNo, hash: DissectionHash) -> [u8; MAX_KEY_BYTES] {
-    hashed_key(&(answer, hash))
+fn key(answer: AnswerNo, hash: DissectionHash) -> Vec<u8> {
+    encode(&(answer.0.to_be_bytes(), hash))
 }
 
 struct Dissection {

@@ -11,7 +11,7 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
 };
 
-use super::store::{MAX_KEY_BYTES, decode, hashed_key};
+use super::store::decode;
 use super::{Item, Table};
 use crate::answer::{Answer, Tokens};
 use crate::dispute::Dispute;
@@ -32,8 +32,8 @@ fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
 }
 
 /// The key of the row that gives the number of the newest assertion that `reply` has made.
-fn signpost_key(answer: AnswerNo, reply: Reply) -> [u8; MAX_KEY_BYTES] {
-    hashed_key(&(answer, reply))
+fn signpost_key(answer: AnswerNo, reply: Reply) -> Vec<u8> {
+    encode(&(answer_key(answer), b'r', reply))
 }
 
 /// The reply under which an assertion has such a row, while it lives.

@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 use tollgate_protocol::Refusal;
 
 use super::MISS;
-use super::store::{Store, Table, charge_row, decode, encode_row};
+use super::store::{MAX_KEY_BYTES, Store, Table, charge_row, decode, encode_row};
 
-type Key = SmallVec<[u8; 32]>;
+type Key = SmallVec<[u8; MAX_KEY_BYTES]>;
 
 struct Row {
     table: Table,

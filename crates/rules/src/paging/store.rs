@@ -4,18 +4,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_merkle::Domain;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{encode, encoded_len};
+use tollgate_protocol::encoded_len;
 
-/// No row has a longer key.
-pub const MAX_KEY_BYTES: usize = 32;
-
-/// The key for a name that is too long to be one. A cheater chooses such names, so none is cut short.
-pub(super) fn hashed_key(name: &impl BorshSerialize) -> [u8; MAX_KEY_BYTES] {
-    const ROW_KEY: Domain = Domain::new("tollgate row key");
-    *ROW_KEY.hash(&encode(name)).as_bytes()
-}
+/// No row has a longer key. An answer's number, an assertion's and a whole hash fit in it.
+pub const MAX_KEY_BYTES: usize = 48;
 
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
@@ -52,9 +45,9 @@ pub enum Table {
     /// All other disputes, by answer.
     Stories,
     /// The assertions, players and stances of both if they fill several pages, by answer and page; late
-    /// assertions' numbers, by the reply that made them; and tasks that overflow.
+    /// assertions' numbers, by answer and reply; and tasks that overflow.
     Pages,
-    /// Unsettled answers' dissections, by a hash of the answer and the dissection.
+    /// Unsettled answers' dissections, by answer and hash.
     Dissections,
     /// Step proofs that decided a game, by answer and assertion.
     Proofs,

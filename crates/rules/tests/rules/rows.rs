@@ -12,6 +12,8 @@ use crate::toy::Run;
 struct Recording {
     rows: MemoryStore,
     written: Vec<Table>,
+    /// The keys of the rows that were written to the tables that are pruned.
+    game_keys: Vec<Vec<u8>>,
     is_readable: bool,
 }
 
@@ -23,6 +25,7 @@ impl Store for Recording {
 
     fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
         self.written.push(table);
+        self.game_keys.extend(Table::GAMES.contains(&table).then(|| key.to_vec()));
         self.rows.put(table, key, value);
     }
 
@@ -75,4 +78,23 @@ fn a_game_that_stalls_is_written_once_and_its_next_pick_reads_nothing() {
     assert_eq!(take_written(&mut room), []);
     room.rules.store_mut().is_readable = false;
     assert!(room.make_move(WATCHER, answer, &honest));
+}
+
+/// A store prunes these tables by key, so a row under any other key could vanish in mid-game.
+#[test]
+fn every_row_of_a_game_has_a_key_that_begins_with_its_answers_number() {
+    let store = Recording { is_readable: true, ..Recording::default() };
+    let mut room = Harness::over(store, SETTINGS, 20);
+    let honest = Run::honest();
+    room.sell(&honest);
+    let answer = room.sell(&honest);
+    for liar in (3..20).map(Party) {
+        room.challenge(liar, answer);
+        room.play_to_proof(answer, &honest, (liar, &Run::lying(liar.0, 1)));
+        room.rules.save();
+    }
+    let keys = &room.rules.store().game_keys;
+    assert!(keys.iter().all(|key| key.starts_with(&answer.0.to_be_bytes())));
+    // Those of a page, a dissection and a reply.
+    assert!([25, 40, 47].iter().all(|&bytes| keys.iter().any(|key| key.len() == bytes)));
 }
