@@ -205,7 +205,7 @@ impl Connection {
         let id = unanswered.next_id;
         unanswered.next_id += 1;
         // If this fails the connection is lost, and the router is about to say so.
-        let _ = self.submissions.unbounded_send(Submission { id, term: Some(term), batch });
+        let _ = self.submissions.unbounded_send(Submission::new(id, Some(term), batch));
         unanswered.by_id.insert(id, Sent { at: now, spent: slot.spend(cost), response });
         async { responded.await.ok() }
     }

@@ -51,11 +51,16 @@ struct Report {
     collateral: Credits,
     audit: Credits,
     seat_bond: Credits,
+    volunteer_bond: Credits,
     speed: u64,
     challenged: u64,
     silent_verdict_s: f64,
     stalling_verdict_s: f64,
     through_standby_verdict_s: f64,
+    /// What any number of false volunteers of the server's speed add to `stalling_verdict_s`.
+    false_volunteers_add_s: f64,
+    /// What they lose for that, with one on each answer.
+    false_volunteers_cost: Credits,
 }
 
 pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
@@ -86,11 +91,14 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
         collateral: quote.collateral(price),
         audit: audit_price(terms, &manifest, lengths),
         seat_bond: seat_bond(terms, &manifest),
+        volunteer_bond: quote.volunteer_bond(),
         speed: speed.floors(),
         challenged,
         silent_verdict_s: silent_ms as f64 / 1e3,
         stalling_verdict_s: stalling_ms as f64 / 1e3,
         through_standby_verdict_s: through_standby_ms as f64 / 1e3,
+        false_volunteers_add_s: (through_standby_ms - stalling_ms) as f64 / 1e3,
+        false_volunteers_cost: quote.volunteer_bond().times(challenged),
     })
 }
 
@@ -121,9 +129,10 @@ impl fmt::Display for Report {
         writeln!(f, "From a server that has declared a speed of {}:", self.speed)?;
         writeln!(f, "price      {:>14} credits", self.price.0)?;
         for (name, amount, meaning) in [
-            ("fee", self.fee, "paid by a challenge, and for each dissection that it demands"),
+            ("fee", self.fee, "paid by a challenge, and for each reply that it demands"),
             ("reserve", self.reserve, "set aside by a challenge, for all its fees"),
             ("bond", self.bond, "lost with a game"),
+            ("volunteer", self.volunteer_bond, "lost by a watcher that defends a wrong answer"),
             ("collateral", self.collateral, "lost with the answer"),
             (
                 "audit",
@@ -144,6 +153,12 @@ impl fmt::Display for Report {
         writeln!(f, "  {} if the server goes silent,", span(self.silent_verdict_s))?;
         writeln!(f, "  {} if it moves at the last moment, and", span(self.stalling_verdict_s))?;
         writeln!(f, "  {} if it does so through a standby.", span(self.through_standby_verdict_s))?;
-        write!(f, "Accomplices can buy more time. The buyer is refunded with the challenge.")
+        writeln!(
+            f,
+            "False volunteers add the same {} in its place, and lose {} credits or more.",
+            span(self.false_volunteers_add_s),
+            self.false_volunteers_cost.0
+        )?;
+        write!(f, "False challengers can buy more time. The buyer is refunded with the challenge.")
     }
 }

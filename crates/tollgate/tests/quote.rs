@@ -43,9 +43,14 @@ fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
     let quote = quote(&format!("{TYPICAL} --challenged 8000 --challenge-window 1h")).unwrap();
     let hours = |name: &str| quote[name].as_f64().unwrap() / 3600.0;
     assert!((6.0..=7.0).contains(&hours("silent_verdict_s")), "{quote}");
-    assert!((7.0..=28.0).contains(&hours("stalling_verdict_s")), "{quote}");
+    assert!((7.0..=17.0).contains(&hours("stalling_verdict_s")), "{quote}");
     let gain = hours("through_standby_verdict_s") - hours("stalling_verdict_s");
-    assert!((2.0..2.01).contains(&gain), "{quote}");
+    // A second defender starts from the top: the same game again, with 2 hours of allowance for 4.
+    assert!((gain - (hours("stalling_verdict_s") - 2.0)).abs() < 0.01, "{quote}");
+    assert!((gain - hours("false_volunteers_add_s")).abs() < 0.01, "{quote}");
+    let [bond, cost] =
+        ["volunteer_bond", "false_volunteers_cost"].map(|it| quote[it].as_u64().unwrap());
+    assert!(bond > quote["bond"].as_u64().unwrap() && cost == 8000 * bond, "{quote}");
 }
 
 #[test]

@@ -113,6 +113,15 @@ pub struct Submission {
     pub term: Option<u64>,
     /// What should be a signed batch, in Borsh.
     pub batch: Bytes,
+    /// The version of the rules that the sender plays by. Releases before version 37 state none, which is 0.
+    pub rules_version: u32,
+}
+
+impl Submission {
+    /// One from this release.
+    pub fn new(id: u64, term: Option<u64>, batch: Bytes) -> Self {
+        Self { id, term, batch, rules_version: tollgate_protocol::RULES_VERSION }
+    }
 }
 
 /// What became of a [`Submission`].

@@ -167,7 +167,7 @@ impl Cluster {
         let follower = self.leader().map_or(0, |leader| (leader + 1) % REPLICAS);
         let judge = self.switch.borrow()[&follower].as_party(operator.key());
         let mut acks =
-            judge.submit(stream::iter([Submission { id: 0, term: None, batch }]).boxed());
+            judge.submit(stream::iter([Submission::new(0, None, batch)]).boxed());
         _ = timeout(MOMENT, acks.next()).await;
     }
 }

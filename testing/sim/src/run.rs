@@ -384,7 +384,7 @@ impl Run {
         let server = &scenario.identities(Node::SERVER)[0];
         let pick = Transaction::Pick { answer: AnswerNo(1 << 40), round: 0, segment: 0 };
         let batch = server.sign_batch(scenario.genesis.cluster, Batch { transactions: vec![pick] });
-        let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
+        let submission = Submission::new(0, None, encode(&batch).into());
         if let Some(replica) = self.world.network.service::<Replica>(node)
             && let Some(process) = &self.machines[node.index()].process
         {

@@ -35,6 +35,31 @@ pub struct Prechecked {
     pub rest: Option<Checked>,
 }
 
+/// A sender with earlier rules than these cannot make a move.
+const FIRST_VERSION_OF_THE_GAME: u32 = 37;
+
+/// Keeps a sender from staking anything on a game that it could not play. It may still withdraw.
+pub fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
+    let may_lead_to_a_game = |transaction: &Transaction| {
+        matches!(
+            transaction,
+            Transaction::Claim(_)
+                | Transaction::Offer { offer: Some(_), .. }
+                | Transaction::Challenge { .. }
+                | Transaction::ChallengeMany { .. }
+                | Transaction::Seat { is_taken: true, .. }
+        )
+    };
+    if rules_version < FIRST_VERSION_OF_THE_GAME
+        && batch.transactions.iter().any(may_lead_to_a_game)
+    {
+        return Err(Refusal::malformed(
+            "the judge runs a later release, whose game this program cannot play; upgrade this program",
+        ));
+    }
+    Ok(())
+}
+
 /// Refuses a batch whose transactions are all about answers that are already settled. Verdicts are
 /// public, so its signature need not be checked.
 pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {

@@ -14,6 +14,7 @@ use tollgate_wire::{Ack, MAX_CREDIT, Response, Submission};
 use super::checked::Logged;
 use super::credit::Credit;
 use super::origin::Origin;
+use super::precheck::check_version;
 use super::stages::Admission;
 
 pub(crate) struct Session {
@@ -102,13 +103,15 @@ impl Session {
         }
     }
 
-    fn read(&self, Submission { id, term, batch }: Submission) -> Result<Job, Response> {
+    fn read(&self, submission: Submission) -> Result<Job, Response> {
+        let Submission { id, term, batch, rules_version } = submission;
         self.admission.machine.meters.batches.add(1);
         let term = term.unwrap_or_else(|| self.admission.term());
         if self.admission.is_stale(term) {
             return Err(self.admission.elsewhere());
         }
         let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
+        check_version(&batch.body, rules_version).map_err(Response::Refused)?;
         // The batch's task, its transactions both as received and as logged, and an index and an
         // outcome for each.
         let each = |transaction: &Transaction| 112 * transaction.checks() + list_bytes(transaction);

@@ -208,7 +208,7 @@ fn describe_game(game: &GameView) -> Value {
         "challenger": (game.side == Side::Challenger).then_some(game.party),
         "moves": game.moves,
         "rounds": game.moves / 2,
-        "resumptions": game.serial,
+        "resumptions": if game.side == Side::Challenger { game.serial } else { 0 },
         "excused": game.is_excused,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),

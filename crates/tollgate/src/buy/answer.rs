@@ -75,7 +75,11 @@ struct Audit {
 
 #[derive(Serialize)]
 pub struct Game {
-    challenger: PartyKey,
+    party: PartyKey,
+    side: String,
+    /// None in a volunteer's game.
+    challenger: Option<PartyKey>,
+    moves: u8,
     rounds: u8,
     winner: Option<String>,
     by: Option<String>,
@@ -129,8 +133,11 @@ impl Report {
         views.sort_by_key(precedence);
         let mut games = vec![];
         for game in views {
-            let story = client.story(receipt.answer, game.challenger);
-            let story = if games.len() < STORIES { patiently(client, story).await? } else { None };
+            let is_told = games.len() < STORIES && game.side == Side::Challenger;
+            let story = client.story(receipt.answer, game.party);
+            let story = if is_told { patiently(client, story).await? } else { None };
+            // The judge tells only of a challenger's latest game.
+            let story = story.filter(|story| story.game.serial == game.serial);
             games.push(Game::new(id, &manifest, game, story));
         }
         Ok(Self {
@@ -162,11 +169,13 @@ impl Report {
 
     /// Where it stands, and what that means for the money.
     pub fn verdict(&self) -> String {
-        let pending = || match self.window_closes_at_ms.since(self.log_time_ms) {
-            0 => "Pending: its window has closed, but a game or its audit is open.".to_owned(),
+        let pending = || {
+            match self.window_closes_at_ms.since(self.log_time_ms) {
+            0 => "Pending: its window has closed, but it waits for a game, its audit or the watchers.".to_owned(),
             left_ms => {
                 format!("Pending: it can be challenged for another {}.", rough_span(left_ms))
             }
+        }
         };
         let verdict =
             settlement(self.standing, self.price, self.collateral).unwrap_or_else(pending);
@@ -205,8 +214,11 @@ impl Game {
         let (rounds, proof) = story.map(|story| (story.rounds, story.proof)).unwrap_or_default();
         let legend = Legend::new(manifest);
         Self {
-            challenger: view.challenger,
-            rounds: view.rounds,
+            party: view.party,
+            side: view.side.to_string(),
+            challenger: (view.side == Side::Challenger).then_some(view.party),
+            moves: view.moves,
+            rounds: view.moves / 2,
             winner: view.verdict.map(|verdict| verdict.winner.to_string()),
             by: view.verdict.map(|verdict| verdict.by.to_string()),
             story: rounds.iter().map(|round| legend.describe(round.interval)).collect(),
@@ -244,7 +256,13 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Game {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Challenged by {:.12}. In dispute, round by round:", self.challenger)?;
+        let GameView { party, side, is_excused, .. } = self.view;
+        let (deed, player) = match side {
+            Side::Challenger => ("Challenged", "challenger"),
+            Side::Server => ("Defended", "volunteer"),
+        };
+        let heading = if self.story.is_empty() { "" } else { " In dispute, round by round:" };
+        writeln!(f, "{deed} by {party:.12}.{heading}")?;
         for (round, interval) in self.story.iter().enumerate() {
             writeln!(f, "{round:>4}  {interval}")?;
         }
@@ -252,8 +270,12 @@ impl fmt::Display for Game {
             writeln!(f, "      the judge ran: {instruction}")?;
         }
         match self.view.verdict.map(|verdict| (verdict.winner, verdict.by)) {
+            None if is_excused => write!(f, "The answer fell before it had to play."),
             None => write!(f, "The game is in play."),
-            Some((Side::Server, By::Timeout)) => write!(f, "The challenger ran out of time."),
+            Some((winner, By::Timeout)) if winner != side => {
+                write!(f, "The {player} ran out of time.")
+            }
+            Some((winner, _)) if winner == side => write!(f, "The {player} won."),
             Some((winner, _)) => write!(f, "The {winner} won."),
         }
     }

@@ -11,8 +11,8 @@ use tollgate_model::Engine;
 use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_player_runtime::{PlayerRuntime, Setup, check_fitness};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Credits, Funds, Manifest, Outcome, PendingMove, Refusal, Scope, Status,
-    Total, Transaction, Transcript, Turn,
+    AnswerNo, AnswerRef, Credits, Funds, Manifest, Outcome, PendingMove, Refusal, Scope, Side,
+    Status, Total, Transaction, Transcript, Turn,
 };
 use tollgate_rules::Quote;
 use tollgate_service::say;
@@ -104,14 +104,12 @@ async fn enter(
     }
 }
 
-/// Starts a game, or resumes one that an earlier command has let time out.
+/// Starts a game, or another after one that an earlier command has let time out.
 async fn begin(party: &Party, answer: AnswerNo) -> Outcome {
     let outcome = however_long(party, party.transact(Transaction::challenge(answer))).await;
-    if outcome != Err(Refusal::GameOver) {
-        return outcome;
-    }
-    let at = however_long(party, party.client().overview()).await.now;
-    however_long(party, party.transact(Transaction::Resume { answer, refunds: false, at })).await
+    let Err(Refusal::TimedOut { next_serial: serial }) = outcome else { return outcome };
+    let again = Transaction::ChallengeAgain { answer, refunds: false, serial };
+    however_long(party, party.transact(again)).await
 }
 
 /// The judge's reply, once a game may be open.
@@ -129,7 +127,7 @@ async fn however_long<T>(party: &Party, request: impl Future<Output = T>) -> T {
     }
 }
 
-/// The command ends with its game, so nobody would play one that was resumed behind its back.
+/// The command ends with its game, so nobody would play another that was started behind its back.
 struct OneBond(Honest);
 
 impl Strategy for OneBond {
@@ -137,7 +135,7 @@ impl Strategy for OneBond {
         self.0.trace(transcript)
     }
 
-    fn resumes(&self) -> bool {
+    fn plays_again(&self) -> bool {
         false
     }
 }
@@ -147,11 +145,11 @@ async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
     say(format!("A server that falls silent loses, but only after {allowance} or more."));
     let mut told = String::new();
-    while let Some(PendingMove { round, turn, .. }) =
+    while let Some(PendingMove { interval, turn, .. }) =
         however_long(party, pending_move(party, answer)).await
     {
         let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
-        let news = format!("Round {round}: {mover} is to move.");
+        let news = format!("At {interval}: {mover} is to move.");
         if news != told {
             say(&news);
             told = news;
@@ -195,7 +193,7 @@ impl Outset {
 /// None unless the party has a game open on `answer`.
 async fn pending_move(party: &Party, answer: AnswerNo) -> Option<PendingMove> {
     let pending_moves = party.client().pending_moves(party.key(), Scope::Only(vec![answer])).await;
-    pending_moves.into_iter().find(|pending_move| pending_move.turn != Turn::Dissect)
+    pending_moves.into_iter().find(|pending_move| pending_move.side == Side::Challenger)
 }
 
 async fn funds(party: &Party) -> anyhow::Result<Funds> {

@@ -89,12 +89,14 @@ impl fmt::Display for Finding {
                  takes `verify` and `answer` with its id."
             ),
             Self::StepProof { id, place, ruling } => {
-                let Ruling { model, instruction, agreed, claimed, result, winner, .. } = ruling;
+                let Ruling {
+                    model, instruction, agreed, claimed, claimed_by, result, winner, ..
+                } = ruling;
                 write!(
                     f,
                     "Answer   {id}\nAt       {}\nModel    {model}\nRan      {instruction}\n\
                      From     {agreed}\nClaimed  {claimed}\nResult   {result}\n\n\
-                     The proof holds, and the {winner} wins. That the server made this claim for \
+                     The proof holds, and the {winner} wins. That the {claimed_by} made this claim for \
                      this answer is\nin the judge's log, and not in the file.",
                     harmless(place).replace('\n', " "),
                 )

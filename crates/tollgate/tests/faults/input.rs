@@ -22,7 +22,7 @@ use crate::{patiently, until};
 /// Sends `bytes` to one replica and no other. None means that it hung up.
 async fn submit(judge: &Arc<dyn Judge>, bytes: &[u8]) -> Option<Result<Vec<Outcome>, Refusal>> {
     until("an answer that is not to try again", async || {
-        let submission = Submission { id: 0, term: None, batch: bytes.to_vec().into() };
+        let submission = Submission::new(0, None, bytes.to_vec().into());
         let acks: Vec<_> = judge.submit(stream::iter([submission]).boxed()).collect().await;
         match acks.into_iter().next().map(|ack| ack.response) {
             Some(Response::Elsewhere { .. } | Response::Refused(Refusal::Busy { .. })) => None,

@@ -5,7 +5,10 @@ use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tollgate_protocol::{AnswerNo, Batch, ClusterId, Identity, Transaction, encode};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, Batch, ClusterId, Dissection, Fingerprint, Identity, Move, Transaction,
+    encode,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::Founding;
 
@@ -15,8 +18,9 @@ use crate::source;
 #[test]
 fn the_documents_test_vectors_are_what_the_code_makes() {
     let answer = AnswerNo(7);
-    let transactions =
-        vec![Transaction::challenge(answer), Transaction::Pick { answer, round: 0, segment: 3 }];
+    let dissection = Dissection::Stated([Fingerprint([9; 16])].into());
+    let made = Move { answer, reply_to: AssertionNo(2), segment: 3, dissection };
+    let transactions = vec![Transaction::challenge(answer), Transaction::Move(made)];
     let batch =
         Identity::from_secret([1; 32]).sign_batch(ClusterId([2; 32]), Batch { transactions });
     let document = std::fs::read_to_string(source("docs/protocol.md")).unwrap();

@@ -12,7 +12,7 @@ const BACKED: u64 = 2;
 const FOLLOWING: u64 = 3;
 
 messages! {
-    Submission => Submission { id, term, batch }
+    Submission => Submission { id, term, batch, rules_version }
     Ack => Ack { id, credit, response, entry }
 }
 

@@ -116,7 +116,7 @@ impl Actor {
         let count = 3 * MIN_CREDIT / batch.cost();
         let batch =
             Bytes::from(encode(&party.identity().sign_batch(party.client().cluster(), batch)));
-        let submit = move |id| Submission { id, term: None, batch: batch.clone() };
+        let submit = move |id| Submission::new(id, None, batch.clone());
         let submissions = stream::iter(0..count).map(submit).chain(stream::pending());
         let judge = self
             .interface()

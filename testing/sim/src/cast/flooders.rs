@@ -76,7 +76,7 @@ impl Actor {
             };
             let (batches, for_ms) =
                 if rogue.hangs_up { (8, 100) } else { (OUTSTANDING_BATCHES, 2000) };
-            let submit = |id| Submission { id: id as u64, term: None, batch: batch.clone() };
+            let submit = |id| Submission::new(id as u64, None, batch.clone());
             let submissions = stream::iter(Vec::from_iter((0..batches).map(submit)));
             let judge = self.interface().with_tickets_of(signer).judge(Node::REPLICAS[leader]);
             let acks = judge.submit(submissions.chain(stream::pending()).boxed());

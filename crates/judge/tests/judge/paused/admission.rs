@@ -102,7 +102,7 @@ async fn a_batch_from_an_earlier_term_is_turned_away_wherever_it_is() {
     let term = Some(old.replica.status().term);
     let batch =
         bench.server.identity().sign_batch(genesis().cluster, Batch { transactions: picks() });
-    let submission = Submission { id: 0, term, batch: encode(&batch).into() };
+    let submission = Submission::new(0, term, encode(&batch).into());
     let send = || old.replica.submit(stream::iter([submission.clone()]).boxed());
     let before = heir.reading("acts");
     old.cpu.stall(Pool::Signatures);
@@ -161,7 +161,7 @@ async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_clai
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_empty_submissions_lets_other_work_run() {
     let bench = Bench::new().await;
-    let empty = stream::repeat(Submission { id: 0, term: None, batch: Bytes::new() });
+    let empty = stream::repeat(Submission::new(0, None, Bytes::new()));
     let acks = bench.nodes[0].replica.submit(empty.take(10_000).boxed());
     let in_one_poll = acks.ready_chunks(10_000).next().await.unwrap().len();
     assert!(in_one_poll <= 256, "{in_one_poll} refusals in one poll");

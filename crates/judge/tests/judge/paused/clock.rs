@@ -29,9 +29,7 @@ async fn passing_ms(
     let [leader, ..] = bench.roles();
     let (sending, submissions) = futures::channel::mpsc::unbounded();
     let mut acks = leader.replica.as_party(sender.key()).submit(submissions.boxed());
-    let send = |id, batch| {
-        sending.unbounded_send(Submission { id, term: None, batch: encode(batch).into() })
-    };
+    let send = |id, batch| sending.unbounded_send(Submission::new(id, None, encode(batch).into()));
     for id in 0..copies {
         send(id, earlier).unwrap();
         acks.next().await;

@@ -222,7 +222,7 @@ impl Node {
         let batch =
             Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { transactions })));
         let submissions =
-            (0..copies as u64).map(move |id| Submission { id, term: None, batch: batch.clone() });
+            (0..copies as u64).map(move |id| Submission::new(id, None, batch.clone()));
         self.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
     }
 

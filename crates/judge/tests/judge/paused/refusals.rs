@@ -74,6 +74,26 @@ async fn accepted_transactions_are_held_to_no_quota() {
     assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_party_of_an_earlier_release_may_withdraw_and_is_told_to_upgrade_before_it_risks_anything()
+ {
+    let bench = Bench::new().await;
+    let ([leader, ..], server) = (bench.roles(), bench.server.identity());
+    let submit = async |transactions| {
+        let batch = encode(&server.sign_batch(genesis().cluster, Batch { transactions })).into();
+        let submission = Submission { rules_version: 0, ..Submission::new(0, None, batch) };
+        let mut acks =
+            leader.replica.as_party(server.key()).submit(stream::iter([submission]).boxed());
+        acks.next().await.unwrap().response
+    };
+    for risky in [bench.claim(0), vec![Transaction::challenge(AnswerNo(0))]] {
+        let Response::Refused(refusal) = submit(risky).await else { panic!("it was taken") };
+        assert!(refusal.to_string().ends_with("upgrade this program"), "{refusal}");
+    }
+    let withdrawn = submit(vec![Transaction::Offer { version: 9, offer: None }]).await;
+    assert_eq!(withdrawn, Response::Outcomes(vec![Ok(Effect::Accepted)]));
+}
+
 /// 300 batches, which together count for twice what a party may owe.
 async fn new_claims(bench: &Bench) -> Vec<Vec<Transaction>> {
     bench
@@ -98,7 +118,7 @@ fn submit_each(
 ) -> BoxStream<'static, Ack> {
     let submission = |(id, transactions)| {
         let batch = encode(&signer.sign_batch(genesis().cluster, Batch { transactions })).into();
-        Submission { id, term: None, batch }
+        Submission::new(id, None, batch)
     };
     let submissions = Vec::from_iter((0..).zip(batches).map(submission));
     node.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
@@ -144,7 +164,7 @@ async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no
     bench.test_market.fund(other.key()).await;
     let batch = Batch { transactions: vec![declare(1)] };
     let batch = encode(&other.sign_batch(genesis().cluster, batch)).into();
-    let submissions = stream::iter([Submission { id: 0, term: None, batch }]).boxed();
+    let submissions = stream::iter([Submission::new(0, None, batch)]).boxed();
     let mut acks = leader.replica.as_party(server.key()).submit(submissions);
     assert!(timeout(MOMENT, acks.next()).await.is_ok());
 }
@@ -192,7 +212,7 @@ async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
                 credit = ack.credit.unwrap();
             }
             sent_at.insert(id, tokio::time::Instant::now());
-            sender.unbounded_send(Submission { id, term: None, batch: batch.clone() }).unwrap();
+            sender.unbounded_send(Submission::new(id, None, batch.clone())).unwrap();
         }
         drop(sender);
         assert_eq!(timeout(SECOND, acks.count()).await, Ok(sent_at.len()));

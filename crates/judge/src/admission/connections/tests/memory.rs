@@ -36,8 +36,7 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
         (bench.dial().await, Topics { servers: servers.collect(), ..Topics::default() });
     hung_up((0..10).map(|_| long_requests.feed(None, topics.clone()))).await;
 
-    let (deaf, junk) =
-        (bench.dial().await, Submission { id: 0, term: None, batch: vec![0; 8].into() });
+    let (deaf, junk) = (bench.dial().await, Submission::new(0, None, vec![0; 8].into()));
     let mut unread = deaf.submit(stream::repeat(junk).boxed());
     unread.next().await;
     hung_up([deaf.heartbeats(Pace::Quick)].into_iter()).await;
@@ -71,7 +70,7 @@ async fn a_batch_is_charged_for_what_its_transactions_become() {
     manifest.graph.stages = vec![tollgate_vm::Stage { repeat: 0, nodes: vec![] }; 450];
     let transactions = vec![Transaction::Register(Box::new(manifest)); 8];
     let batch = new_identity().sign_batch(bench.cluster.genesis.cluster, Batch { transactions });
-    let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
+    let submission = Submission::new(0, None, encode(&batch).into());
 
     let submissions = stream::iter([submission]).boxed();
     let session = Session::new(replica.admission.clone(), replica.admission.origin(), submissions);

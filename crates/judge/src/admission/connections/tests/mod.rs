@@ -117,7 +117,7 @@ impl Bench {
         let transactions = vec![Transaction::Issue { to: PartyKey([1; 32]), total: Credits(1) }];
         let batch =
             self.judge.operator().sign_batch(self.cluster.genesis.cluster, Batch { transactions });
-        let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
+        let submission = Submission::new(0, None, encode(&batch).into());
         loop {
             let ack = connection.submit(stream::iter([submission.clone()]).boxed()).next().await;
             if matches!(ack.expect("the connection is open").response, Response::Outcomes(_)) {

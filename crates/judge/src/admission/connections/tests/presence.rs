@@ -196,7 +196,7 @@ async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_re
     bench.bond(std::slice::from_ref(&party)).await;
     path.is_narrow_in.store(true, Relaxed);
     let connections = [path.dial(&bench, &party).await, path.dial(&bench, &party).await];
-    let large = Submission { id: 0, term: None, batch: vec![0; 8 * MTU].into() };
+    let large = Submission::new(0, None, vec![0; 8 * MTU].into());
     let mut acks = connections[0].submit(stream::iter([large]).boxed());
     tokio::spawn(async move { acks.next().await });
     bench.assert_clock_waits_within(3000).await;
