@@ -93,7 +93,7 @@ fn every_answer_game_audit_and_credit_of_a_release_is_in_its_converted_backup() 
             assert_eq!(audit.as_deref(), old["audit"]["status"].as_str(), "{name}");
             let old_games = old["games"].as_array().unwrap().iter();
             let old_rounds = Vec::from_iter(old_games.map(|it| it["rounds"].as_u64().unwrap()));
-            let rounds = Vec::from_iter(new.games.items.iter().map(|it| u64::from(it.rounds)));
+            let rounds = Vec::from_iter(new.games.items.iter().map(|it| u64::from(it.moves / 2)));
             assert_eq!(rounds, old_rounds, "{name}");
         }
         assert_money_adds_up(&rules);

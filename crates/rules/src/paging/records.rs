@@ -28,7 +28,7 @@ fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
 }
 
 fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
-    encode(&(answer_key(answer), b'r', assertion.0.to_be_bytes()))
+    encode(&(answer_key(answer), b'e', assertion.0.to_be_bytes()))
 }
 
 /// The key of the row that gives the number of the newest assertion that `reply` has made.

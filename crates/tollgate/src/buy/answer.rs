@@ -221,7 +221,7 @@ impl Game {
             rounds: view.moves / 2,
             winner: view.verdict.map(|verdict| verdict.winner.to_string()),
             by: view.verdict.map(|verdict| verdict.by.to_string()),
-            story: rounds.iter().map(|round| legend.describe(round.interval)).collect(),
+            story: rounds.iter().map(|round| legend.describe(round.span.interval)).collect(),
             instruction: proof.map(|proof| tollgate_vm::describe_step(&proof)),
             step,
             view,

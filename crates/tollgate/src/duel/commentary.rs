@@ -57,8 +57,8 @@ impl Commentary<'_> {
             f,
             "\nThe judge cannot run the model, so the two must find one instruction to disagree on.\n\
              The run has {positions} positions, one for each token read, of {each} operations (\"nodes\") each.\n\
-             In each round the server cuts what is in dispute into segments, and states its root at\n\
-             every cut. The challenger picks the first segment whose end it rejects.\n"
+             In each round one side cuts what is in dispute into segments, and states a fingerprint of its\n\
+             root at every cut. The other picks the first segment whose end it rejects, and cuts that in turn.\n"
         )
     }
 
@@ -72,8 +72,11 @@ impl Commentary<'_> {
     }
 
     fn round(&self, f: &mut Formatter<'_>, number: usize, round: &Round) -> fmt::Result {
-        let (whole, segments) = (self.legend.span(round.interval), round.roots.len() + 1);
-        writeln!(f, "Round {number:<2}  The server cuts {whole} into {segments}.")?;
+        let whole = self.legend.span(round.interval);
+        let segments = round.fingerprints.len() + 1;
+        let side = round.side;
+        let other = if side == Side::Server { Side::Challenger } else { Side::Server };
+        writeln!(f, "Round {number:<2}  The {side} cuts {whole} into {segments}.")?;
         let pick =
             round.segment.and_then(|n| Some((n + 1, self.bisection.segment(round.interval, n)?)));
         match pick {
@@ -81,16 +84,16 @@ impl Commentary<'_> {
                 if matches!(round.interval, Interval::Nodes { .. }) =>
             {
                 let name = self.shape.node(node).kind.name();
-                writeln!(f, "          The challenger picks segment {nth}: the node \"{name}\".")
+                writeln!(f, "          The {other} picks segment {nth}: the node \"{name}\".")
             }
             Some((nth, part)) => {
                 writeln!(
                     f,
-                    "          The challenger picks segment {nth}: {}.",
+                    "          The {other} picks segment {nth}: {}.",
                     self.legend.span(part)
                 )
             }
-            None => writeln!(f, "          The challenger does not pick."),
+            None => writeln!(f, "          The {other} does not pick."),
         }
     }
 
@@ -105,8 +108,8 @@ impl Commentary<'_> {
             )?;
         }
         let outcome = match (self.game.verdict.winner, self.game.verdict.by) {
-            (Side::Challenger, By::Step) => "The result is not what the server said.",
-            (Side::Server, By::Step) => "The result is just what the server said.",
+            (Side::Challenger, By::Step) => "The result bears the challenger out.",
+            (Side::Server, By::Step) => "The result bears the server out.",
             (Side::Challenger, _) => "The server has missed its deadline.",
             (Side::Server, _) => "The challenger has missed its deadline.",
         };

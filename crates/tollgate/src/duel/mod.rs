@@ -64,6 +64,8 @@ struct Report {
     instruction: Option<String>,
     rounds: usize,
     round_bound: u8,
+    /// Both sides' transactions after the challenge.
+    moves: usize,
     largest_check_bytes: usize,
     slowest_check_us: u128,
     #[serde(skip)]
@@ -117,6 +119,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         step: game.end.lone_step().map(|(_, step)| step.0),
         instruction: game.proof.as_deref().map(describe_step),
         rounds: game.rounds.len(),
+        moves: game.rounds.len()
+            + usize::from(game.end.lone_step().is_some())
+            + usize::from(game.proof.is_some()),
         round_bound: bisection.round_bound(lengths),
         largest_check_bytes: checks.largest_bytes,
         slowest_check_us: checks.slowest.as_micros(),

@@ -74,8 +74,8 @@ impl History {
 impl Told {
     fn is_kept_by(&self, view: &AnswerView) -> bool {
         let game = view.games.items.first();
-        let stage = game.map_or(Stage::Unchallenged, |game| match game.rounds {
-            0 => Stage::Challenged,
+        let stage = game.map_or(Stage::Unchallenged, |game| match game.moves {
+            0 | 1 => Stage::Challenged,
             _ => Stage::Picked(game.interval),
         });
         let may_be_final = view.now >= view.receipt.window_closes_at

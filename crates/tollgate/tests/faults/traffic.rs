@@ -13,9 +13,9 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Bisection, By, Claim, Credits, Event, Identity, LogTime,
-    Manifest, Order, Query, Refusal, Reply, Root, Sampling, Status, Tariff, Task, Token, Topics,
-    Transaction,
+    AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Claim, Credits, Dissection, Event,
+    Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Sampling,
+    Status, Tariff, Task, Token, Topics, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
@@ -216,10 +216,16 @@ impl Parties {
         self.history().record_stage(answer, Stage::Challenged);
         let bisection = Bisection::new(&MANIFEST.graph, self.client.genesis().settings.arity);
         let interval = bisection.whole(claim.lengths());
-        let roots = bisection.cuts(interval).map(|_| Root::from(random())).collect();
-        transaction(&self.server, Transaction::Dissect { answer, interval, roots }).await?;
-        transaction(&self.watcher, Transaction::Pick { answer, round: 0, segment: 1 }).await?;
-        self.history().record_stage(answer, Stage::Picked(bisection.segment(interval, 1).unwrap()));
+        let picked = bisection.segment(interval, 1).unwrap();
+        for (party, reply_to, segment, interval) in
+            [(&self.server, 1, 0, interval), (&self.watcher, 2, 1, picked)]
+        {
+            let fingerprints = bisection.cuts(interval).map(|_| Fingerprint(random()));
+            let dissection = Dissection::Stated(fingerprints.collect());
+            let made = Move { answer, reply_to: AssertionNo(reply_to), segment, dissection };
+            transaction(party, Transaction::Move(made)).await?;
+        }
+        self.history().record_stage(answer, Stage::Picked(picked));
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use tollgate_model_import::Catalog;
 use tollgate_player::respond;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Order, PendingMove, Receipt, Refusal,
-    Root, Sampling, Scope, Tariff, Task, Token, Transaction, Turn,
+    Root, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
@@ -140,8 +140,8 @@ impl Game {
         let bisection = Bisection::new(model.graph(), party.client().genesis().settings.arity);
         let mut transaction = respond(bisection, &mut self.trace, pending_move).unwrap();
         // A false challenger has no root to object to, and heads for the middle.
-        if let Transaction::Pick { segment, .. } = &mut transaction {
-            *segment /= 2;
+        if let (Transaction::Move(made), Side::Challenger) = (&mut transaction, pending_move.side) {
+            made.segment /= 2;
         }
         runtime.block_on(party.transact_once(transaction)).map(drop)
     }
@@ -162,7 +162,8 @@ impl Game {
                 make_move(&mut self, &pending_move);
             }
             let view = self.hand.party.client().answer(AnswerRef::Id(self.id));
-            self.hand.runtime.block_on(view).unwrap().games.items.first()?.verdict
+            let games = self.hand.runtime.block_on(view).unwrap().games.items;
+            games.iter().find(|game| game.side == Side::Challenger)?.verdict
         });
     }
 }

@@ -5,8 +5,8 @@ use std::path::Path;
 use tollgate_client::Party;
 use tollgate_devnet::Layout;
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, Bisection, Credits, Economics, Equivocation, Root, Scope,
-    SignedTokens, Transaction,
+    AnswerNo, AnswerRef, AnswerView, AssertionNo, Bisection, Credits, Dissection, Economics,
+    Equivocation, Fingerprint, Move, Scope, SignedTokens, Transaction,
 };
 use tollgate_wire::{Founding, read_key};
 
@@ -71,15 +71,15 @@ impl<'a> Siege<'a> {
         let Hand { party, model, .. } = &self.cheater;
         let bisection = Bisection::new(model.graph(), party.client().genesis().settings.arity);
         let transaction = |&answer: &AnswerNo| {
-            let interval = bisection.whole(self.view(answer).lengths);
-            let roots = bisection.cuts(interval).map(|_| Root::from(JUNK)).collect();
-            Transaction::Dissect { answer, interval, roots }
+            let cuts = bisection.cuts(bisection.whole(self.view(answer).lengths));
+            let dissection = Dissection::Stated(cuts.map(|_| Fingerprint([9; 16])).collect());
+            Transaction::Move(Move { answer, reply_to: AssertionNo(1), segment: 0, dissection })
         };
         self.send(party, answers.iter().map(transaction));
     }
 
     fn wait_for_pick(&self, answer: AnswerNo) {
-        let picked = || self.view(answer).games.items.into_iter().find(|game| game.rounds > 0);
+        let picked = || self.view(answer).games.items.into_iter().find(|game| game.moves > 1);
         eventually("the watcher has picked", picked);
     }
 }

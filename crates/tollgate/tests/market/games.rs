@@ -8,9 +8,12 @@ use crate::by_hand::Hand;
 use crate::local::{Local, eventually};
 use crate::restores::wait_for_bookmark;
 
-/// The answer's status, and who won its only game and how.
+/// The answer's status, and who won its only challenger's game and how.
 pub fn verdict(answer: &Value) -> [&str; 3] {
-    let [game] = &answer["games"].as_array().unwrap()[..] else { panic!("{answer}") };
+    let games = answer["games"].as_array().unwrap().iter();
+    let [game] = Vec::from_iter(games.filter(|it| it["side"] == "challenger"))[..] else {
+        panic!("{answer}")
+    };
     assert!(game["resumptions"].is_null() || game["resumptions"] == 0, "{answer}");
     [&answer["status"], &game["winner"], &game["by"]].map(|word| word.as_str().unwrap())
 }
@@ -82,7 +85,7 @@ fn a_watcher_killed_in_mid_game_and_restarted_on_an_empty_disk_still_wins() {
     let mut local = Local::up(dir.path(), "");
     let mut game = Hand::join(&local).cheat(&local);
     let id = game.id.to_string();
-    // Two of these rounds are over the graph, and the third is in the VM.
+    // The first of these moves is over the graph, and the last is in the VM.
     for _ in 0..3 {
         let pending_move = game.wait_for_turn();
         local.wipe("watcher-0");

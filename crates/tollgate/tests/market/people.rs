@@ -32,10 +32,7 @@ fn a_user_with_no_watcher_finds_a_cheat_and_overturns_it() {
     let answer = local.json(&format!("answer {id}"));
     let game = &answer["games"][0];
     assert_eq!((&answer["output"], &game["winner"]), (&wrong["text"], &"challenger".into()));
-    assert_eq!(
-        game["story"].as_array().unwrap().len() as u64,
-        game["rounds"].as_u64().unwrap() + 1
-    );
+    assert_eq!(game["story"].as_array().unwrap().len() as u64, game["moves"].as_u64().unwrap() + 1);
     assert!(game["instruction"].is_string());
 
     for (command, advice) in [
@@ -112,19 +109,23 @@ fn a_challenger_plays_on_after_any_stall_of_the_judge() {
 }
 
 #[test]
-fn a_challenger_who_has_timed_out_resumes_when_it_asks_to_and_not_before() {
+fn a_challenger_who_has_timed_out_plays_again_when_it_asks_to_and_not_before() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "--watchers 0 --challenge-window 1h --allowance 1s");
     let play = |id| {
         let mut verify = tollgate(local.dir, &format!("verify {id} --challenge"));
         let mut verify = verify.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let mut said = BufReader::new(verify.stderr.as_mut().unwrap()).lines();
-        let has_game = said.any(|line| line.unwrap().starts_with("Round"));
+        let has_game = said.any(|line| line.unwrap().ends_with("is to move."));
         (verify, has_game)
     };
     let mut game = Hand::join(&local).cheat(&local);
     let id = game.id;
-    let winner = || local.json(&format!("answer {id}"))["games"][0]["winner"].clone();
+    let winner = || {
+        let answer = local.json(&format!("answer {id}"));
+        let mut winners = answer["games"].as_array().unwrap().iter().map(|it| it["winner"].clone());
+        winners.find(|winner| !winner.is_null()).unwrap_or_default()
+    };
 
     let (mut first, _) = play(id);
     signal(first.id(), Signal::STOP);
@@ -132,10 +133,11 @@ fn a_challenger_who_has_timed_out_resumes_when_it_asks_to_and_not_before() {
     eventually("it has timed out", || (winner() == "server").then_some(()));
     signal(first.id(), Signal::CONT);
     first.wait().unwrap();
-    assert_eq!(winner(), "server", "it has left a game open");
+    assert!(local.json(&format!("answer {id}"))["games"][1].is_null(), "it has left a game open");
 
     let (mut second, has_game) = play(id);
     _ = second.kill();
     second.wait().unwrap();
-    assert!(has_game, "it has not resumed");
+    assert!(has_game, "it has started no other game");
+    assert_eq!(winner(), "server", "the first verdict has been rewritten");
 }

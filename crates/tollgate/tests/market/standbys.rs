@@ -3,7 +3,10 @@
 use std::path::Path;
 
 use tollgate_devnet::{Layout, Ports};
-use tollgate_protocol::{Bisection, Effect, PartyKey, Root, Scope, Transaction, Turn};
+use tollgate_protocol::{
+    AssertionNo, Bisection, Dissection, Fingerprint, Move, PartyKey, Refusal, Scope, Transaction,
+    Turn,
+};
 use tollgate_wire::read_key;
 
 use crate::by_hand::Hand;
@@ -39,7 +42,8 @@ fn level(standby: &Service, name: &str) -> f64 {
 #[test]
 fn every_right_answer_of_a_lost_server_becomes_final_though_its_standby_is_killed_too() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
-    let clocks = "--challenge-window 30s --response-window 10s --allowance 10s";
+    // A watcher would defend them too.
+    let clocks = "--watchers 0 --challenge-window 30s --response-window 10s --allowance 10s";
     let (mut local, dir) = (Local::up(dir.path(), clocks), dir.path());
     join(dir, "standby.key");
     let mut standby = stand_by(dir, &mut ports, SERVER);
@@ -73,6 +77,21 @@ fn every_right_answer_of_a_lost_server_becomes_final_though_its_standby_is_kille
 }
 
 #[test]
+fn a_watcher_saves_the_right_answer_of_a_lost_server_that_has_no_standby() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--challenge-window 30s --response-window 10s --allowance 10s";
+    let mut local = Local::up(dir.path(), clocks);
+    let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
+    local.wipe(SERVER);
+    challenger.challenge(&id).play_out();
+    let answer = local.settled(&id);
+    assert_eq!(verdict(&answer), ["final", "server", "step"]);
+    let watcher = key(&Layout::key_path(dir.path(), "watcher-0")).to_string();
+    let mut games = answer["games"].as_array().unwrap().iter();
+    assert!(games.any(|it| it["party"] == watcher && it["winner"] == it["side"]), "{answer}");
+}
+
+#[test]
 fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up() {
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--challenge-window 10s");
@@ -83,6 +102,8 @@ fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up()
     let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
     let mut game = challenger.challenge(&id);
     let mut pending_move = game.wait_for_turn();
+    let volunteer = Transaction::Volunteer { answer: pending_move.answer, contest: AssertionNo(0) };
+    runtime.block_on(liar.transact_once(volunteer)).unwrap();
     let mut lies = 0;
     while pending_move.turn != Turn::Prove {
         local.kill(SERVER);
@@ -90,10 +111,12 @@ fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up()
         for owed in runtime
             .block_on(liar.client().pending_moves(server, Scope::Only(vec![pending_move.answer])))
         {
-            let roots = bisection.cuts(owed.interval).map(|_| Root::from([7; 32])).collect();
-            let lie = Transaction::Dissect { answer: owed.answer, interval: owed.interval, roots };
-            let outcome = runtime.block_on(liar.transact_once(lie));
-            assert!(matches!(outcome, Ok(Some(Effect::Lodged) | None)), "{outcome:?}");
+            let cuts = bisection.cuts(bisection.segment(owed.interval, 0).unwrap());
+            let dissection = Dissection::Stated(cuts.map(|_| Fingerprint([7; 16])).collect());
+            let lie =
+                Move { answer: owed.answer, reply_to: owed.assertion, segment: 0, dissection };
+            let outcome = runtime.block_on(liar.transact_once(Transaction::Move(lie)));
+            assert_eq!(outcome, Err(Refusal::OutOfTurn));
             lies += 1;
         }
         local.restart(SERVER, &["--standby", &liar.key().to_string()]);
