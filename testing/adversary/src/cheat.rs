@@ -8,12 +8,12 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Honest, Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Bisection, Fingerprint, Interval, PendingMove, Task, Token, Transaction,
-    Transcript, Turn, encode,
+    AnswerId, AnswerNo, Bisection, Interval, PendingMove, Task, Token, Transaction, Transcript,
+    Turn, encode,
 };
 
 use crate::lie::coarsened;
-use crate::moves::{picked, reply, round_of, stating};
+use crate::moves::{made_up_dissection, made_up_reply, picked, reply, round_of};
 use crate::tamperer::Tamperer;
 use crate::{Assignment, Edit, EditedReplay, Forgery, Lie, Play, Rng};
 
@@ -121,16 +121,14 @@ impl Cheat {
     ) -> Option<Transaction> {
         let interval = pending_move.interval;
         let mut rng = Rng::new(self.seed, &[b"story", &id.0, &encode(&interval)]);
-        let mut segment = rng.below(bisection.segments(interval).into()) as u8;
-        if self.is_about_the_lie(id, interval) {
-            let made = reply(bisection, trace, pending_move)?;
-            if self.is_about_the_lie(id, picked(bisection, pending_move, made.segment)?) {
-                return Some(Transaction::Move(made));
-            }
-            segment = made.segment;
+        if !self.is_about_the_lie(id, interval) {
+            return Some(made_up_reply(bisection, pending_move, &mut rng));
         }
-        let cuts = bisection.cuts(picked(bisection, pending_move, segment)?);
-        Some(stating(pending_move, segment, cuts.map(|_| Fingerprint(rng.bytes())).collect()))
+        let made = reply(bisection, trace, pending_move)?;
+        Some(match self.is_about_the_lie(id, picked(bisection, pending_move, made.segment)?) {
+            true => Transaction::Move(made),
+            false => made_up_dissection(bisection, pending_move, made.segment, &mut rng),
+        })
     }
 
     /// Whether the way to the corrupted node leads through `interval`.

@@ -28,6 +28,7 @@ pub use edited::EditedReplay;
 pub use forger::Forger;
 pub use lie::{Assignment, Forgery, Lie};
 pub use mob::Mob;
+pub use moves::made_up_reply;
 pub use play::Play;
 pub use rng::Rng;
 pub use shirker::{Shirk, Shirker};

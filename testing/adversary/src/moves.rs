@@ -7,6 +7,8 @@ use tollgate_protocol::{
     Bisection, Dissection, Fingerprint, Interval, Lengths, Move, PendingMove, Transaction, Turn,
 };
 
+use crate::Rng;
+
 /// The reply of a player that believes in `trace`. None if no reply is due.
 pub(crate) fn reply(
     bisection: Bisection<'_>,
@@ -43,6 +45,29 @@ pub(crate) fn stating(
         segment,
         dissection: Dissection::Stated(fingerprints),
     })
+}
+
+/// A well-formed reply with a random pick and random fingerprints.
+pub fn made_up_reply(
+    bisection: Bisection<'_>,
+    pending_move: &PendingMove,
+    rng: &mut Rng,
+) -> Transaction {
+    let cuts = if let Turn::Reply(stated) = &pending_move.turn { stated.len() } else { 0 };
+    let segment = rng.below(cuts as u32 + 1) as u8;
+    made_up_dissection(bisection, pending_move, segment, rng)
+}
+
+/// The reply that picks `segment`, and states random fingerprints about it.
+pub(crate) fn made_up_dissection(
+    bisection: Bisection<'_>,
+    pending_move: &PendingMove,
+    segment: u8,
+    rng: &mut Rng,
+) -> Transaction {
+    let cuts =
+        picked(bisection, pending_move, segment).into_iter().flat_map(|it| bisection.cuts(it));
+    stating(pending_move, segment, cuts.map(|_| Fingerprint(rng.bytes())).collect())
 }
 
 /// How many picks lead to `interval`.

@@ -1,4 +1,4 @@
-//! Makes runs from seed 0 until one breaks a promise: `hunt KIND RUNS THREADS`.
+//! Makes runs until one breaks a promise: `hunt KIND RUNS THREADS [SEED]`. The kind may be `any`.
 //!
 //! It is `tollgate sim --stop-early`, in a fraction of the time to build. `planted/catch.sh` builds
 //! it once for each bug.
@@ -8,13 +8,14 @@ use std::error::Error;
 use tollgate_sim::Campaign;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, kind, runs, threads] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: hunt KIND RUNS THREADS".into());
+    let arguments = Vec::from_iter(std::env::args());
+    let [_, kind, runs, threads, seed @ ..] = &arguments[..] else {
+        return Err("usage: hunt KIND RUNS THREADS [SEED]".into());
     };
     let campaign = Campaign {
-        seed: 0,
+        seed: seed.first().map_or(Ok(0), |seed| seed.parse())?,
         runs: runs.parse()?,
-        kind: Some(kind.parse()?),
+        kind: (kind != "any").then(|| kind.parse()).transpose()?,
         threads: threads.parse()?,
         stops_early: true,
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_judge::{Replica, Stopped};
-use tollgate_protocol::{AnswerNo, Batch, LogTime, Transaction, encode};
+use tollgate_protocol::{Batch, LogTime, encode};
 use tollgate_wire::{Judge, Submission};
 
 use crate::cast::{Actor, Milestones};
@@ -14,7 +14,7 @@ use crate::checks::{Knowledge, Promise, RunRecord, Survey, check_meters, require
 use crate::disaster::{Disaster, Event};
 use crate::faults::{Fault, Loss, Nemesis, Spell};
 use crate::rng::SharedRng;
-use crate::scenario::{Attack, Kind, Scenario, Standby};
+use crate::scenario::{Attack, Junk, Kind, Scenario, Standby};
 use crate::world::{Conditions, Disk, Node, Outage, Process, World};
 
 const SURVEY_MS: u64 = 20;
@@ -382,7 +382,7 @@ impl Run {
     fn send_a_move(&self, node: Node) {
         let scenario = &self.world.scenario;
         let server = &scenario.identities(Node::SERVER)[0];
-        let pick = Transaction::Pick { answer: AnswerNo(1 << 40), round: 0, segment: 0 };
+        let pick = Junk::Picks.transact();
         let batch = server.sign_batch(scenario.genesis.cluster, Batch { transactions: vec![pick] });
         let submission = Submission::new(0, None, encode(&batch).into());
         if let Some(replica) = self.world.network.service::<Replica>(node)

@@ -102,7 +102,7 @@ fn log_time_goes_on_under_floods_and_hand_overs() {
 
 #[test]
 fn an_honest_standby_saves_a_lost_server_and_a_lying_one_harms_none_that_is_up() {
-    let events = ["dissections lodged", "final answers", "moves after a takeover", "servers lost"];
+    let events = ["final answers", "lies of a standby", "servers lost", "standby's moves"];
     assert_holds_through(&conduct(Kind::Standby, 48, cores()), &events);
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tollgate_adversary::Mob;
 use tollgate_client::{News, Party};
-use tollgate_player_runtime::{PartyNo, PlayerRuntime};
+use tollgate_player_runtime::{PartyNo, PlayerRuntime, Setup};
 use tollgate_protocol::{AnswerNo, Batch, Event, Side, Speed, Topics, Transcript, encode};
 use tollgate_watcher::{Checked, Config, Watcher};
 use tollgate_wire::{MIN_CREDIT, Submission};
@@ -22,7 +22,7 @@ impl Actor {
     /// It keeps no bookmark, so every start is one on an empty disk.
     pub(super) async fn watch(self) {
         let (client, parties) = self.connect();
-        let setup = self.setup(&client).await;
+        let setup = Setup { lot: Some(self.world.rng.bytes()), ..self.setup(&client).await };
         let all = (0..parties.len() as u32).map(PartyNo);
         let identity = parties[0].identity().clone();
         let keys = Vec::from_iter(parties.iter().map(Party::key));
@@ -35,7 +35,7 @@ impl Actor {
             }
         }
         self.hold_seats(&parties);
-        let is_volunteer = self.world.scenario.has_volunteers();
+        let checks_unasked = self.world.scenario.watchers_check_unasked();
         let (accuser, world) = (player_runtime.clone(), self.world.clone());
         let accuse = move |wrong: Arc<Transcript>| {
             for &key in &keys {
@@ -49,7 +49,7 @@ impl Actor {
             from: AnswerNo(0),
             checked: Checked::default(),
             mirror: None,
-            select: Arc::new(move |_| is_volunteer),
+            select: Arc::new(move |_| checks_unasked),
             accuse: Arc::new(accuse),
         };
         let _watcher = Watcher::start(&client, player_runtime, config);

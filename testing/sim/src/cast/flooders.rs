@@ -1,6 +1,5 @@
 //! A crowd that sends the judge all that its clients let it, and rogues that send more.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,8 +9,9 @@ use tollgate_adversary::{Mob, Play};
 use tollgate_client::{Client, News, Party};
 use tollgate_player_runtime::{PartyNo, PlayerRuntime};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Batch, ClusterId, Equivocation, Event, GameParams, Identity, Interval,
-    NodeIndex, PartyKey, Root, SignedTokens, StepIndex, Topics, Transaction, encode, encoded_len,
+    AnswerId, AnswerNo, AssertionNo, Batch, ClusterId, Dissection, Equivocation, Event,
+    Fingerprint, GameParams, Identity, Move, PartyKey, SignedTokens, Topics, Transaction, encode,
+    encoded_len,
 };
 use tollgate_wire::Submission;
 
@@ -112,15 +112,16 @@ impl Junk {
         vec![transaction; count]
     }
 
-    pub(super) fn transact(self) -> Transaction {
+    pub(crate) fn transact(self) -> Transaction {
         let answer = AnswerNo(u64::MAX);
+        let stating = |fingerprints| {
+            let dissection = Dissection::Stated(vec![Fingerprint([0; 16]); fingerprints].into());
+            Transaction::Move(Move { answer, reply_to: AssertionNo(0), segment: 0, dissection })
+        };
         match self {
-            Self::Dissections => Transaction::Dissect {
-                answer,
-                interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
-                roots: Arc::from(vec![Root::from([0; 32]); GameParams::MAX_ARITY.into()]),
-            },
-            Self::Picks => Transaction::Pick { answer, round: 0, segment: 0 },
+            // Twice as many as any dissection has, which nearly fills a transaction.
+            Self::Dissections => stating(2 * usize::from(GameParams::MAX_ARITY)),
+            Self::Picks => stating(0),
             Self::Challenges => Transaction::challenge(answer),
             Self::Contradictions => {
                 let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![0] };

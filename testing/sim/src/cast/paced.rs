@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{
-    FloorSpeed, Interval, Lengths, NodeIndex, Root, Side, StepIndex, Transcript, Work,
+    Fingerprint, FloorSpeed, Interval, Lengths, NodeIndex, Root, Side, StepIndex, Transcript, Work,
 };
 
 use crate::scenario::MODEL;
@@ -25,7 +25,13 @@ impl Strategy for Paced {
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
         let trace = Honest::single_threaded(MODEL.clone()).trace(transcript);
         let lengths = transcript.lengths();
-        Box::new(PacedTrace { pace: *self, lengths, trace, stretches_left: STRETCHES })
+        Box::new(PacedTrace {
+            pace: *self,
+            lengths,
+            trace,
+            stretches_left: STRETCHES,
+            picked_from: None,
+        })
     }
 }
 
@@ -34,6 +40,8 @@ struct PacedTrace {
     lengths: Lengths,
     trace: Box<dyn Trace>,
     stretches_left: u64,
+    /// Set between the two halves of a move: its pick and its dissection.
+    picked_from: Option<Interval>,
 }
 
 impl PacedTrace {
@@ -63,11 +71,24 @@ impl Trace for PacedTrace {
     }
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
-        self.make_move(match interval {
-            Interval::Nodes { .. } => 0,
-            Interval::Steps { end, .. } => end.0,
-        });
+        match self.picked_from.take() {
+            None => self.make_move(steps_to_end(interval)),
+            Some(Interval::Nodes { .. }) => self
+                .charge(Work(self.pace.floor.step_ns * u64::from(steps_to_end(interval)) / 1000)),
+            // The pick has been charged for these steps.
+            Some(Interval::Steps { .. }) => {}
+        }
         self.trace.roots(interval, cuts)
+    }
+
+    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
+        self.make_move(steps_to_end(interval));
+        self.picked_from = Some(interval);
+        self.trace.agreed(interval, cuts, stated)
+    }
+
+    fn start_root(&self) -> Root {
+        self.trace.start_root()
     }
 
     fn cache_children(&mut self) -> [Root; 2] {
@@ -87,5 +108,12 @@ impl Trace for PacedTrace {
 
     fn heap_bytes(&self) -> usize {
         self.trace.heap_bytes()
+    }
+}
+
+fn steps_to_end(interval: Interval) -> u32 {
+    match interval {
+        Interval::Nodes { .. } => 0,
+        Interval::Steps { end, .. } => end.0,
     }
 }

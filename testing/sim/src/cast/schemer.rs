@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{
     AnswerNo, AnswerRef, Claim, Equivocation, Lengths, LogTime, Order, PendingMove, Receipt,
@@ -199,7 +200,7 @@ impl Schemer {
         tracker: &GameTracker,
         pending_move: &PendingMove,
     ) -> Transaction {
-        let PendingMove { answer, interval, .. } = *pending_move;
+        let answer = pending_move.answer;
         let mut tracker = tracker.lock();
         let filed = tracker.get_mut(&answer).expect("only filed answers are played");
         let group = &scheme.groups[filed.group];
@@ -214,12 +215,8 @@ impl Schemer {
             }));
         }
         filed.dissections += 1;
-        let cuts = self.actor.world.scenario.bisection().cuts(interval);
-        Transaction::Dissect {
-            answer,
-            interval,
-            roots: cuts.map(|_| self.made_up_root()).collect(),
-        }
+        let bisection = self.actor.world.scenario.bisection();
+        made_up_reply(bisection, pending_move, &mut Rng::new(self.rng.number(), &[]))
     }
 
     fn made_up_root(&self) -> Root {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{News, Party};
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::PlayerRuntime;
-use tollgate_protocol::{Event, PartyKey, Root, Topics, Transaction};
+use tollgate_protocol::{AnswerNo, Event, PartyKey, Scope, Side, Topics, Transaction, Turn};
 
 use super::Actor;
 use crate::scenario::{MODEL, Standby};
@@ -20,7 +21,7 @@ impl Actor {
         let mut servers = Vec::from_iter(keys(Node::SERVER));
         if scenario.standby == Some(Standby::Lying) {
             servers.extend(keys(Node::CHEATER));
-            return self.lodge_lies(party, servers).await;
+            return self.volunteer_and_lie(party, servers).await;
         }
         let mut setup = self.setup(&client).await;
         // A standby that is only as fast as one server has no time for another.
@@ -28,25 +29,42 @@ impl Actor {
             servers.extend(keys(Node::CHEATER));
             setup.strategy = Arc::new(Vouching(Honest::single_threaded(MODEL.clone())));
         }
-        let servers = servers.into_iter().map(|server| (server, party.clone())).collect();
-        let _player_runtime = PlayerRuntime::stand_by(&client, servers, setup);
+        let _player_runtime = PlayerRuntime::stand_by(&client, party, &servers, setup);
         std::future::pending().await
     }
 
-    async fn lodge_lies(&self, party: Party, servers: Vec<PartyKey>) {
+    /// Enrols in every contest, and sends a made-up move for its servers' demands as well as its own.
+    async fn volunteer_and_lie(&self, party: Party, servers: Vec<PartyKey>) {
         let topics = Topics { servers: servers.into_iter().collect(), ..Topics::default() };
         let mut feed = party.client().feed(topics);
         loop {
             let News::Events { events, .. } = feed.next().await else { continue };
             for event in events {
-                let Event::Demanded { answer, interval, .. } = event else { continue };
-                let cuts = self.world.scenario.bisection().cuts(interval);
-                let roots = cuts.map(|_| Root::from(self.world.rng.bytes::<32>())).collect();
-                let party = party.clone();
-                tokio::spawn(async move {
-                    party.transact(Transaction::Dissect { answer, interval, roots }).await
-                });
+                match event {
+                    Event::Asserted { answer, assertion, .. }
+                        if assertion.dissection.is_empty() =>
+                    {
+                        let enrolment =
+                            Transaction::Volunteer { answer, contest: assertion.parent };
+                        let party = party.clone();
+                        tokio::spawn(async move { party.transact(enrolment).await });
+                    }
+                    Event::Demanded { answer, server, side: Side::Server, .. } => {
+                        tokio::spawn(self.clone().lie_for(server, answer, party.clone()));
+                    }
+                    _ => {}
+                }
             }
         }
+    }
+
+    async fn lie_for(self, server: PartyKey, answer: AnswerNo, standby: Party) {
+        let owed = standby.client().pending_moves(server, Scope::Only(vec![answer])).await;
+        let rng = &mut Rng::new(self.world.rng.number(), &[]);
+        let replies = owed.iter().filter(|it| matches!(it.turn, Turn::Reply(_)));
+        let lies = replies.map(|it| made_up_reply(self.world.scenario.bisection(), it, rng));
+        let lies = Vec::from_iter(lies);
+        self.world.history.lock().story.count_many("lies of a standby", lies.len() as u64);
+        standby.transact_all(lies).await;
     }
 }

@@ -4,7 +4,7 @@ use tollgate_protocol::{
     AnswerView, By, GameView, PartyKey, PendingMove, Receipt, Side, Status, Turn, Verdict,
 };
 
-use super::history::Moment;
+use super::record::Moment;
 use super::{History, require};
 use crate::scenario::{Kind, STAKE, Scenario, Standby};
 use crate::world::Node;
@@ -20,28 +20,33 @@ impl History {
         match view.status {
             Status::Pending => {}
             Status::Final => self.check_final(scenario, view),
-            Status::Overturned(by) => self.check_loss(scenario, view, view.server, by),
+            Status::Overturned(by) => {
+                self.check_loss(scenario, view, (view.server, Side::Server), by);
+                if by == By::Timeout {
+                    self.check_orphan(scenario, view);
+                }
+            }
         }
     }
 
-    /// No page is too short for the games of a simulated answer.
     fn check_nothing_is_forgotten(&mut self, asked: Moment, view: &AnswerView) {
         let no = view.receipt.answer;
-        let (known, story) = (&self.answers[&no], &mut self.story);
+        let moments = (asked, self.moment());
+        let standby = self.standby();
+        let known = self.answers.entry(no).or_default();
+        let story = &mut self.story;
         let was_settled = known.settled.is_some_and(|(_, learned)| learned <= asked);
         let is_settled = view.status != Status::Pending;
         require!(story, Linearizability, is_settled || !was_settled, "{no} is pending again");
-        for (&(challenger, picks), _) in known.moves.iter().filter(|(_, at)| **at <= asked) {
-            let shows = |game: &GameView| game.challenger == challenger && game.rounds >= picks;
-            let (is_there, party) = (view.games.items.iter().any(shows), self.hosts[&challenger]);
-            require!(story, Durability, is_there, "{no} lacks {party}'s move number {picks}");
-        }
+        let checked = known.games.check_view(moments, standby, view);
+        self.require_durable(no, checked);
     }
 
     /// Only a challenger pays a refund, and an honest watcher's balance always covers one.
     fn check_refund(&mut self, view: &AnswerView) {
         let (no, payer) = (view.receipt.answer, view.refunded_by);
-        let mut challengers = view.games.items.iter().map(|game| game.challenger);
+        let challenges = view.games.items.iter().filter(|game| game.side == Side::Challenger);
+        let mut challengers = challenges.map(|game| game.party);
         let is_sound = match payer {
             Some(payer) => challengers.any(|challenger| challenger == payer),
             None => {
@@ -58,40 +63,44 @@ impl History {
         pending_move: &PendingMove,
     ) {
         let Some(known) = self.answers.get(&pending_move.answer) else { return };
-        let dissection = known.dissections.get(&pending_move.interval);
-        let was_made = match pending_move.turn {
-            Turn::Dissect | Turn::Wait => dissection.map(|(_, learned)| learned),
-            Turn::Audit => known.audit_end.as_ref().map(|(_, learned)| learned),
-            Turn::Pick(_) | Turn::Prove => known.moves.get(&(party, pending_move.round + 1)),
-        };
-        let is_stale = was_made.is_some_and(|learned| *learned <= asked);
-        require!(
-            self.story,
-            Durability,
-            !is_stale,
-            "an accepted move is owed again: {pending_move:?}"
-        );
-        if let (Turn::Pick(roots), Some((accepted, _))) = (&pending_move.turn, dissection) {
-            require!(
-                self.story,
-                Durability,
-                roots == accepted,
-                "other roots are in {pending_move:?}"
-            );
-        }
+        let has_ended = known.audit_end.is_some_and(|(_, learned)| learned <= asked);
+        let is_stale = pending_move.turn == Turn::Audit && has_ended;
+        require!(self.story, Durability, !is_stale, "an ended audit is owed: {pending_move:?}");
+        let party = (party, self.has_standby(party));
+        let checked = known.games.check_pending_move(asked, party, pending_move);
+        self.require_durable(pending_move.answer, checked);
     }
 
     fn check_game(&mut self, scenario: &Scenario, view: &AnswerView, game: &GameView) {
-        let (no, bound) = (view.receipt.answer, scenario.bisection().round_bound(view.lengths));
-        require!(self.story, RoundBound, game.rounds <= bound, "{no}: {game:?} is past {bound}");
-        if game.resumptions > 0 {
-            self.check_loss(scenario, view, game.challenger, By::Timeout);
+        let no = view.receipt.answer;
+        // The bound includes the step proof, which a view does not count.
+        let bound = scenario.bisection().move_bound(view.lengths);
+        require!(self.story, RoundBound, game.moves < bound, "{no}: {game:?} is past {bound}");
+        if let Some(Verdict { by, .. }) = game.verdict.filter(|it| it.winner != game.side) {
+            let loser = self.standby().filter(|_| game.party == view.server).unwrap_or(game.party);
+            self.check_loss(scenario, view, (loser, game.side), by);
         }
-        match game.verdict {
-            Some(Verdict { winner: Side::Server, by }) => {
-                self.check_loss(scenario, view, game.challenger, by);
-            }
-            _ => require!(self.story, Finality, view.status != Status::Final, "{no} has {game:?}"),
+        let lets_it_stand =
+            game.verdict.is_some_and(|it| game.side == Side::Server || it.winner == Side::Server);
+        let is_final = view.status == Status::Final;
+        require!(self.story, Finality, lets_it_stand || !is_final, "{no} has {game:?}");
+    }
+
+    /// A watcher hears of a late server half an allowance ahead, and its lot may take half of that.
+    fn check_orphan(&mut self, scenario: &Scenario, view: &AnswerView) {
+        let Receipt { answer: no, claimed_at, .. } = view.receipt;
+        let spare_ms = scenario.genesis.settings.allowance_ms / 6;
+        let is_live = |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms;
+        // Nothing sets time aside for a volunteer's replays.
+        let has_time = scenario.party_machine.is_none();
+        if let Some(watcher) = scenario.watchers.iter().find(is_live).filter(|_| has_time) {
+            let is_right = self.is_right(&view.receipt);
+            require!(
+                self.story,
+                OpenDefence,
+                !is_right,
+                "{no} is right, and fell beside {watcher}"
+            );
         }
     }
 
@@ -109,38 +118,47 @@ impl History {
             is_ample || self.last_lie == Some(no) || self.could_challenge(scenario, node, no)
         };
         // One that challenged and lost answers for that in `check_loss`.
-        let has_played =
-            |node| view.games.items.iter().any(|game| self.hosts[&game.challenger] == node);
+        let has_played = |node| view.games.items.iter().any(|game| self.hosts[&game.party] == node);
         let was_there = |node| {
             self.is_within_allowance(scenario, node)
                 || (!has_played(node)
                     && self.away_since(node, claimed_at) <= scenario.genesis.settings.allowance_ms)
         };
         let is_watching = |&node: &Node| was_there(node) && has_means(node);
-        let is_watched = scenario.has_volunteers() && scenario.watchers.iter().any(is_watching);
+        let is_watched =
+            scenario.watchers_check_unasked() && scenario.watchers.iter().any(is_watching);
         let is_right = self.is_right(&view.receipt);
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
     }
 
     /// An honest party can lose only to the clock, and only once it has been away for too long. A
-    /// server with an honest standby may be away for any time, and a lying one may lose in its place.
-    fn check_loss(&mut self, scenario: &Scenario, view: &AnswerView, loser: PartyKey, by: By) {
-        let (no, node) = (view.receipt.answer, self.hosts[&loser]);
-        let is_honest = Node::HONEST_PLAYERS.contains(&node);
+    /// server with an honest standby may be away for any time.
+    fn check_loss(
+        &mut self,
+        scenario: &Scenario,
+        view: &AnswerView,
+        (loser, side): (PartyKey, Side),
+        by: By,
+    ) {
+        let no = view.receipt.answer;
+        let node = self.hosts[&loser];
+        let has_honest_standby = matches!(scenario.standby, Some(Standby::Honest { .. }));
+        let is_honest =
+            Node::HONEST_PLAYERS.contains(&node) || (node == Node::STANDBY && has_honest_standby);
         let settings = scenario.genesis.settings;
         let spare_ms = settings.response_window_ms / 4;
         let away_since_claim = |node| self.away_since(node, view.receipt.claimed_at);
-        // A server has an allowance for each answer. With none left, a party still has its window.
-        let least_ms = spare_ms.max(if node == Node::SERVER { settings.allowance_ms } else { 0 });
-        let is_excused = !self.is_within_allowance(scenario, node)
-            && away_since_claim(node) > least_ms
-            && match scenario.standby.filter(|_| node == Node::SERVER) {
-                None => by == By::Timeout,
-                // Once it has taken an answer over, it has only the response window to be away in.
-                Some(Standby::Honest { .. }) => {
-                    by == By::Timeout && away_since_claim(Node::STANDBY) > spare_ms
+        // With no allowance left, a party still has its window.
+        let is_past = |allowance_ms| away_since_claim(node) > spare_ms.max(allowance_ms);
+        let is_excused = by == By::Timeout
+            && match (node, side) {
+                // A server has an allowance for each answer, and a volunteer half of one.
+                (Node::SERVER, _) => {
+                    is_past(settings.allowance_ms)
+                        && (!has_honest_standby || away_since_claim(Node::STANDBY) > spare_ms)
                 }
-                Some(Standby::Lying) => by != By::Contradiction,
+                (_, Side::Server) => is_past(settings.standby_allowance_ms()),
+                (_, Side::Challenger) => is_past(0) && !self.is_within_allowance(scenario, node),
             };
         let (away_ms, since_ms) = (self.cut_off_ms[node.index()], away_since_claim(node));
         require!(

@@ -5,7 +5,7 @@ use tollgate_protocol::{
     AccountView, AnswerNo, AnswerView, AuditStatus, AuditView, Credits, MILLION, Status,
 };
 
-use super::history::Moment;
+use super::record::Moment;
 use super::{History, require};
 use crate::scenario::Scenario;
 use crate::world::Node;
@@ -55,7 +55,7 @@ impl History {
         let is_open = audit.status.is_open();
         require!(story, Linearizability, !(is_open && had_ended), "{no}'s audit is open again");
         require!(story, Finality, !is_open || view.status == Status::Pending, "{view:?}");
-        // With no volunteers, only these two keep a drawn lie from becoming final.
+        // If nobody checks unasked, only these two keep a drawn lie from becoming final.
         let may_pass =
             is_right || scenario.accomplice().is_some_and(|it| audit.auditor == Some(it));
         let is_passed = audit.status == AuditStatus::Passed;

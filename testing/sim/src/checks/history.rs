@@ -5,18 +5,19 @@
 //! learned at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use tollgate_model::Engine;
 use tollgate_player::Trace;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Interval, LogTime, Outcome, PartyKey,
-    Query, Receipt, Refusal, Reply, Root, SequenceNo, Status, Task, Transaction,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, Query,
+    Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
+use super::games::Games;
+use super::record::Moment;
 use super::watch::Watch;
-use super::{RunRecord, require};
+use super::{Promise, RunRecord, require};
 use crate::scenario::{MODEL, Scenario, steered_prompt};
 use crate::world::Node;
 
@@ -43,10 +44,6 @@ pub struct History {
     present: Horizon,
 }
 
-/// A place in the one order in which parties send and hear things.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Moment(u64);
-
 /// How much was known at some moment.
 #[derive(Clone, Copy, Default)]
 pub struct Horizon {
@@ -60,9 +57,7 @@ pub struct Horizon {
 pub(super) struct Answer {
     pub receipt: Option<(Receipt, Moment)>,
     pub settled: Option<(Status, Moment)>,
-    /// By challenger and by the picks that the move leaves behind it. A challenge leaves none.
-    pub moves: BTreeMap<(PartyKey, u8), Moment>,
-    pub dissections: BTreeMap<Interval, (Arc<[Root]>, Moment)>,
+    pub games: Games,
     /// Each audit that has been owed on it.
     pub draws: BTreeMap<SequenceNo, AuditView>,
     pub audit_end: Option<(AuditView, Moment)>,
@@ -215,43 +210,24 @@ impl History {
         let no = match (got, transaction.answer()) {
             (Ok(Effect::Claimed(receipt)), _) => return self.learn_receipt(&receipt.body),
             (Ok(Effect::Partial), _) => return self.story.count("claims in pieces"),
-            (Ok(Effect::Lodged), _) => return self.story.count("dissections lodged"),
             (Err(Refusal::Settled(status)), Some(no)) => return self.learn_status(no, *status),
-            (Ok(_), Some(no)) => no,
+            (Ok(_) | Err(Refusal::TimedOut { .. }), Some(no)) => no,
             _ => return,
         };
-        let (answer, moment) = (self.answers.entry(no).or_default(), self.present.moment);
-        let is_new = match *transaction {
-            Transaction::Challenge { .. } => answer.moves.insert((by, 0), moment).is_none(),
-            Transaction::Pick { round, .. } => {
-                answer.moves.insert((by, round + 1), moment).is_none()
-            }
-            Transaction::Dissect { interval, ref roots, .. } => {
-                answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
-            }
-            Transaction::Pass { .. } => !std::mem::replace(&mut answer.is_passed, true),
-            Transaction::Claim(_)
-            | Transaction::ChallengeMany { .. }
-            | Transaction::Resume { .. }
-            | Transaction::Prove { .. }
-            | Transaction::Contradict(_)
-            | Transaction::Stake { .. }
-            | Transaction::Unstake { .. }
-            | Transaction::Raise { .. }
-            | Transaction::Declare { .. }
-            | Transaction::Offer { .. }
-            | Transaction::Confine { .. }
-            | Transaction::NameStandby { .. }
-            | Transaction::Issue { .. }
-            | Transaction::Register(_)
-            | Transaction::Seat { .. }
-            | Transaction::Report { .. }
-            | Transaction::Permit { .. }
-            | Transaction::Prune { .. }
-            | Transaction::Amend { .. } => true,
-        };
-        let (party, story) = (self.hosts[&by], &mut self.story);
-        require!(story, Durability, is_new, "{party} has had {transaction:?} accepted twice");
+        let signer = (by, self.has_standby(by));
+        let games = &mut self.answers.entry(no).or_default().games;
+        let learned = games.learn_outcome(self.present.moment, signer, transaction, got);
+        self.require_durable(no, learned);
+        if got.is_err() {
+            return;
+        }
+        let answer = self.answers.entry(no).or_default();
+        let party = self.hosts[&by];
+        let story = &mut self.story;
+        if let Transaction::Pass { .. } = transaction {
+            let is_new = !std::mem::replace(&mut answer.is_passed, true);
+            require!(story, Durability, is_new, "{party} has had {transaction:?} accepted twice");
+        }
         let was_settled = answer.settled.is_some_and(|(_, learned)| learned <= sent.moment);
         require!(
             story,
@@ -260,12 +236,33 @@ impl History {
             "{no} was settled, yet {transaction:?} is accepted"
         );
         story.count("moves");
-        if party == Node::STANDBY {
-            story.count("moves after a takeover");
+        let (deed, tally) = match transaction {
+            Transaction::Challenge { .. } => ("challenged", "challenges"),
+            Transaction::ChallengeAgain { .. } => ("again challenged", "second games"),
+            Transaction::Volunteer { .. } => ("volunteered for", "volunteers"),
+            Transaction::Move(_) if party == Node::STANDBY => {
+                return story.count("standby's moves");
+            }
+            _ => return,
+        };
+        story.count(tally);
+        story.tell(format_args!("{party} has {deed} {no} by {}", self.present.now));
+    }
+
+    pub(super) fn require_durable(&mut self, no: AnswerNo, check: Result<(), String>) {
+        if let Err(evidence) = check {
+            self.story.fail(Promise::Durability, format!("{no}: {evidence}"));
         }
-        if let Transaction::Challenge { .. } = transaction {
-            story.tell(format_args!("{party} has challenged {no} by {}", self.present.now));
-        }
+    }
+
+    /// The key that every server names, in the runs that have one.
+    pub(super) fn standby(&self) -> Option<PartyKey> {
+        self.hosts.iter().find(|&(_, &node)| node == Node::STANDBY).map(|(&key, _)| key)
+    }
+
+    pub(super) fn has_standby(&self, party: PartyKey) -> bool {
+        matches!(self.hosts.get(&party), Some(&(Node::SERVER | Node::CHEATER)))
+            && self.standby().is_some()
     }
 
     pub(super) fn handle_reply(
@@ -355,7 +352,22 @@ impl History {
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
                 Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),
-                Event::Called { .. } => self.story.count("calls of followers heard"),
+                Event::Called { .. } => self.story.count("calls of backups heard"),
+                Event::Asserted { answer, ref assertion, .. } => {
+                    let games = &mut self.answers.entry(answer).or_default().games;
+                    let learned = games.learn_assertion(assertion);
+                    self.require_durable(answer, learned);
+                }
+                Event::Dismissed { answer, party, side, serial, by, .. } => {
+                    let winner = if side == Side::Server { Side::Challenger } else { Side::Server };
+                    let games = &mut self.answers.entry(answer).or_default().games;
+                    let learned = games.learn_verdict(
+                        self.present.moment,
+                        (party, side, serial),
+                        Verdict { winner, by },
+                    );
+                    self.require_durable(answer, learned);
+                }
                 _ => {}
             }
         }

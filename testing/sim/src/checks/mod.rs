@@ -7,6 +7,7 @@ mod answers;
 mod audits;
 mod exclusion;
 mod freezes;
+mod games;
 mod history;
 mod pauses;
 mod record;
@@ -30,7 +31,7 @@ pub use self::tap::Tap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
-    /// An acknowledged claim, move or verdict is never lost or rolled back.
+    /// An acknowledged claim, move or verdict is never lost, rolled back or rewritten.
     Durability,
     /// A read reflects all that anyone had been told when it began.
     Linearizability,
@@ -40,6 +41,8 @@ pub enum Promise {
     Finality,
     /// An honest party whose cut-offs stay within the allowance never loses.
     Fairness,
+    /// A right answer does not fall by timeout beside a live honest watcher, wherever its server is.
+    OpenDefence,
     /// Log time passes no faster than true time, and not while the judge cannot commit or hear its parties.
     LogTime,
     /// No game outlasts the round bound.

@@ -8,6 +8,10 @@ use super::{Promise, Violation};
 /// How often each thing happened. It shows that runs without violations were not without events.
 pub type Tally = BTreeMap<&'static str, u64>;
 
+/// A place in the one order in which parties send and hear things.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(pub(super) u64);
+
 #[derive(Default)]
 pub struct RunRecord {
     pub now_ms: u64,

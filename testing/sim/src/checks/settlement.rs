@@ -35,7 +35,11 @@ pub fn check_books(
         if Node::WATCHERS.contains(&node) {
             check_refunder(&mut history.story, account, answers);
         }
+        let is_lost = |game: &GameView| {
+            game.party == account.key && game.verdict.is_some_and(|it| it.winner != game.side)
+        };
         let is_unbeaten = Node::WATCHERS.contains(&node)
+            && !answers.iter().flat_map(|answer| &answer.games.items).any(is_lost)
             && account.record.challenges_lost + account.record.seats_lost == 0;
         let loss = funds.total_issued.0.saturating_sub(wealth(funds).0);
         require!(
@@ -65,6 +69,15 @@ pub fn check_books(
         });
         history.story.count_many("refunds by challengers", answer.refunded_by.is_some().into());
         answer.games.items.iter().for_each(|_| history.story.count("games"));
+        let volunteers = answer.games.items.iter().filter(|game| game.side == Side::Server);
+        for (game, verdict) in volunteers.filter_map(|game| Some((game, game.verdict?))) {
+            history.story.count(match (verdict.winner, verdict.by) {
+                (Side::Server, _) if game.moves == 0 => "volunteers that were not needed",
+                (Side::Server, _) => "volunteers that won",
+                (Side::Challenger, By::Timeout) => "volunteers that timed out",
+                (Side::Challenger, _) => "volunteers that lost a step",
+            });
+        }
     }
     for node in Node::HONEST_PLAYERS {
         if !history.is_within_allowance(&world.scenario, node) {
@@ -82,10 +95,13 @@ fn unrepaid_fees(
     accounts: &[AccountView],
 ) -> u64 {
     let Scenario { genesis, manifest, .. } = &world.scenario;
-    let is_won = |game: &&GameView| game.verdict.is_some_and(|it| it.winner == Side::Challenger);
+    let is_won = |game: &&GameView| {
+        game.side == Side::Challenger
+            && game.verdict.is_some_and(|it| it.winner == Side::Challenger)
+    };
     let unrepaid = |answer: &AnswerView| {
         let won = || answer.games.items.iter().filter(is_won);
-        let own = won().find(|game| game.challenger == challenger)?.fees.0;
+        let own = won().find(|game| game.party == challenger)?.fees.0;
         let all: u64 = won().map(|game| game.fees.0).sum();
         let speed = accounts.iter().find(|account| account.key == answer.server)?.speed;
         let quote = Quote::new(&genesis.settings, genesis.terms, manifest, answer.lengths, speed);

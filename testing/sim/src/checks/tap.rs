@@ -14,7 +14,8 @@ use tollgate_wire::{
     Unavailable,
 };
 
-use super::history::{Horizon, Moment};
+use super::history::Horizon;
+use super::record::Moment;
 use super::require;
 use crate::world::{Node, World};
 

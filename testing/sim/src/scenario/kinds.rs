@@ -79,7 +79,7 @@ pub enum Kind {
 pub enum Standby {
     /// The times count from when the market is open.
     Honest { server_lost_at_ms: u64, wiped_at_ms: u64 },
-    /// It sends made-up roots for every demand, ahead of the server if it can.
+    /// It volunteers, and sends made-up moves for every demand, ahead of the server if it can.
     Lying,
 }
 

@@ -259,7 +259,7 @@ impl Scenario {
     }
 
     /// Whether honest watchers check answers that they have not been drawn for.
-    pub fn has_volunteers(&self) -> bool {
+    pub fn watchers_check_unasked(&self) -> bool {
         self.auditing.is_none_or(|auditing| !auditing.is_audits_only)
     }
 
