@@ -4,12 +4,17 @@ use std::path::Path;
 
 use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, params_from_iter};
-use tollgate_protocol::Genesis;
+use tollgate_protocol::{By, Genesis, encode};
 
+use crate::checksums::checked;
+use crate::records::Head;
+use crate::schema::{by_code, maybe_number};
 use crate::{Error, Result, checkpoints, schema};
 
 /// It had no checksums, no count of resumptions, and no tokenizer in a model's manifest.
 const FORMAT_3: u32 = 3;
+/// The last before the game tree. It had one game for each challenger, and no frontiers in its head.
+const FORMAT_5: u32 = 5;
 const TABLES: [&str; 11] = [
     "singles",
     "models",
@@ -26,44 +31,101 @@ const TABLES: [&str; 11] = [
 /// The write-ahead log stays small, since it can be emptied after so many rows.
 const TRANSACTION_ROWS: usize = 50_000;
 
-/// Copies the archive in `old`, if there is one, to the empty directory `new`. It must be in format 3.
+/// Copies the archive in `old`, if there is one, to the empty directory `new`. A damaged one is refused,
+/// since its copy would have right checksums.
 pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
-    let path = old.join(schema::FILE);
-    if !path.exists() {
-        return Ok(());
-    }
-    let old = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-    match schema::format(&old)? {
-        0 => return Ok(()),
-        FORMAT_3 => {}
-        _ => return Err(Error::Foreign),
-    }
+    let Some((old, format)) = open(old)? else { return Ok(()) };
     let (db, mark) = schema::open_to_write(new, genesis)?;
     for table in TABLES {
-        let mut select = old.prepare(&format!("SELECT * FROM {table}"))?;
-        let count = select.column_count();
-        let columns = Vec::from_iter(select.column_names()).join(", ");
-        let places = vec!["?"; count].join(", ");
-        let mut insert =
-            db.prepare(&format!("REPLACE INTO {table} ({columns}) VALUES ({places})"))?;
+        let mut names = old.prepare("SELECT name FROM pragma_table_info(?)")?;
+        let names = names.query_map([table], |row| row.get(0))?;
+        let columns: Vec<String> = names.collect::<rusqlite::Result<_>>()?;
+        let count = columns.len();
+        let columns = columns.join(", ");
+        let select = format!("SELECT {columns} FROM {table}");
+        let mut select =
+            old.prepare(&if format == FORMAT_3 { select } else { checked(&select) })?;
+        let insert =
+            format!("REPLACE INTO {table} ({columns}) VALUES ({})", vec!["?"; count].join(", "));
         let read = |row: &rusqlite::Row| (0..count).map(|column| row.get(column)).collect();
         let mut rows = select.query_map([], read)?.peekable();
         while rows.peek().is_some() {
             let transaction = db.unchecked_transaction()?;
             for values in rows.by_ref().take(TRANSACTION_ROWS) {
-                let mut values: Vec<Value> = values?;
-                if let ("models", Some(Value::Blob(manifest))) = (table, values.last_mut()) {
-                    manifest.push(0);
-                }
-                insert.execute(params_from_iter(values))?;
+                copy_row(&db, (table, format), &insert, values?)?;
             }
             transaction.commit()?;
             checkpoints::checkpoint_if_due(&db, &mark)?;
         }
     }
-    if schema::single::<Genesis>(&db, "genesis")? == *genesis {
-        Ok(())
-    } else {
-        Err(Error::Foreign)
+    if schema::single::<Genesis>(&db, "genesis")? != *genesis {
+        return Err(Error::Foreign);
     }
+    recopy_pending(&db)
+}
+
+fn open(directory: &Path) -> Result<Option<(Connection, u32)>> {
+    match schema::open_format_to_read(directory, FORMAT_5) {
+        Err(Error::Absent) => return Ok(None),
+        Err(Error::Foreign) => {}
+        db => return Ok(Some((db?, FORMAT_5))),
+    }
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
+    let db = Connection::open_with_flags(directory.join(schema::FILE), flags)?;
+    match schema::format(&db)? {
+        0 => Ok(None),
+        FORMAT_3 => Ok(Some((db, FORMAT_3))),
+        _ => Err(Error::Foreign),
+    }
+}
+
+fn copy_row(
+    db: &Connection,
+    source: (&str, u32),
+    insert: &str,
+    mut values: Vec<Value>,
+) -> Result<()> {
+    match (source, &mut values[..]) {
+        (("games", _), game) => return copy_game(db, game),
+        // It counts the old file's.
+        (("singles", _), [Value::Text(name), _]) if name == "checkpoints" => return Ok(()),
+        (("singles", _), [Value::Text(name), Value::Blob(head)]) if name == "head" => {
+            head.extend(encode(&Head::default().frontiers));
+        }
+        (("models", FORMAT_3), [_, Value::Blob(manifest)]) => manifest.push(0),
+        _ => {}
+    }
+    db.prepare_cached(insert)?.execute(params_from_iter(values))?;
+    Ok(())
+}
+
+/// Each timeout that was resumed becomes a lost game of its own, as it does in the judge's state.
+fn copy_game(db: &Connection, values: &[Value]) -> Result<()> {
+    let [answer, challenger, started_at, picks, lost_by, rest @ ..] = values else {
+        return Err(Error::Foreign);
+    };
+    let resumptions = if let [Value::Integer(count)] = *rest { count } else { 0 };
+    let mut insert = db.prepare_cached(
+        "INSERT INTO games (answer, defends, party, serial, started_at, moves, lost_by, resumptions)
+         VALUES (?1, 0, ?2, ?3, ?4, ?5, ?6, ?3)",
+    )?;
+    insert.execute((answer, challenger, resumptions, started_at, picks, lost_by))?;
+    for serial in 0..resumptions {
+        insert.execute((answer, challenger, serial, started_at, 0, by_code(By::Timeout)))?;
+        let count =
+            "UPDATE answers SET games = games + 1, lost_games = lost_games + 1 WHERE number = ?";
+        db.prepare_cached(count)?.execute([answer])?;
+    }
+    Ok(())
+}
+
+/// The upgrade starts open games again, and no entry tells of that. So the mirror must copy the pending
+/// answers from its new state, even if it has missed no entry.
+fn recopy_pending(db: &Connection) -> Result<()> {
+    let mut head: Head = schema::single(db, "head")?;
+    let select = "SELECT min(number) FROM answers WHERE status = 0";
+    let first_pending = db.query_row(select, [], |row| maybe_number(row, 0))?;
+    head.uncopied = head.first_to_copy(first_pending)..head.counts.claimed;
+    db.execute("REPLACE INTO singles VALUES ('head', ?)", [encode(&head)])?;
+    Ok(())
 }

@@ -23,8 +23,8 @@ mod write;
 pub use crate::conversion::convert;
 pub use crate::read::{Answers, Archive, Found, Parties};
 pub use crate::records::{
-    Account, Answer, Assertion, Audit, Branch, Deviation, EarlierGame, Ending, Game, GameId, Gap,
-    Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
+    Account, Answer, Assertion, Audit, Branch, Deviation, EarlierGame, Earnings, Ending, Game,
+    GameId, Gap, Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};
 

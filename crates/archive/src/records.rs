@@ -30,6 +30,16 @@ pub struct Head {
     pub deviation: Option<Deviation>,
     /// When the mirror wrote this, by its own clock.
     pub written_unix_ms: u64,
+    /// Each model's [frontier](tollgate_protocol::Staffing::frontier), in the order of `seats`.
+    pub frontiers: Vec<LogTime>,
+}
+
+impl Head {
+    /// Where copying must start after a gap. No answer before the `first_pending` can have changed in it.
+    pub(crate) fn first_to_copy(&self, first_pending: Option<u64>) -> u64 {
+        let starts = [first_pending, (!self.uncopied.is_empty()).then_some(self.uncopied.start)];
+        starts.into_iter().flatten().fold(self.counts.claimed, u64::min)
+    }
 }
 
 /// What the mirror has caught replicas doing.
@@ -128,6 +138,19 @@ impl Account {
     }
 }
 
+/// What a server's answers have brought it and cost it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Earnings {
+    /// The price of those that are final, and that it has not refunded.
+    pub earned: Credits,
+    /// The price of those that are pending.
+    pub pending: Credits,
+    /// The price of those that were overturned, or that it has refunded though they are final.
+    pub refunded: Credits,
+    /// The collateral of those that were overturned.
+    pub lost: Credits,
+}
+
 /// An answer, without its tokens and games.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
@@ -170,6 +193,8 @@ pub struct Audit {
     pub price: Credits,
     /// The last party to which it was given.
     pub auditor: Option<Party>,
+    /// The challenger whose timeout opened it.
+    pub forced_by: Option<Party>,
 }
 
 /// All that it takes to run an answer again.
@@ -291,7 +316,7 @@ pub struct Assertion {
     pub moves: u8,
     /// Its side, and the ends of that segment.
     pub round: HistoryRound,
-    /// Its fingerprints at the cuts of the segment.
+    /// Its fingerprints at the cuts of the segment. A [`Gap`] can leave them unknown, and this empty.
     pub dissection: Vec<Fingerprint>,
     /// Who stated it first.
     pub poster: Party,

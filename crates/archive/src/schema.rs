@@ -55,6 +55,11 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<(Connection,
 
 /// Opens it for reading, in a transaction that lasts as long as the connection.
 pub fn open_to_read(directory: &Path) -> Result<Connection> {
+    open_format_to_read(directory, FORMAT)
+}
+
+/// The same for any `expected` format that has checksums.
+pub fn open_format_to_read(directory: &Path, expected: u32) -> Result<Connection> {
     let path = directory.join(FILE);
     if !path.exists() {
         return Err(Error::Absent);
@@ -67,7 +72,7 @@ pub fn open_to_read(directory: &Path) -> Result<Connection> {
     db.execute_batch("BEGIN")?;
     match format(&db)? {
         0 => Err(Error::Absent),
-        FORMAT => checkpoints::require_count(&db, mark).map(|()| db),
+        found if found == expected => checkpoints::require_count(&db, mark).map(|()| db),
         _ => Err(Error::Foreign),
     }
 }

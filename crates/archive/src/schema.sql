@@ -78,6 +78,8 @@ CREATE TABLE answers (
     audit_is_ordered INTEGER,
     audit_price INTEGER,
     auditor INTEGER,
+    -- The challenger whose timeout opened the audit.
+    audit_forced_by INTEGER,
     -- These two count only challengers' games.
     games INTEGER NOT NULL DEFAULT 0,
     lost_games INTEGER NOT NULL DEFAULT 0,
@@ -86,7 +88,7 @@ CREATE TABLE answers (
     checksum INTEGER AS (checksum(
         number, id, server, user, model, prompt_tokens, output_tokens, root, output_root, price,
         collateral, claimed_at, window_closes_at, status, decided_by, settled_at, refunded_by,
-        audit, audit_is_ordered, audit_price, auditor, games, lost_games, was_pruned
+        audit, audit_is_ordered, audit_price, auditor, audit_forced_by, games, lost_games, was_pruned
     )) STORED
 );
 -- The judge accepts one answer for each first 8 bytes of an id.
@@ -101,15 +103,28 @@ CREATE INDEX open_audits ON answers (number) WHERE audit < 4;
 CREATE INDEX answers_by_audit ON answers (audit) WHERE audit NOT NULL;
 CREATE INDEX answers_by_auditor ON answers (auditor) WHERE auditor NOT NULL;
 
--- What each server's answers come to, for each `status`.
-CREATE TABLE takings (
+-- The sums of each server's answers, by `status` and by whether the server itself has refunded the user.
+CREATE TABLE sales (
     server INTEGER NOT NULL,
     status INTEGER NOT NULL,
+    has_refunded INTEGER NOT NULL,
     price INTEGER NOT NULL,
     collateral INTEGER NOT NULL,
-    checksum INTEGER AS (checksum(server, status, price, collateral)) STORED,
-    PRIMARY KEY (server, status)
+    checksum INTEGER AS (checksum(server, status, has_refunded, price, collateral)) STORED,
+    PRIMARY KEY (server, status, has_refunded)
 ) WITHOUT ROWID;
+CREATE TRIGGER add_sale AFTER INSERT ON answers BEGIN
+    INSERT INTO sales
+    VALUES (NEW.server, NEW.status, NEW.refunded_by IS NEW.server, NEW.price, NEW.collateral)
+    ON CONFLICT DO UPDATE SET price = price + NEW.price, collateral = collateral + NEW.collateral;
+END;
+CREATE TRIGGER move_sale AFTER UPDATE OF status ON answers BEGIN
+    INSERT INTO sales
+    VALUES (OLD.server, OLD.status, OLD.refunded_by IS OLD.server, -OLD.price, -OLD.collateral),
+           (NEW.server, NEW.status, NEW.refunded_by IS NEW.server, NEW.price, NEW.collateral)
+    ON CONFLICT DO UPDATE
+    SET price = price + excluded.price, collateral = collateral + excluded.collateral;
+END;
 
 CREATE TABLE tokens (
     answer INTEGER PRIMARY KEY,

@@ -16,7 +16,7 @@ use crate::conversion::Conversion;
 use crate::old_log::OldLog;
 
 const FINDINGS: &str = "deviation.json";
-/// The data directory's format since which the archive and the findings have had checksums.
+/// The data directory's format since which the findings have had checksums.
 const CHECKSUMS_FORMAT: u32 = 5;
 
 /// A frozen copy of how the old file `base` begins.
@@ -43,8 +43,7 @@ impl OldMirror<'_> {
     /// Whether this file or folder is one that the upgrade replaces.
     pub fn is_replaced(&self, name: &str) -> bool {
         ["state", "log", FINDINGS].contains(&name)
-            || ["base", "stretch"].iter().any(|start| name.starts_with(start))
-            || (self.format < CHECKSUMS_FORMAT && name.starts_with("archive.sqlite"))
+            || ["base", "stretch", "archive.sqlite"].iter().any(|start| name.starts_with(start))
     }
 
     /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
@@ -87,9 +86,7 @@ impl OldMirror<'_> {
         if let Some(status) = self.findings()? {
             status.save(&folder)?;
         }
-        if self.format < CHECKSUMS_FORMAT {
-            tollgate_archive::convert(self.data, draft, genesis)?;
-        }
+        tollgate_archive::convert(self.data, draft, genesis)?;
         let Some(conversion) = conversion else { return Ok(()) };
         let head = conversion.head();
         let last_index = self.last_signed_head()?.map_or(0, |it| it.index);

@@ -1,11 +1,11 @@
 //! Accounts.
 
 use rusqlite::Row;
-use tollgate_protocol::PartyKey;
+use tollgate_protocol::{Credits, PartyKey};
 
 use super::{Archive, party};
-use crate::schema::decoded;
-use crate::{Account, Party, Result};
+use crate::schema::{decoded, number};
+use crate::{Account, Earnings, Party, Result};
 
 /// A list of accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +57,30 @@ impl Archive {
             )?);
         }
         Ok(page)
+    }
+
+    /// What a server's answers come to, as far as they have been copied.
+    pub fn earnings(&self, server: PartyKey) -> Result<Earnings> {
+        // A sum that has outgrown an integer is a float, which the cast clamps.
+        let select =
+            "SELECT status, has_refunded, CAST(price AS INTEGER), CAST(collateral AS INTEGER)
+                      FROM accounts CROSS JOIN sales ON id = server WHERE key = ?";
+        let sums = self.all(select, [server.0], |row| {
+            Ok((number(row, 0)?, row.get(1)?, Credits(number(row, 2)?), Credits(number(row, 3)?)))
+        })?;
+        let mut earnings = Earnings::default();
+        for (status, has_refunded, price, collateral) in sums {
+            match (status, has_refunded) {
+                (0, _) => earnings.pending += price,
+                (1, false) => earnings.earned += price,
+                (1, true) => earnings.refunded += price,
+                _ => {
+                    earnings.refunded += price;
+                    earnings.lost += collateral;
+                }
+            }
+        }
+        Ok(earnings)
     }
 
     pub(super) fn account_id(&self, key: PartyKey) -> Result<Option<i64>> {

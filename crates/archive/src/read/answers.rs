@@ -13,12 +13,13 @@ pub(super) const SELECT: &str = "
     SELECT number, answers.id, root, output_root, prompt_tokens, output_tokens, price, collateral,
         claimed_at, window_closes_at, status, decided_by, settled_at, model, games, lost_games,
         was_pruned, server.key, server.name, user.key, user.name, refunder.key, refunder.name,
-        audit, audit_is_ordered, audit_price, auditor.key, auditor.name
+        audit, audit_is_ordered, audit_price, auditor.key, auditor.name, forcer.key, forcer.name
     FROM answers
     CROSS JOIN accounts server ON server.id = server
     CROSS JOIN accounts user ON user.id = user
     LEFT JOIN accounts refunder ON refunder.id = refunded_by
-    LEFT JOIN accounts auditor ON auditor.id = auditor";
+    LEFT JOIN accounts auditor ON auditor.id = auditor
+    LEFT JOIN accounts forcer ON forcer.id = audit_forced_by";
 
 /// A list of answers. Each has an index of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,7 +146,13 @@ fn audit(row: &Row) -> rusqlite::Result<Option<Audit>> {
     let status = maybe_number(row, 23)?.and_then(|code| AUDIT_STATUSES.get(code as usize));
     let Some(&status) = status else { return Ok(None) };
     let price = Credits(number(row, 25)?);
-    Ok(Some(Audit { status, is_ordered: row.get(24)?, price, auditor: maybe_party(row, 26)? }))
+    Ok(Some(Audit {
+        status,
+        is_ordered: row.get(24)?,
+        price,
+        auditor: maybe_party(row, 26)?,
+        forced_by: maybe_party(row, 28)?,
+    }))
 }
 
 fn maybe_party(row: &Row, column: usize) -> rusqlite::Result<Option<Party>> {

@@ -1,7 +1,8 @@
 //! Copying an answer from the rules' state, because its entries lie in a gap.
 //!
 //! The state has every answer and its verdict. It has the tokens until their retention ends, and the
-//! games, assertions and proofs until they are pruned. It has no time for any move.
+//! games, assertions and proofs until they are pruned. It has no time for any move, and no dissections
+//! once the answer is settled.
 
 use std::sync::Arc;
 

@@ -25,8 +25,13 @@ pub fn gather(batches: &[Batch], events: &[Event], state: &dyn State) -> Vec<(An
     for event in events {
         let answer = event.answer();
         let fact = match *event {
+            // The state has dropped the dissection already if this entry has settled the answer.
             Event::Asserted { ref assertion, .. } => {
-                entry.assertion(answer, assertion.no).map(|it| GameFact::Asserted(assertion.no, it))
+                entry.assertion(answer, assertion.no).map(|it| {
+                    let dissection = assertion.dissection.clone();
+                    let whole = AssertionCopy { dissection, ..Arc::unwrap_or_clone(it) };
+                    GameFact::Asserted(assertion.no, whole.into())
+                })
             }
             Event::Demanded { server, party, side, is_standbys, assertion, .. }
                 if party != server || side == Side::Challenger || is_standbys =>

@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use tollgate_protocol::{AnswerNo, Event, Genesis, LogTime, Manifest, Status};
+use tollgate_protocol::{AnswerNo, Event, Genesis, LogTime, Manifest, Staffing, Status};
 
 pub use self::changes::Batch;
 use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
 use self::writer::Writer;
-use crate::{Account, Archive, Deviation, Gap, Head, Result, Signature, schema};
+use crate::{Account, Archive, Deviation, Gap, Head, Result, Seats, Signature, schema};
 
 /// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
 /// and should still have a shape on a chart.
@@ -94,13 +94,11 @@ impl Recorder {
             // What is touched but not yet written is read from the new state, like the rest.
             self.writer.latest().wait()?;
             let first_pending = Archive::open(&self.directory)?.first_pending()?;
-            let Head { last_entry, now, counts, uncopied, .. } = &self.head;
-            let starts = [first_pending, (!uncopied.is_empty()).then_some(uncopied.start)];
-            let start = starts.into_iter().flatten().fold(counts.claimed, u64::min);
+            let start = self.head.first_to_copy(first_pending);
             let gap = Gap {
-                first_entry: last_entry + 1,
+                first_entry: self.head.last_entry + 1,
                 last_entry: index,
-                began_at: *now,
+                began_at: self.head.now,
                 ended_at: state.now(),
             };
             self.facts.push((None, Fact::Gap(gap)));
@@ -202,7 +200,10 @@ impl Recorder {
             || self.facts.iter().any(|(_, fact)| matches!(fact, Fact::Clock { .. }));
         self.head.counts = overview.counts;
         self.head.now = overview.now;
-        self.head.seats = state::seats(state);
+        let split =
+            |it: Staffing| (Seats { taken: it.seats, waiting_audits: it.waiting }, it.frontier);
+        (self.head.seats, self.head.frontiers) =
+            state::staffing(state).into_iter().map(split).unzip();
         let models = state::models(state);
         if models != self.models {
             changes.models.clone_from(&models);

@@ -6,7 +6,7 @@ use tollgate_protocol::{
 };
 use tollgate_rules::{AssertionCopy, NextMove, Rules, Store};
 
-use crate::records::{GameId, Seats};
+use crate::records::GameId;
 
 /// The rules' state, between two entries. Each method is that of [`Rules`].
 #[expect(missing_docs, reason = "each is described in Rules")]
@@ -58,9 +58,8 @@ pub fn overview(state: &dyn State) -> Overview {
     ask!(state, Overview)
 }
 
-pub fn seats(state: &dyn State) -> Vec<Seats> {
-    let seats = |it: Staffing| Seats { taken: it.seats, waiting_audits: it.waiting };
-    ask!(state, Staffing).into_iter().map(seats).collect()
+pub fn staffing(state: &dyn State) -> Vec<Staffing> {
+    ask!(state, Staffing)
 }
 
 pub fn models(state: &dyn State) -> Vec<Manifest> {

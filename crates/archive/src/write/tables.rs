@@ -155,19 +155,20 @@ impl<'a> Tables<'a> {
             audit.map(|it| it.is_ordered),
             audit.map(|it| integer(it.price.0)),
             audit.and_then(|it| it.auditor).map(|key| self.party(key)).transpose()?,
+            audit.and_then(|it| it.forced_by).map(|key| self.party(key)).transpose()?,
         ];
         self.run(
             "INSERT INTO answers (number, id, server, user, model, prompt_tokens, output_tokens,
                  root, output_root, price, collateral, claimed_at, window_closes_at,
                  status, decided_by, settled_at, refunded_by,
-                 audit, audit_is_ordered, audit_price, auditor)
-             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+                 audit, audit_is_ordered, audit_price, auditor, audit_forced_by)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
              ON CONFLICT DO UPDATE SET status = excluded.status, decided_by = excluded.decided_by,
                  settled_at = coalesce(excluded.settled_at, settled_at),
                  collateral = excluded.collateral,
                  refunded_by = excluded.refunded_by, audit = excluded.audit,
                  audit_is_ordered = excluded.audit_is_ordered, audit_price = excluded.audit_price,
-                 auditor = excluded.auditor",
+                 auditor = excluded.auditor, audit_forced_by = excluded.audit_forced_by",
             values,
         )
         .map(drop)

@@ -10,7 +10,6 @@ use tollgate_archive::{Answers, Archive, Error, Recorder, Result};
 use tollgate_protocol::{AnswerNo, AnswerRef};
 
 use crate::script::{Mirror, Script};
-use crate::toy::TOY;
 
 const PAGE_BYTES: usize = 4096;
 const DATABASE: &str = "archive.sqlite";
@@ -25,7 +24,7 @@ fn read_all(directory: &Path) -> Result<String> {
         let found = archive.answer(AnswerRef::Id(answer.receipt.id))?;
         all += &format!("{answer:?} {found:?} {:?}", archive.tokens(no)?);
         for game in archive.games_on(no, None, 99)? {
-            all += &format!("{:?}", archive.story(&answer, &TOY.manifest, game.challenger.key)?);
+            all += &format!("{game:?} {:?}", archive.branch(no, game.newest.unwrap())?);
         }
     }
     Ok(all)

@@ -2,11 +2,11 @@
 
 use tollgate_archive::{Answers, Archive, Deviation, Error, Recorder, Tokens};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status, Transaction,
+    AnswerNo, AnswerRef, Bisection, By, ClusterId, Genesis, LogTime, Side, Status, Transaction,
 };
 
-use crate::harness::WATCHER;
-use crate::script::{CAUGHT, Entry, Mirror, QUIET, Script, contents};
+use crate::harness::{SERVER, WATCHER};
+use crate::script::{CAUGHT, Entry, Mirror, QUIET, Script, catch, contents};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 #[test]
@@ -51,8 +51,8 @@ fn it_follows_the_collateral_when_a_drawn_audit_is_paid_out_of_it() {
 }
 
 #[test]
-fn it_follows_a_game_that_is_lost_and_resumed() {
-    let script = Script::with_a_resumption();
+fn it_follows_a_challenger_that_times_out_and_plays_again() {
+    let script = Script::with_a_second_game();
     let mut mirror = Mirror::new(&script);
     for end in 0..=script.entries.len() {
         mirror.run_to(end);
@@ -62,11 +62,11 @@ fn it_follows_a_game_that_is_lost_and_resumed() {
 }
 
 #[test]
-fn it_follows_a_game_whose_timeout_resumption_and_end_share_one_entry() {
-    for script in [Script::with_a_resumption(), Script::with_a_vain_resumption()] {
-        for end in [script.resumption() + 1, script.entries.len()] {
+fn a_timeout_a_second_game_and_its_end_may_share_one_entry() {
+    for script in [Script::with_a_second_game(), Script::with_a_vain_second_game()] {
+        for end in [script.second_challenge() + 1, script.entries.len()] {
             let mut mirror = Mirror::new(&script);
-            mirror.run_to(script.resumption() - 1);
+            mirror.run_to(script.second_challenge() - 1);
             mirror.run_as_one(end);
             mirror.assert_agrees();
         }
@@ -85,18 +85,57 @@ fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
         (answer.status, answer.settled_at),
         (Status::Overturned(By::Step), Some(LogTime(0)))
     );
-    let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
-    let bisection =
-        tollgate_protocol::Bisection::new(&TOY.manifest.graph, archive.genesis.settings.arity);
-    let (_, dissected) = story.rounds.split_last().unwrap();
-    assert!(story.proof.is_some() && !dissected.is_empty());
-    for round in dissected {
+    let (game, branch) = catch(&archive).unwrap().unwrap();
+    let bisection = Bisection::new(&TOY.manifest.graph, archive.genesis.settings.arity);
+    assert!(branch.proof.is_some() && branch.assertions.len() > 3);
+    for assertion in &branch.assertions[1..] {
+        let (party, run) = match assertion.round.side {
+            Side::Server => (SERVER, Run::lying(9, 20)),
+            Side::Challenger => (WATCHER, Run::honest()),
+        };
         assert_eq!(
-            round.roots.as_deref(),
-            Some(&*Run::lying(9, 20).roots(bisection, round.interval))
+            assertion.dissection,
+            *run.fingerprints(bisection, assertion.round.span.interval)
         );
+        assert_eq!((assertion.poster.key, assertion.at), (party.key(), Some(LogTime(0))));
     }
-    assert_eq!(archive.leading_game(CAUGHT).unwrap(), Some(story.game));
+    assert_eq!(archive.leading_game(CAUGHT, Side::Challenger).unwrap(), Some(game));
+}
+
+#[test]
+fn it_follows_volunteers_and_a_standby_that_win_lose_or_are_excused() {
+    for script in [Script::with_volunteers(), Script::with_an_excused_volunteer()] {
+        let mut mirror = Mirror::new(&script);
+        for end in 0..=script.entries.len() {
+            mirror.run_to(end);
+            // The rules tell of a volunteer's win only once a deferred step has released it.
+            if !mirror.rules.has_deferred() {
+                mirror.assert_agrees();
+            }
+        }
+        mirror.assert_agrees();
+    }
+}
+
+#[test]
+fn a_contest_may_end_and_the_next_gain_volunteers_in_one_entry() {
+    let script = Script::with_volunteers();
+    let enrols = |it: &Entry| matches!(it, Entry::Transaction(_, Transaction::Volunteer { .. }));
+    let mut mirror = Mirror::new(&script);
+    mirror.run_as_one(script.entries.iter().rposition(enrols).unwrap() + 1);
+    mirror.assert_agrees();
+}
+
+#[test]
+fn it_keeps_the_dissections_of_a_game_that_is_played_and_paid_out_in_one_entry() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    mirror.run_as_one(script.entries.len());
+    let [at_once, apart] = [mirror.archive(), Mirror::new(&script).finish()].map(|archive| {
+        let (_, branch) = catch(&archive).unwrap().unwrap();
+        Vec::from_iter(branch.assertions.into_iter().map(|it| it.dissection))
+    });
+    assert_eq!(at_once, apart);
 }
 
 #[test]
@@ -124,12 +163,12 @@ fn a_game_that_ended_in_a_gap_and_was_pruned_has_no_winner() {
         let before = mirror.archive().answer(AnswerRef::No(CAUGHT)).unwrap();
         let archive = mirror.restart(end).finish();
         let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
-        let Some(story) = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap() else {
+        let Some((game, _)) = catch(&archive).unwrap() else {
             continue;
         };
         let was_open = before.is_some_and(|it| it.status == Status::Pending);
-        assert_eq!(story.game.verdict(&answer).is_none(), was_open, "a gap from entry {gap}");
-        assert_eq!(story.game.is_outcome_unknown(&answer), was_open);
+        assert_eq!(game.verdict(&answer).is_none(), was_open, "a gap from entry {gap}");
+        assert_eq!(game.is_outcome_unknown(&answer), was_open);
         games += usize::from(was_open);
     }
     assert!(games > 0);
@@ -142,7 +181,7 @@ fn a_game_that_was_copied_whole_keeps_its_winner_through_a_second_gap() {
     let (mut cases, end) = (0, script.entries.len());
     let verdict = |archive: Archive| {
         let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap()?;
-        archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap()?.game.verdict(&answer)
+        catch(&archive).unwrap()?.0.verdict(&answer)
     };
     for joined in 0..end {
         let mut mirror = Mirror::open(&script, tempfile::tempdir().unwrap(), joined);
@@ -168,8 +207,8 @@ fn a_game_that_was_pruned_in_a_gap_has_no_winner_though_a_move_was_not_yet_writt
     std::mem::swap(&mut mirror.rules, &mut later.rules);
     let archive = mirror.archive();
     let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
-    let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
-    assert!(story.game.is_outcome_unknown(&answer));
+    let (game, _) = catch(&archive).unwrap().unwrap();
+    assert!(game.is_outcome_unknown(&answer));
 }
 
 #[test]
@@ -182,10 +221,12 @@ fn a_proof_has_the_ends_of_its_step_whichever_entry_was_in_a_gap() {
         let mut mirror = mirror.restart(gap + 1);
         mirror.archive();
         let archive = mirror.finish();
-        let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
-        let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
-        let step = story.rounds.last().unwrap();
-        assert!(story.proof.is_some() && step.agreed.and(step.disputed).is_some(), "entry {gap}");
+        let (_, branch) = catch(&archive).unwrap().unwrap();
+        let (step, proof) = (branch.assertions.last().unwrap().round.span, branch.proof.unwrap());
+        assert!(
+            step.check_step(&TOY.manifest, proof.start_root, &proof.bytes).is_ok(),
+            "entry {gap}"
+        );
         mirror.assert_agrees();
     }
 }

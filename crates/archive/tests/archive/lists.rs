@@ -1,10 +1,10 @@
 //! Paging and searching.
 
-use tollgate_archive::{Answers, Archive, Parties};
-use tollgate_protocol::{AnswerNo, AnswerRef};
+use tollgate_archive::{Answers, Archive, Game, Parties};
+use tollgate_protocol::{AnswerNo, AnswerRef, Side};
 
-use crate::harness::{RIVAL, SERVER, STRANGER, USER, WATCHER};
-use crate::script::{CAUGHT, FOLLOWER, Mirror, NAME, OPEN, QUIET, Script, UPHELD};
+use crate::harness::{Party, RIVAL, SERVER, STRANGER, USER, WATCHER};
+use crate::script::{CAUGHT, FOLLOWER, Mirror, NAME, OPEN, QUIET, Script, UPHELD, VOLUNTEER};
 
 /// A whole list, read one item at a time.
 fn paged<K: Copy>(page: impl Fn(Option<K>) -> Vec<K>) -> Vec<K> {
@@ -30,6 +30,7 @@ fn pages_of_answers_give_each_once_and_the_newest_first() {
         (Answers::SoldBy(SERVER.key()), &all),
         (Answers::SoldBy(STRANGER.key()), &[]),
         (Answers::OverturnedOf(SERVER.key()), &[CAUGHT]),
+        (Answers::DisputedOf(SERVER.key()), &[OPEN]),
         (Answers::BoughtBy(USER.key()), &all),
         (Answers::BoughtBy(SERVER.key()), &[]),
     ] {
@@ -54,11 +55,30 @@ fn pages_of_accounts_and_games_give_each_once_even_among_ties() {
         assert_eq!(listed, Vec::from_iter(expected.iter().map(|party| party.key())), "{list:?}");
     }
     let on = |after| archive.games_on(CAUGHT, after, 1).unwrap();
-    let challengers = paged(|after| on(after).iter().map(|game| game.challenger.key).collect());
-    assert_eq!(challengers, [WATCHER.key(), FOLLOWER.key()]);
-    let of = |before: Option<_>| archive.games_of(WATCHER.key(), before.unwrap_or(AnswerNo(9)), 1);
-    let answers = paged(|before| of(before).unwrap().iter().map(|game| game.answer).collect());
-    assert_eq!(answers, [OPEN, CAUGHT]);
+    let games = paged(|after| on(after).iter().map(Game::id).collect());
+    assert_eq!(Vec::from_iter(games.iter().map(|id| id.party)), [WATCHER.key(), FOLLOWER.key()]);
+    let expected = [OPEN, CAUGHT].map(|answer| (answer, Side::Challenger, 0));
+    assert_eq!(games_of(&archive, WATCHER), expected);
+}
+
+fn games_of(archive: &Archive, party: Party) -> Vec<(AnswerNo, Side, u32)> {
+    paged(|before| {
+        let before = before.unwrap_or((AnswerNo(9), Side::Challenger, 0));
+        let page = archive.games_of(party.key(), before, 1).unwrap();
+        page.iter().map(|game| (game.answer, game.side, game.serial)).collect()
+    })
+}
+
+#[test]
+fn a_page_may_end_between_two_games_of_one_party_on_one_answer() {
+    let (script, answer) = (Script::with_volunteers(), AnswerNo(0));
+    let mut mirror = Mirror::new(&script);
+    let archive = mirror.finish();
+    let on = |after, most| {
+        Vec::from_iter(archive.games_on(answer, after, most).unwrap().iter().map(Game::id))
+    };
+    assert_eq!((paged(|after| on(after, 1)), 8), (on(None, 99), on(None, 99).len()));
+    assert_eq!(games_of(&archive, VOLUNTEER).len(), 2);
 }
 
 #[test]

@@ -7,9 +7,8 @@ use tempfile::TempDir;
 use tollgate_archive::Archive;
 use tollgate_protocol::{AnswerRef, LogTime, Status, encode};
 
-use crate::harness::WATCHER;
-use crate::script::{CAUGHT, Mirror, OPEN, QUIET, Script, contents};
-use crate::toy::TOY;
+use crate::harness::SERVER;
+use crate::script::{CAUGHT, Mirror, OPEN, QUIET, Script, catch, contents};
 
 #[test]
 fn a_kill_at_any_entry_loses_nothing_and_repeats_nothing() {
@@ -47,24 +46,25 @@ fn after_a_gap_that_ends_at_any_entry_it_says_what_the_rules_say() {
 }
 
 #[test]
-fn a_game_that_was_resumed_in_a_gap_is_no_longer_lost() {
-    let script = Script::with_a_resumption();
-    for start in 0..script.entries.len() {
-        let mut mirror = Mirror::new(&script);
-        mirror.run_to(start);
-        mirror.archive();
-        let mut mirror = mirror.restart(script.entries.len().min(start + 2));
-        mirror.finish();
-        mirror.assert_agrees();
+fn second_games_and_volunteers_are_whole_after_a_short_gap_at_any_entry() {
+    for script in [Script::with_a_second_game(), Script::with_volunteers()] {
+        for start in 0..script.entries.len() {
+            let mut mirror = Mirror::new(&script);
+            mirror.run_to(start);
+            mirror.archive();
+            let mut mirror = mirror.restart(script.entries.len().min(start + 2));
+            mirror.finish();
+            mirror.assert_agrees();
+        }
     }
 }
 
 #[test]
-fn a_game_that_was_resumed_in_a_gap_has_the_verdict_that_came_after() {
-    for script in [Script::with_a_resumption(), Script::with_a_vain_resumption()] {
-        for snapshot in [script.resumption() + 1, script.entries.len()] {
+fn a_second_game_that_began_in_a_gap_has_the_verdict_that_came_after() {
+    for script in [Script::with_a_second_game(), Script::with_a_vain_second_game()] {
+        for snapshot in [script.second_challenge() + 1, script.entries.len()] {
             let mut mirror = Mirror::new(&script);
-            mirror.run_to(script.resumption());
+            mirror.run_to(script.second_challenge());
             mirror.archive();
             let mut mirror = mirror.restart(snapshot);
             mirror.finish();
@@ -84,12 +84,9 @@ fn a_snapshot_gives_verdicts_and_proofs_but_no_dissections_times_or_old_tokens()
     assert_eq!((quiet.status, quiet.settled_at), (Status::Final, None));
     assert!(archive.tokens(QUIET).unwrap().is_none() && archive.tokens(OPEN).unwrap().is_some());
 
-    let caught = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
-    let story = archive.story(&caught, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
-    assert!(story.proof.is_some());
-    assert!(
-        story.rounds.iter().all(|it| it.roots.is_none() && it.agreed.and(it.disputed).is_some())
-    );
+    let (game, branch) = catch(&archive).unwrap().unwrap();
+    assert!(branch.proof.is_some() && branch.assertions.len() == usize::from(game.moves) + 1);
+    assert!(branch.assertions.iter().all(|it| it.dissection.is_empty() && it.at.is_none()));
     assert!(archive.has_gap(LogTime(0), LogTime(0)).unwrap());
     assert!(!archive.has_gap(now.after(1), now.after(2)).unwrap());
     let clock = [LogTime(0), now].map(|at| archive.unix_ms(at).unwrap());
@@ -164,8 +161,10 @@ fn a_wrong_amount_verdict_name_token_pick_or_proof_is_refused() {
         ("accounts", "name = 'other'"),
         ("tokens", "output = prompt"),
         ("games", "lost_by = 1"),
-        ("picks", "at = at + 1"),
-        ("intervals", "proof = x'00'"),
+        ("assertions", "at = at + 1"),
+        ("sales", "price = price + 1"),
+        ("turns", "due_at = due_at + 1"),
+        ("proofs", "proof = x'00'"),
     ] {
         let mut mirror = Mirror::new(&script);
         mirror.finish();
@@ -173,9 +172,11 @@ fn a_wrong_amount_verdict_name_token_pick_or_proof_is_refused() {
         spoil(&file, table, change);
         let archive = Archive::open(directory.path()).unwrap();
         let read = || {
-            let answer = archive.answer(AnswerRef::No(CAUGHT))?.unwrap();
+            archive.answer(AnswerRef::No(CAUGHT))?;
+            archive.earnings(SERVER.key())?;
+            archive.turn(OPEN)?;
             archive.tokens(CAUGHT)?;
-            archive.story(&answer, &TOY.manifest, WATCHER.key())
+            catch(&archive)
         };
         let refusal = read().expect_err(change).to_string();
         assert!(refusal.contains("a row is not as it was written"), "{change}: {refusal}");

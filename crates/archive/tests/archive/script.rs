@@ -1,10 +1,13 @@
 //! A log with one of everything in it, and a mirror that reads it.
 
 use tempfile::TempDir;
-use tollgate_archive::{Answers, Archive, Parties, Recorder};
+use tollgate_archive::{
+    Answer, Answers, Archive, Branch, Earnings, Game, GameId, Parties, Recorder, Result as Found,
+};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, GameParams, Genesis, MILLION, Offer, Order,
-    Query, Reply, Tariff, Transaction,
+    AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, Credits, Entropy, GameParams,
+    GameView, Genesis, MILLION, Offer, Order, Query, Reply, Scope, Side, Status, Tariff,
+    Transaction,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
@@ -12,6 +15,8 @@ use crate::harness::{Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER,
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
+pub const VOLUNTEER: Party = Party(6);
+pub const STANDBY: Party = Party(7);
 pub const NAME: &str = "Żółw \0<b>";
 /// Right, and never challenged.
 pub const QUIET: AnswerNo = AnswerNo(0);
@@ -26,6 +31,7 @@ pub const OPEN: AnswerNo = AnswerNo(3);
 pub enum Entry {
     Transaction(Party, Transaction),
     Tick,
+    DeferredWork,
     Draw,
 }
 
@@ -115,50 +121,80 @@ impl Script {
         script
     }
 
-    /// One lie, whose challenger times out, resumes and wins.
-    pub fn with_a_resumption() -> Self {
-        let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
-        let mut script = Self::empty(Harness::with(settings, 5));
-        let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
-        script.sell(&lie);
-        script.transact(WATCHER, Transaction::challenge(answer));
-        script.round(answer, &lie, (RIVAL, &honest));
-        while script.room.verdict(WATCHER, answer).is_none() {
-            script.wait(1);
-        }
-        script.transact(
-            WATCHER,
-            Transaction::Resume { answer, refunds: true, at: script.room.rules.now() },
-        );
-        while script.round(answer, &lie, (WATCHER, &honest)) {}
+    /// One lie, whose challenger times out, plays again and wins.
+    pub fn with_a_second_game() -> Self {
+        Self::second_game(&Run::lying(9, 20), &Run::honest())
+    }
+
+    /// One right answer, whose challenger times out, plays again and loses by a step.
+    pub fn with_a_vain_second_game() -> Self {
+        Self::second_game(&Run::honest(), &Run::lying(9, 20))
+    }
+
+    fn second_game(sold: &Run, believed: &Run) -> Self {
+        let (mut script, answer) = Self::challenged(sold);
+        script.make_move(SERVER, answer, sold);
+        script.time_out(RIVAL, answer);
+        script.transact(RIVAL, Transaction::ChallengeAgain { answer, refunds: true, serial: 1 });
+        while script.round(answer, sold, (RIVAL, believed)) {}
+        assert_eq!(script.room.answer(answer).games.items.len(), 2);
         script
     }
 
-    /// One right answer, whose challenger times out, resumes and loses by a step.
-    pub fn with_a_vain_resumption() -> Self {
-        let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
-        let mut script = Self::empty(Harness::with(settings, 5));
-        let (answer, honest, lie) = (AnswerNo(0), Run::honest(), Run::lying(9, 20));
-        script.sell(&honest);
-        script.transact(RIVAL, Transaction::challenge(answer));
-        script.round(answer, &honest, (WATCHER, &lie));
-        while script.room.verdict(RIVAL, answer).is_none() {
-            script.wait(1);
+    /// One right answer, whose server is lost in each of two contests. Its standby and a volunteer save it
+    /// both times, and another volunteer states a false run.
+    pub fn with_volunteers() -> Self {
+        let (honest, lie, other_lie) = (Run::honest(), Run::lying(9, 20), Run::lying(2, 3));
+        let (mut script, answer) = Self::challenged(&honest);
+        for challenger in [RIVAL, WATCHER] {
+            script.transact(challenger, Transaction::challenge(answer));
+            let contest = AssertionNo(script.room.pending_moves(SERVER, answer)[0].assertion.0 - 1);
+            script.round(answer, &honest, (challenger, &lie));
+            let defenders = [(FOLLOWER, &other_lie), (VOLUNTEER, &honest), (STANDBY, &honest)];
+            for (party, _) in defenders {
+                script.transact(party, Transaction::Volunteer { answer, contest });
+            }
+            script.time_out(SERVER, answer);
+            script.play_out(answer, &[defenders[0], (challenger, &lie)]);
+            script.play_out(answer, &[defenders[1], defenders[2], (challenger, &lie)]);
         }
-        script.transact(
-            RIVAL,
-            Transaction::Resume { answer, refunds: true, at: script.room.rules.now() },
-        );
-        while script.round(answer, &honest, (RIVAL, &lie)) {}
+        let games = script.room.answer(answer).games.items;
+        assert!(games.len() == 8 && games.iter().all(|game| game.verdict.is_some()));
         script
     }
 
-    /// The place of the entry that resumes a game.
-    pub fn resumption(&self) -> usize {
-        self.entries
-            .iter()
-            .position(|it| matches!(it, Entry::Transaction(_, Transaction::Resume { .. })))
-            .unwrap()
+    /// One lie, which its server loses by a step while a volunteer stands by.
+    pub fn with_an_excused_volunteer() -> Self {
+        let lie = Run::lying(9, 20);
+        let (mut script, answer) = Self::challenged(&lie);
+        script.transact(VOLUNTEER, Transaction::Volunteer { answer, contest: AssertionNo(0) });
+        while script.round(answer, &lie, (RIVAL, &Run::honest())) {}
+        assert!(script.room.answer(answer).games.items.iter().any(|game| game.is_excused));
+        script
+    }
+
+    /// One answer with a long window, which the rival has just challenged.
+    fn challenged(sold: &Run) -> (Self, AnswerNo) {
+        let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
+        let mut script = Self::empty(Harness::with(settings, 8));
+        script.transact(
+            SERVER,
+            Transaction::NameStandby { version: 1, standby: Some(STANDBY.key()) },
+        );
+        script.sell(sold);
+        script.transact(RIVAL, Transaction::challenge(AnswerNo(0)));
+        (script, AnswerNo(0))
+    }
+
+    /// The place of the entry that starts a second game.
+    pub fn second_challenge(&self) -> usize {
+        let is_it =
+            |it: &_| matches!(it, Entry::Transaction(_, Transaction::ChallengeAgain { .. }));
+        self.entries.iter().position(is_it).unwrap()
+    }
+
+    fn time_out(&mut self, party: Party, answer: AnswerNo) {
+        self.wait(self.room.deadline(party, answer).since(self.room.rules.now()) + 1);
     }
 
     fn sell_and_draw(&mut self, run: &Run, audit: bool) {
@@ -187,13 +223,22 @@ impl Script {
     }
 
     fn round(&mut self, answer: AnswerNo, server: &Run, challenger: (Party, &Run)) -> bool {
-        let before = self.entries.len();
-        for (party, run) in [(SERVER, server), challenger] {
-            if let Some(transaction) = self.room.next_move(party, answer, run) {
-                self.transact(party, transaction);
+        self.make_move(SERVER, answer, server) | self.make_move(challenger.0, answer, challenger.1)
+    }
+
+    fn play_out(&mut self, answer: AnswerNo, players: &[(Party, &Run)]) {
+        while players.iter().filter(|(party, run)| self.make_move(*party, answer, run)).count() > 0
+        {
+            if self.room.rules.has_deferred() {
+                apply(&mut self.room.rules, &Entry::DeferredWork);
+                self.entries.push(Entry::DeferredWork);
             }
         }
-        self.entries.len() > before
+    }
+
+    /// Says whether the party had a move to make.
+    fn make_move(&mut self, party: Party, answer: AnswerNo, run: &Run) -> bool {
+        self.room.next_move(party, answer, run).map(|made| self.transact(party, made)).is_some()
     }
 }
 
@@ -204,6 +249,10 @@ const TICKS_MS: u64 = 20_000;
 /// the entry also does all the work that is due.
 fn tick(rules: &mut Rules<MemoryStore>) {
     (0..TICKS_MS / SETTINGS.max_tick_ms).for_each(|_| rules.tick(SETTINGS.max_tick_ms));
+    do_deferred_work(rules);
+}
+
+fn do_deferred_work(rules: &mut Rules<MemoryStore>) {
     while rules.has_deferred() {
         rules.tick(0);
     }
@@ -248,7 +297,7 @@ impl<'a> Mirror<'a> {
                 Entry::Transaction(party, transaction) => {
                     Some((party.key(), std::slice::from_ref(transaction), &*outcomes))
                 }
-                Entry::Tick | Entry::Draw => None,
+                Entry::Tick | Entry::DeferredWork | Entry::Draw => None,
             };
             let (index, events) = (self.applied as u64, self.rules.events());
             self.recorder.record(index, batch.as_slice(), &events, &mut self.rules).unwrap();
@@ -263,7 +312,7 @@ impl<'a> Mirror<'a> {
             (Entry::Transaction(party, transaction), outcome) => {
                 Some((party.key(), std::slice::from_ref(transaction), outcome.as_slice()))
             }
-            (Entry::Tick | Entry::Draw, _) => None,
+            (Entry::Tick | Entry::DeferredWork | Entry::Draw, _) => None,
         }));
         self.applied = end;
         let events = self.rules.events();
@@ -295,6 +344,7 @@ impl<'a> Mirror<'a> {
             };
             assert_eq!(account, view.unwrap().into());
         }
+        let mut earnings = Earnings::default();
         for no in (0..archive.head.counts.claimed).map(AnswerNo) {
             let query = Query::Answer { answer: AnswerRef::No(no), games_from: 0 };
             let Reply::Answer(Some(view)) = self.rules.query(&query) else { panic!() };
@@ -308,32 +358,89 @@ impl<'a> Mirror<'a> {
                 answer.audit.as_ref().map(|it| (it.status, it.auditor.as_ref().map(|it| it.key))),
                 audit.map(|it| (it.status, it.auditor)),
             );
-            let open = view.games.items.iter().filter(|game| game.verdict.is_none()).count();
-            assert_eq!(
-                (answer.games, answer.open_games),
-                (view.games.items.len() as u64, open as u64)
-            );
-            for game in view.games.items {
-                let query = Query::GameHistory { answer: no, challenger: game.challenger };
-                let Reply::GameHistory(Some(told)) = self.rules.query(&query) else { panic!() };
-                let story =
-                    archive.story(&answer, &TOY.manifest, game.challenger).unwrap().unwrap();
-                assert_eq!(story.game.verdict(&answer), game.verdict);
-                assert_eq!(story.game.resumptions, game.resumptions);
-                assert_eq!(story.proof.as_deref(), told.proof.as_deref());
-                assert_eq!(story.rounds.len(), told.rounds.len());
-                let has_gap = !archive.gaps(1).unwrap().is_empty();
-                for (round, told) in story.rounds.iter().zip(told.rounds) {
-                    assert_eq!(round.interval, told.interval);
-                    for (kept, told) in
-                        [(round.agreed, told.agreed), (round.disputed, told.disputed)]
-                    {
-                        assert!(kept == Some(told) || (has_gap && kept.is_none()));
-                    }
+            let forced_by = answer.audit.as_ref().and_then(|it| it.forced_by.as_ref());
+            assert_eq!(forced_by.map(|it| it.key), audit.and_then(|it| it.forced_by));
+            let price = view.receipt.price;
+            match view.status {
+                Status::Pending => earnings.pending += price,
+                Status::Final if view.refunded_by == Some(view.server) => {
+                    earnings.refunded += price
+                }
+                Status::Final => earnings.earned += price,
+                Status::Overturned(_) => {
+                    earnings.refunded += price;
+                    earnings.lost += view.collateral;
                 }
             }
+
+            let challenges = view.games.items.iter().filter(|game| game.side == Side::Challenger);
+            let open = challenges.clone().filter(|game| game.verdict.is_none()).count();
+            assert_eq!((answer.games, answer.open_games), (challenges.count() as u64, open as u64));
+            assert_eq!(archive.games_on(no, None, 99).unwrap().len(), view.games.items.len());
+            view.games
+                .items
+                .iter()
+                .for_each(|game| self.assert_game_agrees(&archive, &answer, game));
+            self.assert_turn_agrees(&archive, &view);
+        }
+        assert_eq!(archive.earnings(SERVER.key()).unwrap(), earnings);
+    }
+
+    fn assert_game_agrees(&self, archive: &Archive, answer: &Answer, told: &GameView) {
+        let no = answer.receipt.answer;
+        let id = GameId { party: told.party, side: told.side, serial: told.serial };
+        let (game, branch) = game_and_branch(archive, no, id).unwrap().unwrap();
+        let rounds = Vec::from_iter(branch.assertions.iter().map(|it| it.round));
+        assert_eq!(
+            (game.id(), game.verdict(answer), game.is_excused(answer), game.moves),
+            (id, told.verdict, told.is_excused, told.moves)
+        );
+        assert_eq!(rounds.last().unwrap().span.interval, told.interval);
+        assert_eq!(rounds.len(), usize::from(told.moves) + 1);
+        let query = Query::GameHistory { answer: no, challenger: told.party };
+        let Reply::GameHistory(history) = self.rules.query(&query) else { panic!() };
+        if let Some(history) = history.filter(|it| it.game == *told) {
+            assert_eq!(rounds, history.rounds);
+            assert_eq!(
+                branch.proof.map(|it| (it.start_root, it.bytes)),
+                history.proof.map(|it| (history.start_root, it.to_vec()))
+            );
         }
     }
+
+    fn assert_turn_agrees(&self, archive: &Archive, view: &AnswerView) {
+        let no = view.receipt.answer;
+        let owed = |party| {
+            let query = Query::PendingMoves { party, scope: Scope::Only(vec![no]) };
+            let Reply::PendingMoves(page) = self.rules.query(&query) else { panic!() };
+            page.items.into_iter().filter_map(move |it| Some((party, it.side, it.deadline?)))
+        };
+        let mut expected = Vec::from_iter(owed(view.server));
+        if expected.is_empty() {
+            expected.extend(view.games.items.iter().flat_map(|game| owed(game.party)));
+        }
+        let turn = archive.turn(no).unwrap().map(|it| (it.party.key, it.side, it.deadline));
+        assert!(
+            turn.map_or(expected.is_empty(), |it| expected.contains(&it)),
+            "{turn:?} of {expected:?}"
+        );
+    }
+}
+
+fn game_and_branch(
+    archive: &Archive,
+    answer: AnswerNo,
+    id: GameId,
+) -> Found<Option<(Game, Branch)>> {
+    let Some(game) = archive.game(answer, id)? else { return Ok(None) };
+    let branch = archive.branch(answer, game.newest.unwrap())?;
+    Ok(Some((game, branch)))
+}
+
+/// The watcher's game on the answer that it catches, with the moves that lead to its end.
+pub fn catch(archive: &Archive) -> Found<Option<(Game, Branch)>> {
+    let id = GameId { party: WATCHER.key(), side: Side::Challenger, serial: 0 };
+    game_and_branch(archive, CAUGHT, id)
 }
 
 type Outcome = Result<tollgate_protocol::Effect, tollgate_protocol::Refusal>;
@@ -345,6 +452,10 @@ fn apply(rules: &mut Rules<MemoryStore>, entry: &Entry) -> Option<Outcome> {
             tick(rules);
             None
         }
+        Entry::DeferredWork => {
+            do_deferred_work(rules);
+            None
+        }
         Entry::Draw => {
             rules.draw(rules.awaits_draw()?, Entropy([1; 32]));
             None
@@ -354,11 +465,11 @@ fn apply(rules: &mut Rules<MemoryStore>, entry: &Entry) -> Option<Outcome> {
 
 /// All that can be read of answers and games, to compare with another archive's.
 pub fn contents(archive: &Archive) -> String {
-    let describe = |answer: &tollgate_archive::Answer| {
+    let describe = |answer: &Answer| {
         let no = answer.receipt.answer;
         let games = archive.games_on(no, None, 99).unwrap().into_iter();
-        let story = |key| archive.story(answer, &TOY.manifest, key).unwrap();
-        let stories = Vec::from_iter(games.map(|game| story(game.challenger.key)));
+        let stories =
+            Vec::from_iter(games.map(|game| game_and_branch(archive, no, game.id()).unwrap()));
         format!("{answer:?} {:?} {stories:?}\n", archive.tokens(no).unwrap())
     };
     archive.answers(Answers::All, AnswerNo(u64::MAX), 99).unwrap().iter().map(describe).collect()

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tollgate_archive::Recorder;
+use tollgate_archive::{Recorder, State};
 use tollgate_protocol::*;
 
 use crate::market::{Market, SERVERS, USERS, WATCHERS, key};
@@ -34,10 +34,19 @@ impl Log {
     fn entry(&mut self, ms: u64, batch: Option<(u64, Vec<Transaction>)>, events: &[Event]) {
         self.index += 1;
         self.market.now = self.market.now.after(ms);
-        let outcomes = vec![
-            Ok(Effect::Accepted);
-            batch.as_ref().map_or(0, |(_, transactions)| transactions.len())
-        ];
+        let outcome = |transaction: &Transaction| {
+            Ok(match transaction {
+                Transaction::Move(made) => {
+                    Effect::Backed { assertion: AssertionNo(made.reply_to.0 + 1), ahead: 0 }
+                }
+                Transaction::Challenge { .. } => {
+                    Effect::Following { challenge: AssertionNo(1), ahead: 1 }
+                }
+                _ => Effect::Accepted,
+            })
+        };
+        let outcomes =
+            Vec::from_iter(batch.iter().flat_map(|(_, transactions)| transactions).map(outcome));
         let batch = batch
             .as_ref()
             .map(|(party, transactions)| (key(*party), &transactions[..], &outcomes[..]));
@@ -86,38 +95,41 @@ impl Log {
                 &[],
             );
         }
-        let manifest = self.market.manifest.clone();
-        let bisection = Bisection::new(&manifest.graph, self.market.genesis.settings.arity);
-        let whole =
-            |answer: &AnswerNo| (*answer, bisection.whole(self.market.answer(answer.0).lengths));
-        let mut games = Vec::from_iter(answers.iter().map(whole));
         let mut moves = 0;
-        for round in 0.. {
+        for no in (1..).map(AssertionNo) {
             let (mut transactions, mut events) = (Vec::new(), Vec::new());
-            games.retain_mut(|&mut (answer, ref mut at)| {
-                if let Some((node, step)) = at.lone_step() {
-                    transactions.push(Transaction::Prove {
+            for &answer in &answers {
+                let Some(made) = self.market.assertion(answer, no) else { continue };
+                let (parent, segment) = made.reply.unwrap();
+                let HistoryRound { side, span: Span { interval, .. }, .. } = made.round;
+                if side == Side::Challenger && made.moves > 0 {
+                    let dissection = Dissection::Stated(made.dissection.clone());
+                    transactions.push(Transaction::Move(Move {
                         answer,
-                        node,
-                        step,
-                        proof: [7; 2000].into(),
-                    });
-                    events.push(self.market.settle(answer.0, Status::Overturned(By::Step)));
-                    return false;
+                        reply_to: parent,
+                        segment,
+                        dissection,
+                    }));
                 }
-                let roots = bisection.cuts(*at).map(|cut| Root::from([cut as u8; 32])).collect();
-                let (server, sequence) = (key(0), SequenceNo(0));
-                events.push(Event::Dissected { answer, server, interval: *at, roots, sequence });
-                let segment = answer.0 as u8 % bisection.segments(*at);
-                transactions.push(Transaction::Pick { answer, round, segment });
-                *at = bisection.segment(*at, segment).unwrap();
-                moves += 2;
-                true
-            });
-            if transactions.is_empty() {
+                let assertion = AssertionView {
+                    no,
+                    parent,
+                    segment,
+                    side,
+                    interval,
+                    dissection: made.dissection,
+                };
+                events.push(Event::Asserted { answer, server: key(0), assertion });
+                moves += usize::from(made.moves > 0);
+                if let Some((_, proof)) = made.proof {
+                    transactions.push(Transaction::Prove { answer, assertion: no, proof });
+                    events.push(self.market.settle(answer.0, Status::Overturned(By::Step)));
+                }
+            }
+            if events.is_empty() {
                 break;
             }
-            self.entry(100, Some((SERVERS, transactions)), &events);
+            self.entry(50, Some((SERVERS, transactions)), &events);
         }
         moves + STORM_ANSWERS as usize
     }

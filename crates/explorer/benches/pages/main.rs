@@ -143,6 +143,8 @@ fn pages(claimed: u64, random: &mut ChaCha8Rng) -> Vec<(&'static str, String)> {
         ("unaudited", list("unaudited")),
         ("the largest server's", list(&format!("sold&party={largest}"))),
         ("its overturned", format!("answers?list=overturned&party={largest}")),
+        ("its disputes", format!("answers?list=disputed&party={largest}")),
+        ("its earnings", format!("parties/{largest}")),
         ("a small server's", list(&format!("sold&party={small}"))),
         ("a user's", list(&format!("bought&party={user}"))),
         ("an auditor's", list(&format!("audits&party={leader}"))),

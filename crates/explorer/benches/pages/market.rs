@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{LogNormal, Zipf};
-use tollgate_archive::State;
+use tollgate_archive::{GameId, State};
 use tollgate_protocol::*;
+use tollgate_rules::{AssertionCopy, NextMove};
 
 pub const SERVERS: u64 = 4000;
 pub const USERS: u64 = 300_000;
@@ -228,6 +229,41 @@ impl State for Market {
             }),
             _ => unreachable!("an archive without gaps asks nothing else"),
         }
+    }
+
+    /// Each answer's tree is one path, on which every move picks the same segment.
+    fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Option<AssertionCopy> {
+        let Sale { server, lengths, id, .. } = sale(answer.0);
+        let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity);
+        let moves = no.0 as u8 - 1;
+        let (mut interval, mut segment) = (bisection.whole(lengths), 0);
+        for _ in 1..moves {
+            interval.lone_step().is_none().then_some(())?;
+            segment = answer.0 as u8 % bisection.segments(interval);
+            interval = bisection.segment(interval, segment)?;
+        }
+        let (side, poster) =
+            if moves % 2 == 1 { (Side::Server, server) } else { (Side::Challenger, SERVERS) };
+        let span = Span { interval, start: Fingerprint([0; 16]), end: Fingerprint([1; 16]) };
+        let cuts = bisection.cuts(interval).filter(|_| moves > 0);
+        Some(AssertionCopy {
+            reply: Some((AssertionNo(no.0 - 1), segment)),
+            moves,
+            round: HistoryRound { side, span, end_asserted_by: Side::Server, roots: None },
+            poster: key(poster),
+            is_servers_own: side == Side::Server,
+            dissection: cuts.map(|cut| Fingerprint([cut as u8; 16])).collect(),
+            proof: interval.lone_step().map(|_| (id.0.into(), [7; 2000].into())),
+        })
+    }
+
+    fn newest_assertions(&self, _: AnswerNo, _: GameId) -> Vec<AssertionNo> {
+        unreachable!("an archive without gaps copies no game")
+    }
+
+    fn next_move(&self, answer: AnswerNo) -> Option<NextMove> {
+        let next = NextMove { party: key(SERVERS), side: Side::Challenger, deadline: self.now };
+        (!self.overturned.contains(&answer.0)).then_some(next)
     }
 
     fn changed_accounts(&mut self, most: usize) -> Vec<AccountView> {

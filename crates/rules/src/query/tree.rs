@@ -28,7 +28,8 @@ pub struct AssertionCopy {
     pub poster: PartyKey,
     /// Whether it was made in the server's own game, and not in its standby's.
     pub is_servers_own: bool,
-    /// Its fingerprints at the cuts. A challenge and a single step have none.
+    /// Its fingerprints at the cuts. A challenge and a single step have none, and those of a settled
+    /// answer are dropped.
     pub dissection: Arc<[Fingerprint]>,
     /// The proof of its step, with the root that the run starts with.
     pub proof: Option<(Root, Arc<[u8]>)>,
@@ -54,7 +55,8 @@ impl<S: Store> Rules<S> {
             let round = self.round(dispute, assertion);
             self.read(dispute, || {
                 let poster = dispute.player(assertion.poster)?;
-                let dissection = assertion.dissection().map(|it| state.dissection(dispute, it));
+                let dissection =
+                    assertion.dissection().map(|it| state.find_dissection(dispute, it));
                 let proof = if assertion.is_proven { state.proof(dispute, no)? } else { None };
                 Ok(AssertionCopy {
                     reply: assertion.reply.map(|reply| (reply.to, reply.segment)),
@@ -63,7 +65,7 @@ impl<S: Store> Rules<S> {
                     poster: state.ledger[account(assertion.poster)].key,
                     is_servers_own: poster
                         .is_some_and(|it| it.id == defender_id(dispute.answer.server, it.contest)),
-                    dissection: dissection.transpose()?.unwrap_or_default(),
+                    dissection: dissection.transpose()?.flatten().unwrap_or_default(),
                     proof: proof.map(|proof| (dispute.answer.start_root, proof)),
                 })
             })
