@@ -62,6 +62,11 @@ impl Frontier {
         claimed_at < self.before
     }
 
+    /// It has passed the answers that were claimed before this.
+    pub fn before(self) -> LogTime {
+        self.before
+    }
+
     /// A seat is taken. `allowance` is what its party [left](Reporter::leave) when it last held it.
     pub fn seat(&mut self, params: &GameParams, now: LogTime, allowance: Allowance) -> Reporter {
         // Answers that were claimed in this very millisecond wait again, but their windows are open.

@@ -18,6 +18,7 @@ mod slowness;
 mod solver;
 mod spare;
 mod speeds;
+mod unchallenged;
 
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -110,7 +111,17 @@ impl PlayerRuntime<Challenger> {
     pub fn check(&self, transcript: &Arc<Transcript>, trace: Option<Box<dyn Trace>>) -> Check {
         // An audit is only one party's, and any others still need to be told of a lie.
         let gives_way = self.0.shared.parties.len() == 1;
-        self.0.shared.solver.check(transcript, trace, gives_way)
+        let check = self.0.shared.solver.check(transcript, trace, gives_way);
+        if matches!(check, Check::Wrong) {
+            self.0.shared.unchallenged.insert(transcript.answer);
+        }
+        check
+    }
+
+    /// The first answer from `from` on that has been found wrong, and whose challenge the judge has yet to
+    /// accept or to refuse for good. `from` must never go back.
+    pub async fn first_unchallenged(&self, from: AnswerNo) -> Option<AnswerNo> {
+        self.0.shared.unchallenged.first(from, &self.0.shared.inboxes).await
     }
 
     /// Tells it of the new claims among `events`, so that it need not fetch those that it is drawn to audit.
@@ -143,6 +154,7 @@ impl PlayerRuntime<Challenger> {
             solver.expect_pending_moves(transcript);
         };
         self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));
+        self.0.shared.unchallenged.remove(answer);
     }
 
     /// Has a lone challenger challenge an answer that an earlier process found wrong. It needs no worker.
@@ -150,6 +162,7 @@ impl PlayerRuntime<Challenger> {
     pub fn inherit_challenge(&self, transcript: Arc<Transcript>) {
         let solver = &self.0.shared.solver;
         if !solver.has_inherited(transcript.answer) {
+            self.0.shared.unchallenged.insert(transcript.answer);
             solver.inherit(transcript.answer);
             self.challenge(transcript, vec![PartyNo(0)]);
         }
@@ -192,6 +205,7 @@ impl<D> PlayerRuntime<D> {
             query_permits: Semaphore::new(MAX_QUERIES),
             open_answers: AtomicUsize::new(0),
             put_off: Mutex::default(),
+            unchallenged: Default::default(),
         });
         for (number, messages) in messages.into_iter().enumerate() {
             tasks.spawn(Shard::new(shared.clone(), number, tracker()).run(messages));

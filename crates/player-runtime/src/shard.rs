@@ -20,6 +20,7 @@ use tollgate_protocol::{
 use crate::inboxes::{Inbox, Inboxes, Message};
 use crate::scheduler::Scheduler;
 use crate::solver::Solver;
+use crate::unchallenged::Unchallenged;
 use crate::{Notice, Setup};
 
 /// What so many messages lead to is sent off before the next are read, so that the judge and the
@@ -75,6 +76,7 @@ pub(crate) struct Shared {
     pub open_answers: AtomicUsize,
     /// The challenges that wait until it is fast enough again.
     pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
+    pub unchallenged: Unchallenged,
 }
 
 pub(crate) struct Shard {

@@ -48,7 +48,7 @@ pub(crate) struct Answer {
 /// The last byte of an answer's row, a bit for each field. A new flag thus needs no row to be rewritten.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Flags {
-    /// Whether a game or an audit has kept it pending past its window: see [`retention`](crate::retention).
+    /// Whether anything has kept it pending past its window: see [`retention`](crate::retention).
     /// Until it is settled, this may not say so yet.
     pub is_late: bool,
     /// See [`Claim::is_cut_short`](tollgate_protocol::Claim::is_cut_short).
@@ -88,14 +88,6 @@ impl Answer {
         self.refunded_by.unwrap_or(self.user)
     }
 
-    /// Its status, given that no game and no audit on it is open. Finality is a comparison, and no write.
-    pub fn undisputed_status(&self, now: LogTime) -> Status {
-        match self.settled {
-            Status::Pending if now >= self.window_closes_at => Status::Final,
-            status @ (Status::Pending | Status::Final | Status::Overturned(_)) => status,
-        }
-    }
-
     pub fn receipt(&self) -> Receipt {
         Receipt {
             id: self.id,
@@ -111,9 +103,18 @@ impl Answer {
 }
 
 impl State {
+    /// The status of an answer on which no game and no audit is open. Finality is a comparison, and no write.
+    pub fn undisputed_status(&self, answer: &Answer) -> Status {
+        let is_closed = self.head.now >= answer.window_closes_at;
+        match answer.settled {
+            Status::Pending if is_closed && !self.awaits_reports(answer) => Status::Final,
+            status @ (Status::Pending | Status::Final | Status::Overturned(_)) => status,
+        }
+    }
+
     /// An answer as it is now, given its row.
     pub fn up_to_date(&self, row: Answer) -> Answer {
-        let is_passed = row.no < self.head.payment_cursor;
+        let is_passed = row.no < self.payment_cursor(row.model);
         match row.settled {
             Status::Pending if is_passed && !row.is_overdue => {
                 Answer { settled: Status::Final, ..row }

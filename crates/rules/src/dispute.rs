@@ -14,6 +14,7 @@ use crate::players::{
     Challenge, Deposit, LAST_SERIAL, Player, Risk, Stance, account, challenger_id, defender_id,
     player_key, standby_id,
 };
+use crate::state::State;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
@@ -74,12 +75,12 @@ impl Dispute {
 
     /// An open game or audit keeps its answer pending, even past the window. A volunteer's game is
     /// open until a task has released it.
-    pub fn status(&self, now: LogTime) -> Status {
+    pub fn status(&self, state: &State) -> Status {
         let is_releasing = !self.tasks.is_empty() && self.payout.is_none();
         let is_open = self.open_games() > 0
             || is_releasing
             || self.answer.audit.as_ref().is_some_and(|it| it.is_open());
-        if is_open { Status::Pending } else { self.answer.undisputed_status(now) }
+        if is_open { Status::Pending } else { state.undisputed_status(&self.answer) }
     }
 
     /// Whether it holds nothing that the answer's row does not.

@@ -32,7 +32,7 @@ impl State {
         let audit = signer.and_then(|it| Some((it, self.audit_owed_by(answer, it)?.0)));
         let challenger = match audit {
             Some((auditor, debt)) if self.head.now <= debt.deadline => auditor,
-            None if self.head.now < answer.window_closes_at => self.bonded(signer)?,
+            None if self.is_open_to(signer, answer) => self.bonded(signer)?,
             Some(_) | None => return Err(Refusal::Late),
         };
         let current = dispute.current_deposit(self.head.terms_version);
@@ -71,6 +71,12 @@ impl State {
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
         Ok(effect)
+    }
+
+    /// Anyone may challenge an answer in its window, and a seat for as long as it waits for reports.
+    fn is_open_to(&self, signer: Option<AccountNo>, answer: &Answer) -> bool {
+        let is_seat = || signer.is_some_and(|party| self.has_seat(party, answer.model));
+        self.head.now < answer.window_closes_at || (self.awaits_reports(answer) && is_seat())
     }
 
     /// Puts a challenger in the tree, or among the backups. Only the tree changes.

@@ -21,7 +21,7 @@ impl<S: Store> Rules<S> {
         mut make: impl FnMut(&mut State, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         self.change(no, observer, |pager, state, dispute| {
-            pending(dispute.status(state.head.now))?;
+            pending(dispute.status(state))?;
             let made = pager.run(state, dispute, &mut make)?;
             if !dispute.is_empty() {
                 state.attend(dispute, &mut Budget::for_transaction(dispute), pager);

@@ -129,6 +129,12 @@ impl EarlierRound {
 }
 
 impl<S: Store> Rules<S> {
+    /// Takes in the seats of those releases, which owed no reports. Only answers that are claimed from
+    /// now on wait for them, so none is late, and none counts as having checked anything.
+    pub fn import_seats(&mut self) {
+        self.state.start_reports();
+    }
+
     /// Writes the rows of `earlier` to the store, and takes its debts off the accounts' clocks. No event
     /// tells of it: each party asks for its moves when it starts.
     pub fn import(&mut self, mut earlier: EarlierDispute) -> Result<(), Refusal> {

@@ -6,7 +6,8 @@
 //! To follow an answer, read `claim` (it is filed), `entry` and `game` (it is disputed), `verdict` (it
 //! is settled), `payout` (bonds go back) and `tick` (time passes). The game itself is the crate
 //! `game-tree`, which `tree_host` gives its rows, clocks and money. `clock` has the deadlines, `quote`,
-//! `tariff` and `ledger` the money, and `audit` the replays that the judge demands.
+//! `tariff` and `ledger` the money, and `audit` the replays that the judge demands. `reports` says how far
+//! the watchers have got, and `payment` pays for the answers that they have passed.
 //! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
@@ -41,6 +42,7 @@ mod obligations;
 mod outlook;
 mod packed;
 mod paging;
+mod payment;
 mod payout;
 mod players;
 mod pruning;
@@ -48,6 +50,7 @@ mod query;
 mod quote;
 mod raises;
 mod recent;
+mod reports;
 mod retention;
 mod state;
 mod tariff;
@@ -217,7 +220,9 @@ impl<S: Store> Rules<S> {
             Transaction::Seat { version, model, is_taken } => {
                 self.state.take_or_leave_seat(party, *version, *model, *is_taken)
             }
-            Transaction::Report { .. } => Err(Refusal::OutOfTurn),
+            Transaction::Report { model, checked_before } => {
+                self.state.report(party, *model, *checked_before)
+            }
             Transaction::Permit { to, permit } => self.state.permit(signer, *to, *permit),
             Transaction::Prune { before } => self.prune(signer, *before),
             Transaction::Stake { total } => self.state.stake(party, *total),

@@ -31,7 +31,7 @@ impl<S: Store> Rules<S> {
     /// Every answer before this one is past its window and settled, and all its bonds have gone back.
     /// It only ever grows.
     pub(crate) fn prunable_before(&self) -> AnswerNo {
-        let first_open = self.state.head.payment_cursor;
+        let first_open = self.state.first_open();
         self.dispute_cache.live(..first_open).next().unwrap_or(first_open)
     }
 

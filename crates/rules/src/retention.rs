@@ -2,8 +2,8 @@
 //! settled if that is later. A buyer that has just been charged can then always come back for them.
 //!
 //! Windows close in log order, so a cursor prunes nearly all tokens. It spares those of a *late* answer:
-//! one that a game or an audit has kept pending past its window. When such an answer is settled, it
-//! joins a queue. The retention never changes, so the queue is in the order in which its answers fall due.
+//! one that a game, an audit or its seats have kept pending past its window. When such an answer is settled,
+//! it joins a queue. The retention never changes, so the queue is in the order in which its answers fall due.
 //!
 //! The queue is in the store, and only its two ends are in memory.
 

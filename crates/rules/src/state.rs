@@ -13,12 +13,14 @@ use crate::drafts::Drafts;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::{AccountNo, Ledger};
 use crate::paging::Resident;
+use crate::reports::Frontiers;
 use crate::retention::Expiries;
 
 pub(crate) struct State {
     pub rows: Resident,
     pub genesis: Genesis,
     pub head: Head,
+    pub finality: Finality,
     /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
     pub grace_ms: u64,
     pub ledger: Ledger,
@@ -60,6 +62,22 @@ pub(crate) struct Head {
     pub ended_tenures: BTreeSet<TenureNo>,
     /// Whether the last tick left work undone.
     pub is_behind: bool,
+}
+
+/// What answers wait for once their windows have closed. It is saved whole.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Finality {
+    pub frontiers: Frontiers,
+    /// The models whose [payments](crate::payment) lag behind the common cursor.
+    pub held: BTreeMap<ModelNo, HeldCursor>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HeldCursor {
+    /// The first answer that it has not looked at, of whatever model.
+    pub next: AnswerNo,
+    /// It goes on once the frontier has passed a claim of this time.
+    pub waits_for: LogTime,
 }
 
 /// A model's place among those registered.

@@ -95,7 +95,15 @@ impl<S: Store> Rules<S> {
         let (budget, row) = (Budget::for_tick, Budget::ROW);
         let finished = [
             budget().finish(4, observer, |budget, observer| self.ring_next(budget, observer)),
+            budget().finish(row, observer, |_, _| self.state.unseat_next_overdue()),
+            budget().finish(1, observer, |budget, _| {
+                let seats =
+                    self.state.finality.frontiers.advance_one(&self.state.genesis.settings, now);
+                seats.inspect(|&seats| budget.spend(seats as u32 / 32)).is_some()
+            }),
             budget().finish(row / 2, observer, |_, observer| self.pay_next(observer)),
+            // It gets further in a tick than the common cursor, which it has to catch up with.
+            budget().finish(row / 4, observer, |_, observer| self.pay_next_held(observer)),
             budget().finish(row / 2, observer, |_, observer| {
                 self.run(observer, State::prune_next) == Ok(true)
             }),
@@ -114,6 +122,7 @@ impl<S: Store> Rules<S> {
     pub fn has_deferred(&self) -> bool {
         let is_due = |&(alarm, _): &(LogTime, _)| alarm <= self.now();
         self.state.head.is_behind
+            || self.state.finality.frontiers.is_any_stale()
             || !self.state.head.ended_tenures.is_empty()
             || self.state.agenda.first().is_some_and(is_due)
     }
@@ -141,32 +150,6 @@ impl<S: Store> Rules<S> {
         });
         rung.is_ok()
     }
-
-    /// Windows close in log order, so payment is a cursor. An answer that it passes with a game or
-    /// an audit still open is paid when the last of those is over.
-    fn pay_next(&mut self, observer: &mut impl Observer) -> bool {
-        let (now, no) = (self.now(), self.state.head.payment_cursor);
-        let answer = self.run(observer, |state| state.answer(no)).ok();
-        let Some(mut answer) = answer.filter(|it| it.window_closes_at <= now) else { return false };
-        self.state.head.payment_cursor = no.next();
-        if answer.settled != Status::Pending {
-            return true;
-        }
-        if !self.is_disputed(no, observer) {
-            self.state.pay(&mut answer);
-            return true;
-        }
-        answer.is_overdue = true;
-        let recorded = self.run(observer, |state| {
-            state.record(&answer);
-            Ok(())
-        });
-        let rung = self.change(no, observer, |_, state, dispute| {
-            state.set_alarm(dispute, Some(now));
-            Ok(())
-        });
-        recorded.and(rung).is_ok()
-    }
 }
 
 impl State {
@@ -192,7 +175,7 @@ impl State {
         let next = match dispute.open_games() {
             _ if dispute.is_closed() => None,
             _ if !dispute.tasks.is_empty() => Some(now),
-            0 if dispute.status(now) != Status::Pending => Some(now),
+            0 if dispute.status(self) != Status::Pending => Some(now),
             0 => None,
             _ => {
                 let calls_at = dispute.backups.called_after().unwrap_or(LogTime(u64::MAX));
@@ -219,7 +202,7 @@ impl State {
             Some(DeferredWork::Call)
         } else if let Some(deferred_work) = self.audit_deferred_work(&dispute.answer) {
             Some(DeferredWork::Audit(deferred_work))
-        } else if dispute.status(now) == Status::Final {
+        } else if dispute.status(self) == Status::Final {
             Some(DeferredWork::Pay)
         } else if dispute.stances.earliest() < now {
             Some(DeferredWork::Overdue)
@@ -292,7 +275,7 @@ impl State {
         Ok(())
     }
 
-    fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {
+    pub fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {
         let no = dispute.answer.no;
         if let Some(old) = std::mem::replace(&mut dispute.alarm, alarm) {
             self.agenda.remove(&(old, no));

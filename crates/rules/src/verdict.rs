@@ -150,6 +150,9 @@ impl State {
     /// The answer is final: the server gets the price, and its collateral back.
     pub fn pay(&mut self, answer: &mut Answer) {
         assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
+        assert!(!self.awaits_reports(answer), "nothing is paid for before its seats have reported");
+        answer.flags.is_late |=
+            self.finality.frontiers.was_late_for(answer.model, answer.window_closes_at);
         let advanced = Self::audit_price_advanced(answer);
         self.ledger.pay(answer.payer(), answer.server, answer.price, advanced);
         self.ledger.unlock(answer.server, answer.collateral);

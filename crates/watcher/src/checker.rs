@@ -12,6 +12,7 @@ use tollgate_player_runtime::{Audit, Challenger, PlayerRuntime, SpareWork};
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
 use crate::handful::Handful;
+use crate::reporting::Marks;
 use crate::worklist::{Read, Worklist};
 use crate::{Config, Progress};
 
@@ -47,6 +48,7 @@ pub(crate) struct Checker {
     player_runtime: PlayerRuntime<Challenger>,
     config: Config,
     worklist: Worklist,
+    marks: Arc<Marks>,
     /// Each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, InHand>,
     /// Answers that were left to their audits. They are not dealt with until those are done.
@@ -58,7 +60,12 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(client: Client, player_runtime: PlayerRuntime<Challenger>, config: Config) -> Self {
+    pub fn new(
+        client: Client,
+        player_runtime: PlayerRuntime<Challenger>,
+        config: Config,
+        marks: Arc<Marks>,
+    ) -> Self {
         let (model, select) = (player_runtime.setup().manifest.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
@@ -76,6 +83,7 @@ impl Checker {
             player_runtime,
             config,
             worklist,
+            marks,
             in_hand,
             in_audit,
             unaudited,
@@ -84,7 +92,7 @@ impl Checker {
         }
     }
 
-    pub async fn run(mut self, reporter: watch::Sender<Progress>) {
+    pub async fn run(mut self, publisher: watch::Sender<Progress>) {
         let topics = Topics { claims: true, overturnings: true, ..Topics::default() };
         let mut feed = match self.config.mirror.clone() {
             Some(mirror) => self.client.claims_via(mirror),
@@ -122,6 +130,7 @@ impl Checker {
                 );
             }
             let now = self.client.now();
+            self.worklist.handle_reports(self.marks.passed_before());
             self.worklist.handle_time(now);
             while self.has_room()
                 && let Some(handful) = self.take_handful(now)
@@ -134,7 +143,7 @@ impl Checker {
                 reads.spawn(ask_judge(self.client.clone(), read, self.worklist.claimed()));
             }
             self.update_progress();
-            reporter.send_replace(self.progress);
+            publisher.send_replace(self.progress);
             // Only now, so that whoever reads the set and then the frontier misses nothing.
             self.config.checked.forget_before(self.progress.frontier);
         }
@@ -160,7 +169,9 @@ impl Checker {
         sender: mpsc::UnboundedSender<Finding>,
     ) {
         self.unaudited.remove(&answer);
-        match found.filter(|it| it.window_closes_at > self.client.now()) {
+        match found
+            .filter(|it| it.window_closes_at > self.client.now() || self.worklist.is_held(it))
+        {
             Some(transcript) => self.check(vec![transcript.into()], sender),
             None => self.worklist.count_missed(),
         }
@@ -220,9 +231,12 @@ impl Checker {
         let in_hand = self.in_hand.values().map(|handful| handful.answers);
         let put_off = (self.in_audit.len() + self.unaudited.len()) as u64;
         let backlog = self.worklist.backlog() + in_hand.sum::<u64>() + put_off;
-        let firsts = [self.in_hand.keys().next(), self.in_audit.first(), self.unaudited.first()];
-        let frontier =
+        let firsts = [self.in_hand.keys().next(), self.unaudited.first()];
+        let unchecked =
             firsts.into_iter().flatten().copied().fold(self.worklist.frontier(), Ord::min);
+        // An audit keeps its own answer pending, so no report need wait for one.
+        self.marks.set_first_unchecked(unchecked);
+        let frontier = self.in_audit.first().map_or(unchecked, |&first| first.min(unchecked));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }

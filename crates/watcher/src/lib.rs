@@ -7,11 +7,14 @@
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
+//! Finality waits for a seat's `reports` of how far it has got, which `reporting` sends.
 //! The [`role`] is the process around them.
 
 mod checked;
 mod checker;
 mod handful;
+mod reporting;
+mod reports;
 pub mod role;
 mod shortlist;
 mod sweep;
@@ -20,14 +23,15 @@ mod worklist;
 
 use std::sync::Arc;
 
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
-use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
+use tollgate_protocol::{AnswerId, AnswerNo, Identity, LogTime, Transcript};
 
 pub use crate::checked::{Checked, Words};
 use crate::checker::Checker;
+use crate::reporting::Marks;
 
 /// What a watcher checks, and what it does with what it finds.
 #[derive(Clone)]
@@ -73,6 +77,8 @@ pub struct Progress {
 pub struct Watcher {
     progress: watch::Receiver<Progress>,
     task: AbortHandle,
+    /// Reports wait until this is dropped.
+    mute: Option<oneshot::Sender<()>>,
 }
 
 impl Watcher {
@@ -84,9 +90,37 @@ impl Watcher {
         player_runtime: PlayerRuntime<Challenger>,
         config: Config,
     ) -> Self {
-        let (reporter, progress) = watch::channel(Progress::default());
-        let checker = Checker::new(client.clone(), player_runtime, config);
-        Self { progress, task: tokio::spawn(checker.run(reporter)).abort_handle() }
+        let mut watcher = Self::start_muted(client, player_runtime, config);
+        watcher.unmute();
+        watcher
+    }
+
+    /// Starts the checks alone, for a caller that has yet to confirm what `config` passes over.
+    pub(crate) fn start_muted(
+        client: &Client,
+        player_runtime: PlayerRuntime<Challenger>,
+        config: Config,
+    ) -> Self {
+        let (publisher, progress) = watch::channel(Progress::default());
+        let (mute, unmuted) = oneshot::channel();
+        let client = client.clone();
+        let seats = config.seats.clone();
+        let marks = Arc::<Marks>::default();
+        if seats.is_empty() {
+            marks.set_passed_before(LogTime(u64::MAX));
+        }
+        let checker = Checker::new(client.clone(), player_runtime.clone(), config, marks.clone());
+        let reports = async move {
+            _ = unmuted.await;
+            reporting::run(&client, &player_runtime, &seats, &marks).await;
+        };
+        let task = tokio::spawn(futures::future::join(checker.run(publisher), reports));
+        Self { progress, task: task.abort_handle(), mute: Some(mute) }
+    }
+
+    /// Starts the reports.
+    pub(crate) fn unmute(&mut self) {
+        self.mute = None;
     }
 
     /// How far it has got, now and from now on.

@@ -22,6 +22,14 @@ impl GameTracker {
         }
     }
 
+    /// The first answer from `from` on that a party means to challenge, and has no game on yet.
+    pub fn first_unanswered_challenge(&self, from: AnswerNo) -> Option<AnswerNo> {
+        let is_unanswered = |game: &Game| matches!(game.stage, Stage::Challenging(_));
+        let waiting = self.disputes.iter().filter(|(_, it)| it.games.values().any(is_unanswered));
+        let answers = waiting.map(|(answer, _)| answer).chain(self.unfinished.keys());
+        answers.copied().filter(|&answer| answer >= from).min()
+    }
+
     /// Whether challenges that have been refused for want of stake stay where they are, whatever comes free.
     pub fn keep_parked(&mut self, is_shut: bool) {
         let is_shut = is_shut || self.has_stopped_challenging;

@@ -6,6 +6,8 @@
 //! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
 //! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
 //!
+//! A seat that is taken owes [reports](crate::reports), and is left if it misses one.
+//!
 //! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
 //! be barred would make false challenges free.
 
@@ -21,6 +23,7 @@ use tollgate_protocol::{
 use crate::answer::Answer;
 use crate::ledger::{AccountNo, Ledger};
 use crate::quote::seat_bond;
+use crate::reports::{Frontiers, Reports};
 use crate::state::{ModelNo, State};
 
 /// Tells one holding of a seat from all others, also by the same party.
@@ -48,6 +51,7 @@ struct Seat {
     awaited: Awaited,
     /// It has been offered the deferred audits up to this one, so it is beaten on any that still waits.
     tried: SequenceNo,
+    reports: Reports,
 }
 
 /// Whether audits wait for a seat that has ended, because its party may only be too busy to have one.
@@ -90,18 +94,6 @@ impl Auditor {
     pub fn is_seated(&self) -> bool {
         self.seats.values().any(|seat| seat.tenure.is_some())
     }
-
-    pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<SeatView> {
-        let view = |(&model, seat): (_, &Seat)| SeatView {
-            model: root_of(model),
-            version: seat.version,
-            is_taken: seat.is_taken(),
-            bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond) + seat.withheld,
-            audits: seat.tenure.map_or(0, |tenure| tenure.audits),
-            reports: None,
-        };
-        self.seats.iter().map(view).collect()
-    }
 }
 
 /// The seats that an audit may wait for.
@@ -123,12 +115,14 @@ pub(crate) struct Rosters {
 }
 
 impl Rosters {
-    pub fn new(ledger: &Ledger) -> Self {
+    /// Also tells `frontiers` of each seat.
+    pub fn new(ledger: &Ledger, frontiers: &mut Frontiers) -> Self {
         let mut rosters = Self::default();
         for party in ledger.numbers() {
             let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
             for (&model, seat) in seats {
                 rosters.set(model, party, &Seat::default(), seat);
+                frontiers.mirror((model, party), seat.reports);
             }
         }
         rosters
@@ -196,6 +190,54 @@ impl State {
         Ok(())
     }
 
+    /// Whether `party` has taken a seat for `model`, and has not left it.
+    pub fn has_seat(&self, party: AccountNo, model: ModelNo) -> bool {
+        self.seat(party, model).is_taken()
+    }
+
+    pub fn report(
+        &mut self,
+        signer: Option<AccountNo>,
+        model: Root,
+        checked_before: LogTime,
+    ) -> Result<(), Refusal> {
+        let model = self.find_model(model)?;
+        let party = signer.ok_or(Refusal::OutOfTurn)?;
+        let mut reports = self.seat(party, model).reports;
+        let State { genesis, head, finality, .. } = self;
+        finality.frontiers.report(
+            &genesis.settings,
+            head.now,
+            (model, party),
+            &mut reports,
+            checked_before,
+        )?;
+        self.seat_mut(party, model).reports = reports;
+        Ok(())
+    }
+
+    /// Has one seat leave that has missed the deadline for a report, and says whether there was one. It keeps
+    /// its bond, since it has delayed no answer by more than its allowance.
+    pub fn unseat_next_overdue(&mut self) -> bool {
+        let overdue = self.finality.frontiers.first_overdue(self.head.now);
+        overdue.map(|(model, party)| self.leave_seat(party, model)).is_some()
+    }
+
+    /// Has every seat owe reports as if it had been taken just now, unless it owes them already.
+    pub fn start_reports(&mut self) {
+        for party in Vec::from_iter(self.ledger.numbers()) {
+            for (model, seat) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_taken()) {
+                self.set_seat(party, model, seat);
+            }
+        }
+    }
+
+    fn leave_seat(&mut self, party: AccountNo, model: ModelNo) {
+        let seat = self.seat(party, model);
+        let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: true, ..tenure });
+        self.set_seat(party, model, Seat { tenure, ..seat });
+    }
+
     /// Whether a seat that is in no draw, and could take the audit whose `turn` this is, is still at work
     /// and so may be taken again. It looks at one seat that has ended, and forgets it if its time is up.
     pub(super) fn awaits_a_seat(&mut self, model: ModelNo, turn: SequenceNo) -> bool {
@@ -256,9 +298,8 @@ impl State {
         if !self.is_swamped(party) {
             return;
         }
-        for (model, seat) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_taken()) {
-            let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: true, ..tenure });
-            self.set_seat(party, model, Seat { tenure, ..seat });
+        for (model, _) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_taken()) {
+            self.leave_seat(party, model);
         }
     }
 
@@ -346,13 +387,25 @@ impl State {
         self.head.counts.seats_lost += 1;
     }
 
+    pub fn seat_views(&self, party: AccountNo) -> Vec<SeatView> {
+        let view = |(model, seat): (_, Seat)| SeatView {
+            model: self.manifest(model).root(),
+            version: seat.version,
+            is_taken: seat.is_taken(),
+            bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond) + seat.withheld,
+            audits: seat.tenure.map_or(0, |tenure| tenure.audits),
+            reports: self.finality.frontiers.view(model, seat.reports, self.head.now),
+        };
+        self.seats(party).into_iter().map(view).collect()
+    }
+
     pub fn staffing(&self) -> Vec<Staffing> {
         let staffing = |model| Staffing {
             model: self.manifest(model).root(),
             seats: self.rosters.of(model).len() as u32,
             waiting: self.open_audits.count_waiting(model),
             seat_bond: seat_bond(self.head.terms, self.manifest(model)),
-            frontier: self.head.now,
+            frontier: self.finality.frontiers.position(model, self.head.now),
         };
         self.models().map(staffing).collect()
     }
@@ -422,6 +475,15 @@ impl State {
         if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
         }
+        let State { genesis, head, finality, .. } = self;
+        let is_taken = seat.is_taken();
+        finality.frontiers.set_taken(
+            &genesis.settings,
+            head.now,
+            (model, party),
+            &mut seat.reports,
+            is_taken,
+        );
         self.rosters.set(model, party, &self.seat(party, model), &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
     }

@@ -10,7 +10,7 @@ use crate::audit::{OpenAudits, Rosters};
 use crate::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::Ledger;
-use crate::state::{Head, State};
+use crate::state::{Finality, Head, State};
 use crate::{ForeignStore, Rules};
 
 /// The version of the rows, which is that of the rules.
@@ -48,12 +48,14 @@ impl<S: Store> Rules<S> {
         let mut ledger = Ledger::new(issued, burned);
         store.each(Table::Accounts, |account| _ = ledger.push(account));
         let first = || Head { terms: genesis.terms, ..Head::default() };
+        let mut finality: Finality = store.read(Table::Singles, b"finality").unwrap_or_default();
         let mut state = State {
             rows: Resident::default(),
             genesis: genesis.clone(),
             head: store.read(Table::Singles, b"head").unwrap_or_else(first),
             grace_ms: store.read(Table::Singles, GRACE).unwrap_or_default(),
-            rosters: Rosters::new(&ledger),
+            rosters: Rosters::new(&ledger, &mut finality.frontiers),
+            finality,
             open_audits: OpenAudits::default(),
             ledger,
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
@@ -67,8 +69,9 @@ impl<S: Store> Rules<S> {
     /// same on every replica that has applied the same entries, whenever else it saved.
     pub fn save(&mut self) {
         self.save_ahead(0);
-        let State { head, grace_ms, drafts, ledger, .. } = &self.state;
+        let State { head, finality, grace_ms, drafts, ledger, .. } = &self.state;
         self.store.write(Table::Singles, b"head", head);
+        self.store.write(Table::Singles, b"finality", finality);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, GRACE, grace_ms);

@@ -71,7 +71,7 @@ impl<S: Store> Rules<S> {
             terms: head.terms,
             terms_version: head.terms_version,
             counts: head.counts,
-            first_open: head.payment_cursor,
+            first_open: self.state.first_open(),
             pruned_before: head.pruned_before,
             prunable_before: self.prunable_before(),
             issued: ledger.issued,
@@ -101,9 +101,7 @@ impl<S: Store> Rules<S> {
             recent: account.recent.sales(),
             standby: account.standby,
             standby_version: account.standby_version,
-            seats: auditor
-                .map(|it| it.view(|model| self.state.manifest(model).root()))
-                .unwrap_or_default(),
+            seats: self.state.seat_views(no),
             permit: auditor.and_then(|auditor| auditor.permit),
         }
     }
@@ -118,11 +116,11 @@ impl<S: Store> Rules<S> {
         };
         let disputed = self.unpruned(answer.no, |dispute| {
             let games = self.games(dispute, games_from);
-            (dispute.status(self.now()), dispute.answer.clone(), games)
+            (dispute.status(state), dispute.answer.clone(), games)
         });
         let no_games = Page { items: Vec::new(), next: None };
         let (status, answer, games) =
-            disputed.unwrap_or((answer.undisputed_status(self.now()), answer, no_games));
+            disputed.unwrap_or((state.undisputed_status(&answer), answer, no_games));
         Some(AnswerView {
             receipt: answer.receipt(),
             status,
@@ -152,8 +150,7 @@ impl<S: Store> Rules<S> {
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
             Scope::From(from) => {
-                // Behind the pruning cursor, only answers that are still in dispute may need a check.
-                let kept = state.head.pruning_cursor.max(*from);
+                let kept = self.first_listed().max(*from);
                 let disputed = self.dispute_cache.live(*from..kept).map(|no| no.0);
                 let numbers = disputed.chain(kept.0..state.head.counts.claimed);
                 page(numbers.map(|no| (no, AnswerNo(no))), read)
@@ -161,12 +158,17 @@ impl<S: Store> Rules<S> {
         }
     }
 
-    /// Answers behind the pruning cursor are left out, since nobody can be about to check them.
+    /// Before this answer, only those that are still in dispute may need a check.
+    fn first_listed(&self) -> AnswerNo {
+        self.state.head.pruning_cursor.min(self.state.first_open())
+    }
+
+    /// Answers before the [first listed](Self::first_listed) are left out, since nobody can be about to check them.
     fn overturned(&self, from: AnswerNo) -> Page<AnswerNo> {
         let state = &self.state;
-        let numbers = state.head.pruning_cursor.max(from).0..state.head.counts.claimed;
+        let numbers = self.first_listed().max(from).0..state.head.counts.claimed;
         page(numbers.map(|no| (no, AnswerNo(no))), |no| {
-            let status = self.unpruned(no, |dispute| dispute.status(self.now()));
+            let status = self.unpruned(no, |dispute| dispute.status(state));
             let of_row = || Some(self.read(&(), || state.answer(no))?.settled);
             let is_overturned = matches!(status.or_else(of_row), Some(Status::Overturned(_)));
             (TRANSCRIPT_UNITS, is_overturned.then_some(no))

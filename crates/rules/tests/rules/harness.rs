@@ -3,8 +3,8 @@
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, Bisection, Claim, ClusterId, Credits, Economics,
     Effect, GameParams, Genesis, Identity, LogTime, Manifest, Order, Overview, PartyKey,
-    PendingMove, Query, Refusal, Reply, Scope, Status, Tariff, Task, Token, Transaction, Turn,
-    Verdict,
+    PendingMove, Query, Refusal, Reply, Root, Scope, Status, Tariff, Task, Token, Transaction,
+    Turn, Verdict,
 };
 use tollgate_rules::{MemoryStore, Quote, Rules, Store};
 use tollgate_vm::tokens_root;
@@ -54,6 +54,9 @@ pub struct Harness<S = MemoryStore> {
     pub genesis: Genesis,
     parties: u32,
     orders: u128,
+    /// The seats that have been taken. While they last, they report twice a window as the harness waits.
+    pub reporting: Vec<(Party, Root)>,
+    reported_at: LogTime,
 }
 
 macro_rules! ask {
@@ -107,7 +110,14 @@ impl<S: Store> Harness<S> {
         let genesis =
             Genesis { cluster: CLUSTER, operator, replicas: [JUDGE.key(); _], settings, terms };
         let rules = Rules::open(store, &genesis).unwrap();
-        let mut room = Self { rules, genesis, parties, orders: 0 };
+        let mut room = Self {
+            rules,
+            genesis,
+            parties,
+            orders: 0,
+            reporting: Vec::new(),
+            reported_at: LogTime(0),
+        };
         room.must(OPERATOR, Transaction::Register(Box::new(manifest.clone())));
         for party in (1..parties).map(Party) {
             room.must(OPERATOR, Transaction::Issue { to: party.key(), total: STAKE });
@@ -120,6 +130,11 @@ impl<S: Store> Harness<S> {
 
     pub fn transact(&mut self, party: Party, transaction: &Transaction) -> Result<Effect, Refusal> {
         transaction.check(CLUSTER, party.key())?;
+        if let &Transaction::Seat { model, .. } = transaction
+            && !self.reporting.contains(&(party, model))
+        {
+            self.reporting.push((party, model));
+        }
         self.rules.transact(party.key(), transaction)
     }
 
@@ -154,10 +169,29 @@ impl<S: Store> Harness<S> {
         let mut ticks_at_once = 0;
         while self.rules.now() < time || self.rules.has_deferred() {
             let before = self.rules.now();
-            self.rules.tick(time.since(before));
+            let next_reports_at = self.report_if_due();
+            self.rules.tick(time.min(next_reports_at).since(before));
             ticks_at_once = if self.rules.now() == before { ticks_at_once + 1 } else { 0 };
             assert!(ticks_at_once < 100_000, "time stands still, or the chores never end");
         }
+    }
+
+    /// Has the seats report if it is time for that, and gives the time of their next reports.
+    pub fn report_if_due(&mut self) -> LogTime {
+        if self.reporting.is_empty() {
+            return LogTime(u64::MAX);
+        }
+        let period_ms = self.genesis.settings.challenge_window_ms / 2;
+        let checked_before = self.rules.now();
+        if checked_before >= self.reported_at.after(period_ms) {
+            self.reported_at = checked_before;
+            for &(party, model) in &self.reporting {
+                _ = self
+                    .rules
+                    .transact(party.key(), &Transaction::Report { model, checked_before });
+            }
+        }
+        self.reported_at.after(period_ms)
     }
 
     pub fn order(&mut self, task: Task) -> Order {

@@ -15,6 +15,7 @@ mod crowds;
 mod damage;
 mod deadlines;
 mod extremes;
+mod finality;
 mod followers;
 mod games;
 mod harness;

@@ -115,6 +115,14 @@ fn nor_does_one_in_which_totals_are_raised_by_exact_amounts() {
     });
 }
 
+#[test]
+fn no_sequence_in_which_seats_report_late_or_falsely_costs_the_honest_anything() {
+    run_seeds(|random_play| {
+        random_play.step();
+        random_play.report();
+    });
+}
+
 fn run_seeds(step: fn(&mut RandomPlay)) {
     let seeds = std::env::var("BEDLAM_SEEDS").unwrap_or("0..40".into());
     let (from, to) = seeds.split_once("..").expect("write from..to");
@@ -640,6 +648,14 @@ impl RandomPlay {
         _ = self.transact(party, Transaction::Volunteer { answer, contest });
     }
 
+    fn report(&mut self) {
+        let party = if self.rng.random_ratio(1, 8) { AUDITOR } else { self.rogue() };
+        let model = self.models[usize::from(self.rng.random_ratio(1, 3))].root();
+        let age_ms = self.rng.random_range(0..2 * self.genesis.settings.challenge_window_ms);
+        let checked_before = LogTime(self.mostly(self.steady.now().0.saturating_sub(age_ms)));
+        _ = self.transact(party, Transaction::Report { model, checked_before });
+    }
+
     fn raise(&mut self) {
         let rogue = self.rogue();
         let total = [Total::Staked, Total::Unstaked, Total::Issued(key(rogue))];
@@ -846,6 +862,8 @@ impl RandomPlay {
 
     fn check(&mut self) {
         let is_thorough = self.rng.random_ratio(1, 20);
+        let staffing = ask!(self, Staffing);
+        let frontier_of = |model| staffing.iter().find(|it| it.model == model).unwrap().frontier;
         for (no, place) in (0..).map(AnswerNo).zip(0..self.sold.len()) {
             if self.sold[place].status != Status::Pending && !is_thorough {
                 continue;
@@ -860,6 +878,7 @@ impl RandomPlay {
                 Status::Final => {
                     assert!(!sold.is_caught, "{no} was caught, and is final");
                     assert!(view.now >= view.receipt.window_closes_at);
+                    assert!(view.receipt.claimed_at < frontier_of(view.model));
                     assert!(view.audit.is_none_or(|audit| !audit.status.is_open()));
                 }
                 Status::Overturned(_) => assert_ne!(sold.server, SERVER, "{no} was right"),

@@ -248,6 +248,7 @@ impl WorstCases<'_> {
         self.restart();
         self.finish_deferred_work();
         self.draw();
+        self.reports(&seated);
         self.transact("seat", seated[0], seat(2, false));
         let permit = Permit { version: 1, is_granted: false };
         self.transact("permit", OPERATOR, Transaction::Permit { to: seated[1].key(), permit });
@@ -256,6 +257,23 @@ impl WorstCases<'_> {
             OPERATOR,
             Transaction::Amend { version: 3, terms: Economics::default().into() },
         );
+    }
+
+    /// The seats report times that are in no order, and the frontier moves among them all.
+    fn reports(&mut self, seated: &[Party]) {
+        let since = self.room.rules.now();
+        let rules = &mut self.room.rules;
+        (self.meter)("tick", &mut |inspector| rules.tick_observed(37, inspector));
+        self.finish_deferred_work();
+        for parties in seated.chunks(200) {
+            for &party in parties {
+                let checked_before = since.after(1 + u64::from(party.0).pow(2) % 37);
+                let report = Transaction::Report { model: TOY.manifest.root(), checked_before };
+                self.transact("report", party, report);
+            }
+            let rules = &mut self.room.rules;
+            (self.meter)("frontier", &mut |inspector| rules.tick_observed(0, inspector));
+        }
     }
 
     fn draw(&mut self) {

@@ -29,8 +29,8 @@ use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Status,
-    Transcript,
+    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Staffing,
+    Status, Transcript,
 };
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -256,7 +256,7 @@ async fn start(
         let speeds =
             spawn_blocking(trial(&engine, &player_runtime)).await.expect("it does not panic");
         let config = hooks.adapt_checks(&player_runtime, config);
-        let watcher = Watcher::start(&client, player_runtime.clone(), config.clone());
+        let watcher = Watcher::start_muted(&client, player_runtime.clone(), config.clone());
         if is_bonded {
             staking().await;
         }
@@ -269,6 +269,7 @@ async fn start(
         let config = Config { from: bookmark.start(), ..config };
         watcher = Watcher::start(&client, player_runtime.clone(), config);
     }
+    watcher.unmute();
     account.refresh();
     mind_speed_and_seat(party.clone(), player_runtime.clone(), seat.clone(), engine, speeds);
 
@@ -576,11 +577,12 @@ fn listener(
     }
 }
 
-/// A late move or a late audit is refused just as a challenge is after the window. But while that is open,
-/// the game can be resumed, and the next life must know of the lie.
+/// A late move or a late audit is refused just as a late challenge is. But while the answer can be
+/// challenged again, the next process must know of the lie.
 async fn release_if_closed(client: Client, bookmark: Arc<Bookmark>, answer: AnswerNo) {
-    let view = client.answer(AnswerRef::No(answer)).await;
-    if view.is_some_and(|it| it.now >= it.receipt.window_closes_at) {
+    let Some(view) = client.answer(AnswerRef::No(answer)).await else { return };
+    let holds_it = |it: &Staffing| it.model == view.model && it.frontier <= view.receipt.claimed_at;
+    if view.now >= view.receipt.window_closes_at && !client.staffing().await.iter().any(holds_it) {
         bookmark.release(answer);
     }
 }

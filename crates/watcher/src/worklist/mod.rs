@@ -36,6 +36,8 @@ pub(crate) struct Worklist {
     claimed: AnswerNo,
     /// Answers that the triage has yet to be shown.
     unsearched: Range<AnswerNo>,
+    /// Answers that were claimed from this time on wait for the watcher, even after their windows.
+    passed_before: LogTime,
     needs_overview: bool,
     is_search_next: bool,
     is_behind: bool,
@@ -60,6 +62,7 @@ impl Worklist {
             triage: Triage::new(watcher, room_tokens),
             claimed: from,
             unsearched: from..from,
+            passed_before: LogTime(u64::MAX),
             needs_overview: false,
             is_search_next: false,
             is_behind: false,
@@ -181,7 +184,7 @@ impl Worklist {
             self.needs_overview |= self.sweep.oldest().is_none() && self.backlog() > 0;
         }
         self.lag_ms = match self.sweep.oldest() {
-            Some(oldest) => window_ms.saturating_sub(oldest.window_closes_at.since(now)),
+            Some(oldest) => now.after(window_ms).since(oldest.window_closes_at),
             None if self.backlog() > 0 => self.lag_ms,
             None => 0,
         };
@@ -197,7 +200,17 @@ impl Worklist {
         let do_others_wait = self.backlog() > 1;
         let margin_ms =
             if do_others_wait { response_window_ms.min(challenge_window_ms) / 20 } else { 0 };
-        transcript.window_closes_at.since(now) <= margin_ms
+        transcript.window_closes_at.since(now) <= margin_ms && !self.is_held(transcript)
+    }
+
+    /// See [`Plan::passed_before`](crate::reports::Plan::passed_before).
+    pub fn handle_reports(&mut self, passed_before: LogTime) {
+        self.passed_before = passed_before;
+    }
+
+    /// Whether an answer waits for the watcher's report, so that its window does not matter.
+    pub fn is_held(&self, transcript: &Transcript) -> bool {
+        transcript.window_closes_at >= self.passed_before.after(self.settings.challenge_window_ms)
     }
 
     /// An answer that was taken has not been checked after all.

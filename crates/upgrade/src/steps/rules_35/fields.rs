@@ -2,14 +2,46 @@
 
 use std::io;
 
+use tollgate_rules::Table;
 use tollgate_wire::Row;
 
-use crate::steps::frozen::{AccountNo, AnswerStart, Debt, Hash, Status};
+use crate::steps::frozen::{
+    AccountNo, AccountStart, AnswerStart, Debt, Hash, Offering, Seat, Status,
+};
 use crate::steps::rewriter::Rewriter;
 
-/// A single value, an account, an answer, a purchase or an answer's tokens. Each has kept its bytes.
+/// A single value, an account, an answer, a purchase or an answer's tokens.
 pub fn convert(row: Row) -> io::Result<Row> {
-    Ok(row)
+    if row.table != Table::Accounts as u8 {
+        return Ok(row);
+    }
+    Ok(Row { value: Rewriter::row(&row.value, account)?.into(), ..row })
+}
+
+fn account(row: &mut Rewriter) -> io::Result<()> {
+    row.keep::<(AccountStart, Raises, Offering)>()?;
+    // The model that it is confined to, and its standby.
+    row.keep::<(Option<Option<u32>>, Option<Hash>, u64)>()?;
+    row.optional(|auditor| {
+        auditor.keep::<Option<(u64, bool)>>()?;
+        auditor.each(|seat| {
+            seat.keep::<(Seat, Awaited, u64)>()?;
+            // It owes no reports yet, and has its whole allowance for them.
+            seat.add((0_u8, [0_u64; 2]))
+        })
+    })
+}
+
+/// Where each of the latest raises of three totals began, and its id.
+type Raises = Option<[Vec<[u64; 2]>; 3]>;
+
+#[derive(borsh::BorshDeserialize)]
+#[expect(dead_code, reason = "the fields give the type its length")]
+enum Awaited {
+    No,
+    Swamped,
+    Until(u64),
+    Elsewhere,
 }
 
 /// An answer's row, or the copy of it in a dispute.

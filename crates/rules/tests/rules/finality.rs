@@ -1,0 +1,244 @@
+//! Finality waits for the seats' reports.
+
+use std::sync::LazyLock;
+
+use tollgate_protocol::{
+    AnswerNo, By, Effect, LogTime, Manifest, Order, Query, Refusal, Reply, ReportView, Root, Scope,
+    Status, Transaction,
+};
+use tollgate_vm::Image;
+
+use crate::auditing::{THIRD, permit};
+use crate::harness::*;
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+
+const WINDOW_MS: u64 = SETTINGS.challenge_window_ms;
+const ALLOWANCE_MS: u64 = SETTINGS.allowance_ms;
+
+static TRUTH: LazyLock<Run> = LazyLock::new(Run::honest);
+static LIE: LazyLock<Run> = LazyLock::new(|| Run::lying(7, 2));
+
+/// A judge that draws no audits, with seats that report only when a test has them do so.
+fn watched_by(seats: &[Party]) -> Harness {
+    let mut room = Harness::with(SETTINGS, 8.max(WATCHER.0 + seats.len() as u32));
+    room.amend(|terms| terms.seat_ration = 200);
+    seats.iter().for_each(|&party| room.sit_silently(party));
+    room
+}
+
+fn report(checked_before: LogTime) -> Transaction {
+    Transaction::Report { model: TOY.manifest.root(), checked_before }
+}
+
+impl Harness {
+    fn sit_silently(&mut self, party: Party) {
+        self.sit(party);
+        self.reporting.clear();
+    }
+
+    fn report_now(&mut self, party: Party) {
+        self.must(party, report(self.rules.now()));
+        self.wait(0);
+    }
+
+    fn reports(&self, party: Party) -> ReportView {
+        self.seat(party).unwrap().reports.expect("the seat is taken")
+    }
+
+    fn paid(&self) -> u64 {
+        self.overview().counts.paid
+    }
+
+    fn listed_answers(&self) -> Vec<AnswerNo> {
+        ask!(self, Transcripts(Scope::From(AnswerNo(0)))).items.iter().map(|it| it.answer).collect()
+    }
+
+    fn keeps_tokens_of(&self, answer: AnswerNo) -> bool {
+        !ask!(self, Transcripts(Scope::Only(vec![answer]))).items.is_empty()
+    }
+}
+
+#[test]
+fn a_lie_waits_for_the_only_seat_which_may_challenge_it_after_its_window() {
+    let mut room = watched_by(&[WATCHER]);
+    let lie = room.sell(&LIE);
+    let truth = room.sell(&TRUTH);
+    room.wait(WINDOW_MS + ALLOWANCE_MS);
+    room.restart();
+    assert_eq!([room.status(lie), room.status(truth)], [Status::Pending; 2]);
+
+    assert_eq!(room.refusal(RIVAL, &Transaction::challenge(lie)), Refusal::Late);
+    room.challenge(WATCHER, lie);
+    room.report_now(WATCHER);
+    assert_eq!((room.status(lie), room.status(truth)), (Status::Pending, Status::Final));
+    room.play_out(lie, &[(SERVER, &LIE), (WATCHER, &TRUTH)]);
+    assert_eq!((room.status(lie), room.paid()), (Status::Overturned(By::Step), 1));
+    room.leave(WATCHER);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_report_covers_only_earlier_claims_and_closes_no_window() {
+    let mut room = watched_by(&[WATCHER]);
+    let first = room.sell(&TRUTH);
+    room.wait(1);
+    let second = room.sell(&TRUTH);
+    room.report_now(WATCHER);
+    room.wait(WINDOW_MS - 2);
+    assert_eq!(room.status(first), Status::Pending);
+    room.wait(1000);
+    assert_eq!((room.status(first), room.status(second)), (Status::Final, Status::Pending));
+    assert_eq!((room.staffing().frontier, room.overview().first_open), (LogTime(1), second));
+    let refusal = room.refusal(WATCHER, &Transaction::challenge(first));
+    assert_eq!(refusal, Refusal::Settled(Status::Final));
+}
+
+#[test]
+fn a_seat_cannot_join_a_game_once_the_window_has_closed_and_the_frontier_has_passed() {
+    let mut room = watched_by(&[WATCHER]);
+    let answer = room.sell(&TRUTH);
+    room.wait(WINDOW_MS - 1);
+    room.challenge(RIVAL, answer);
+    room.wait(1);
+    room.report_now(WATCHER);
+    assert_eq!(room.refusal(WATCHER, &Transaction::challenge(answer)), Refusal::Late);
+}
+
+#[test]
+fn one_dead_seat_in_200_delays_no_payment_nor_do_100_but_101_do() {
+    for (dead, is_paid_on_time) in [(1, true), (100, true), (101, false)] {
+        let seats = Vec::from_iter((WATCHER.0..).take(200).map(Party));
+        let mut room = watched_by(&seats);
+        room.reporting.extend(seats[dead..].iter().map(|&seat| (seat, TOY.manifest.root())));
+        let answer = room.sell(&TRUTH);
+        room.wait(WINDOW_MS - 1);
+        assert_eq!(room.paid(), 0);
+        room.rules.tick(1);
+        assert_eq!(room.paid() == 1, is_paid_on_time, "with {dead} dead");
+        room.wait(ALLOWANCE_MS + 1);
+        assert_eq!((room.status(answer), room.paid()), (Status::Final, 1));
+        assert_eq!(room.staffing().seats as usize, 200 - dead);
+    }
+}
+
+#[test]
+fn a_silent_seat_stalls_payments_once_keeps_its_bond_and_gets_no_new_allowance() {
+    let mut room = watched_by(&[WATCHER]);
+    room.sell(&TRUTH);
+    assert_eq!(room.reports(WATCHER).deadline, LogTime(WINDOW_MS + ALLOWANCE_MS));
+    room.wait(WINDOW_MS + ALLOWANCE_MS + 1);
+    assert_eq!((room.paid(), room.seat(WATCHER).unwrap().reports), (1, None));
+    assert_eq!(room.gain(WATCHER), 0);
+    room.assert_at_rest();
+
+    room.restart();
+    room.sit_silently(WATCHER);
+    room.sell(&TRUTH);
+    room.wait(WINDOW_MS + 1);
+    assert_eq!(room.paid(), 2);
+}
+
+#[test]
+fn seats_that_are_taken_after_a_claim_neither_push_it_through_nor_hold_it_up() {
+    let mut room = watched_by(&[WATCHER]);
+    let answer = room.sell(&LIE);
+    room.wait(1);
+    [RIVAL, THIRD, Party(6), Party(7)].into_iter().for_each(|party| room.sit_silently(party));
+    room.wait(WINDOW_MS);
+    let mut alone = Harness::with(SETTINGS, 8);
+    alone.rules = tollgate_rules::Rules::open(room.rows(), &room.genesis).unwrap();
+
+    [RIVAL, THIRD, Party(6), Party(7)].into_iter().for_each(|party| room.report_now(party));
+    assert_eq!(room.status(answer), Status::Pending);
+    alone.report_now(WATCHER);
+    assert_eq!(alone.status(answer), Status::Final);
+}
+
+#[test]
+fn answers_stop_waiting_for_a_seat_that_leaves_or_is_barred() {
+    let mut room = watched_by(&[WATCHER, RIVAL]);
+    room.sell(&TRUTH);
+    room.wait(WINDOW_MS);
+    room.leave(WATCHER);
+    room.wait(0);
+    assert_eq!(room.paid(), 0);
+    room.must(OPERATOR, permit(RIVAL, 1, false));
+    room.wait(0);
+    assert_eq!((room.paid(), room.staffing().frontier), (1, room.rules.now()));
+}
+
+#[test]
+fn a_bad_report_is_refused_and_changes_nothing() {
+    let mut room = watched_by(&[WATCHER, THIRD]);
+    room.leave(THIRD);
+    room.wait(10);
+    room.must(WATCHER, report(LogTime(5)));
+    for repeated in [0, 4, 5] {
+        assert_eq!(room.refusal(WATCHER, &report(LogTime(repeated))), Refusal::Repeated);
+    }
+    for future in [11, u64::MAX] {
+        assert!(matches!(room.refusal(WATCHER, &report(LogTime(future))), Refusal::Malformed(_)));
+    }
+    for seatless in [RIVAL, THIRD, SERVER, STRANGER] {
+        assert_eq!(room.refusal(seatless, &report(LogTime(9))), Refusal::OutOfTurn);
+    }
+    let unknown = Transaction::Report { model: Root::from([9; 32]), checked_before: LogTime(9) };
+    assert_eq!(room.refusal(WATCHER, &unknown), Refusal::UnknownModel);
+}
+
+#[test]
+fn one_models_absent_seat_delays_no_payment_for_another_model() {
+    let image = Image::new(TOY.manifest.image.depths, Root::from([9; 32]), Root::from([9; 32]));
+    let other = Manifest { name: "other".into(), image, ..TOY.manifest.clone() };
+    let mut room = watched_by(&[WATCHER]);
+    room.must(OPERATOR, Transaction::Register(other.clone().into()));
+    let mut sell_both = || {
+        let mut claim = claim(Order { model: other.root(), ..room.order(task()) }, &OUTPUT, &TRUTH);
+        claim.root = image.final_root(&task(), 3, claim.output_root, claim.cache_root);
+        let piece = claim.pieces(&PROMPT, &OUTPUT).remove(0);
+        let Effect::Claimed(receipt) = room.must(SERVER, piece) else { panic!("no receipt") };
+        room.wait(10);
+        (receipt.answer, room.sell(&TRUTH))
+    };
+    let (free, held): (Vec<_>, Vec<_>) = (0..100).map(|_| sell_both()).unzip();
+    room.wait(WINDOW_MS);
+    room.restart();
+    assert!(free.iter().all(|&answer| room.status(answer) == Status::Final));
+    assert!(held.iter().all(|&answer| room.status(answer) == Status::Pending));
+    assert_eq!((room.paid(), room.overview().prunable_before), (100, held[0]));
+
+    room.must(WATCHER, report(room.answer(held[60]).receipt.claimed_at));
+    room.wait(0);
+    assert_eq!((room.paid(), room.overview().first_open), (160, held[60]));
+    room.report_now(WATCHER);
+    assert_eq!((room.paid(), room.overview().first_open), (200, AnswerNo(200)));
+    room.leave(WATCHER);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_held_answer_stays_listed_and_keeps_its_tokens_for_the_retention_after_its_payment() {
+    let mut room = watched_by(&[WATCHER]);
+    let answers = [room.sell(&TRUTH), room.sell(&TRUTH)];
+    room.challenge(RIVAL, answers[1]);
+    room.play_out(answers[1], &[(SERVER, &TRUTH), (RIVAL, &LIE)]);
+    room.wait(WINDOW_MS + 2 * SETTINGS.retention_ms);
+    assert_eq!((room.listed_answers(), room.paid()), (answers.to_vec(), 0));
+
+    room.report_now(WATCHER);
+    room.wait(SETTINGS.retention_ms - 1);
+    assert_eq!((room.paid(), answers.map(|it| room.keeps_tokens_of(it))), (2, [true; 2]));
+    room.wait(1);
+    assert_eq!(answers.map(|it| room.keeps_tokens_of(it)), [false; 2]);
+}
+
+#[test]
+fn a_held_answer_keeps_its_collateral_locked_and_counts_toward_its_servers_cap() {
+    let mut room = watched_by(&[WATCHER]);
+    room.sell(&TRUTH);
+    let fresh = room.account(SERVER);
+    room.wait(WINDOW_MS + ALLOWANCE_MS);
+    let held = room.account(SERVER);
+    assert_eq!((held.funds, held.load), (fresh.funds, fresh.load));
+    assert_eq!(held.obligations[0].answers, 1);
+}
