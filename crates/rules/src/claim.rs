@@ -8,7 +8,7 @@ use tollgate_protocol::{
 };
 
 use crate::answer::{Answer, Flags};
-use crate::audit::{Commission, Undrawn};
+use crate::audit::{Cause, Commission, Undrawn};
 use crate::ledger::{AccountNo, Sells};
 use crate::state::State;
 use crate::{Quote, audit_price};
@@ -48,10 +48,10 @@ impl State {
         let commission = (order.audit || self.head.terms.audit_share_ppm > 0).then(|| Commission {
             cache_root: claim.cache_root,
             price: audit_price(self.head.terms, manifest, lengths),
-            is_ordered: order.audit,
+            cause: if order.audit { Cause::Ordered } else { Cause::Drawn },
             refunded_by: None,
         });
-        let for_audit = commission.filter(|it| it.is_ordered).map_or(Credits::ZERO, |it| it.price);
+        let for_audit = commission.filter(|_| order.audit).map_or(Credits::ZERO, |it| it.price);
         let user = self.ledger.find(claim.order.signer);
         let user = self.ledger.covering(user, Fund::Balance, price + for_audit)?;
         let speed = self.ledger[server].clock.speed;

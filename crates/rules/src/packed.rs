@@ -29,6 +29,11 @@ pub fn row(claim: &Claim, chunks: impl Iterator<Item = Vec<u8>>) -> Bytes {
     Vec::from_iter([head].into_iter().chain(chunks)).concat().into()
 }
 
+/// Unpacks no token.
+pub fn task(mut row: &[u8]) -> Task {
+    Task::deserialize(&mut row).expect("a row holds what the rules wrote to it")
+}
+
 pub fn read(mut row: &[u8]) -> Tokens {
     let (task, output_len) =
         <(Task, u32)>::deserialize(&mut row).expect("a row holds what the rules wrote to it");

@@ -61,6 +61,10 @@ impl Frontiers {
         self.late_moves.get(&model).is_some_and(|&moved_at| moved_at > window_closes_at)
     }
 
+    pub fn has_had_a_seat(&self, model: ModelNo) -> bool {
+        self.by_model.contains_key(&model)
+    }
+
     pub fn view(&self, model: ModelNo, reports: Reports, now: LogTime) -> Option<ReportView> {
         let Reports::Owed(reporter) = reports else { return None };
         Some(ReportView {

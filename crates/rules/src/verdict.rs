@@ -62,7 +62,9 @@ impl State {
         assert!(dispute.payout.is_none(), "no game is lost on an answer that is settled");
         let (party, server) = (account(player.id), dispute.answer.server);
         match player.deposit {
-            Risk::Challenge(challenge) => self.forfeit_deposit(dispute, player, challenge, winner),
+            Risk::Challenge(challenge) => {
+                self.forfeit_deposit(dispute, player, challenge, by, winner)
+            }
             Risk::Defence(_) if party == server => {}
             Risk::Defence(defence) => {
                 let burned = defence.bond.percent(self.head.terms.burn_percent);
@@ -86,6 +88,7 @@ impl State {
         dispute: &mut Dispute,
         player: &Player,
         challenge: Challenge,
+        by: By,
         winner: AccountNo,
     ) {
         let challenger = account(player.id);
@@ -93,7 +96,11 @@ impl State {
         // A game past its challenger's cap pays for the time that it added with all that it locked.
         let lost = if challenge.is_over_cap { bond + reserve } else { bond };
         let burned = lost.percent(self.head.terms.burn_percent);
-        self.ledger.burn(challenger, burned);
+        let for_audit = match by {
+            By::Timeout => self.force_audit(&mut dispute.answer, challenger, burned),
+            By::Step | By::Contradiction => Credits::ZERO,
+        };
+        self.ledger.burn(challenger, burned - for_audit);
         self.ledger.award(challenger, winner, lost - burned);
         self.ledger.unlock(challenger, bond + reserve - lost);
         // The server is owed, once, what any other lost game would have brought it.

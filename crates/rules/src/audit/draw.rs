@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
 
-use super::{Commission, List, Stage};
+use super::{Cause, Commission, List, Stage};
 use crate::answer::Answer;
 use crate::dispute::Dispute;
 use crate::effort::Effort;
@@ -59,7 +59,9 @@ impl<S: Store> Rules<S> {
                 return false;
             };
             charge(Unit::Step, 1);
-            if commission.is_ordered || entropy.draws(no, self.state.head.terms.audit_share_ppm) {
+            if commission.cause == Cause::Ordered
+                || entropy.draws(no, self.state.head.terms.audit_share_ppm)
+            {
                 budget.spend(Budget::ROW);
                 return self.assign(no, Some(commission), entropy, observer);
             }

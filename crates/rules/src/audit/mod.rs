@@ -8,14 +8,15 @@
 //!                      '-> unaudited, after a long wait with no seat
 //! ```
 //!
-//! `draw` decides which answers are audited and by whom, and `seat` who can be drawn. This module has
-//! the auditor's move. That is owed like a challenger's, on the same clock, and lives in the answer's
-//! dispute.
+//! `draw` decides which answers are audited and by whom, and `seat` who can be drawn. `forced` adds the
+//! answers on which a challenger has timed out. This module has the auditor's move. That is owed like a
+//! challenger's, on the same clock, and lives in the answer's dispute.
 //!
 //! A pass is paid at once and is never taken back. To punish it when the answer later falls would let
 //! a server frame its auditor, by throwing a game on a right answer.
 
 mod draw;
+mod forced;
 mod seat;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,15 +38,25 @@ use crate::state::{ModelNo, State};
 /// An audit that is past its wait looks again after this fraction of it.
 const LOOKS_A_WAIT: u64 = 100;
 
-/// What a claim fixes about its audit.
+/// Why an answer is audited, and so who pays for a pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Cause {
+    /// The price lies in the server's collateral.
+    Drawn,
+    /// It lies in the user's escrow.
+    Ordered,
+    /// This challenger has timed out, and the price is what stays locked of its bond.
+    Forced { by: AccountNo },
+}
+
+/// What is fixed about an audit from its start.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Commission {
-    /// What a pass must open.
+    /// What a pass must open. A forced audit comes too late to know it.
     pub cache_root: Root,
-    /// What a pass earns. It lies in the user's escrow if the audit was ordered, and otherwise in the
-    /// server's collateral.
+    /// What a pass earns.
     pub price: Credits,
-    pub is_ordered: bool,
+    pub cause: Cause,
     /// The auditor that has paid the user the price of an ordered audit, and owns that escrow in its place.
     pub refunded_by: Option<AccountNo>,
 }
@@ -213,20 +224,28 @@ impl State {
         if matches!(audit.stage, Stage::Passed) && audit.auditor == signer {
             return Err(Refusal::Repeated);
         }
-        let Commission { cache_root, price, is_ordered, refunded_by } = audit.commission;
+        let Commission { cache_root, price, cause, refunded_by } = audit.commission;
         let (debt, _) = self.audit_owed_by(answer, auditor).ok_or(Refusal::OutOfTurn)?;
         if self.head.now > debt.deadline {
             return Err(Refusal::Late);
         }
-        if parent(left, right) != cache_root {
+        let opens_claim = match cause {
+            Cause::Drawn | Cause::Ordered => parent(left, right) == cache_root,
+            Cause::Forced { .. } => self.is_claimed_cache(answer, parent(left, right))?,
+        };
+        if !opens_claim {
             return Err(Refusal::BadPass);
         }
 
-        if is_ordered {
-            self.ledger.release(refunded_by.unwrap_or(answer.user), auditor, price);
-        } else {
-            self.ledger.advance_audit_price(answer.server, auditor, price);
-            answer.collateral -= price;
+        match cause {
+            Cause::Drawn => {
+                self.ledger.advance_audit_price(answer.server, auditor, price);
+                answer.collateral -= price;
+            }
+            Cause::Ordered => {
+                self.ledger.release(refunded_by.unwrap_or(answer.user), auditor, price)
+            }
+            Cause::Forced { by } => self.ledger.award(by, auditor, price),
         }
         self.ledger[auditor].record.audits_passed += 1;
         self.head.counts.audits_passed += 1;
@@ -240,7 +259,7 @@ impl State {
     /// audit could pass the lie at that challenger's cost.
     pub fn refund_audit(&mut self, answer: &mut Answer, auditor: AccountNo) {
         let commission = &mut answer.audit.as_mut().expect("it has an auditor").commission;
-        if commission.is_ordered
+        if commission.cause == Cause::Ordered
             && commission.refunded_by.is_none()
             && auditor != answer.user
             && self.ledger[auditor].funds().balance >= commission.price
@@ -255,7 +274,7 @@ impl State {
         let Some(Audit { commission, stage: Stage::Passed, .. }) = answer.audit.as_deref() else {
             return;
         };
-        if commission.is_ordered {
+        if commission.cause == Cause::Ordered {
             let payer = commission.refunded_by.unwrap_or(answer.user);
             self.ledger.award(answer.server, payer, commission.price);
             answer.collateral -= commission.price;
@@ -264,8 +283,9 @@ impl State {
 
     /// What the server of `answer` has paid out of its stake for a drawn audit.
     pub fn audit_price_advanced(answer: &Answer) -> Credits {
-        let is_paid =
-            |audit: &&Audit| matches!(audit.stage, Stage::Passed) && !audit.commission.is_ordered;
+        let is_paid = |audit: &&Audit| {
+            matches!(audit.stage, Stage::Passed) && audit.commission.cause == Cause::Drawn
+        };
         answer.audit.as_deref().filter(is_paid).map_or(Credits::ZERO, |it| it.commission.price)
     }
 
@@ -280,7 +300,7 @@ impl State {
     /// The answer is overturned. Gives the auditor that is its finder, if there is one.
     pub fn fail_audit(&mut self, answer: &mut Answer) -> Option<AccountNo> {
         if let Some(Undrawn { commission, .. }) = self.head.undrawn.remove(&answer.no)
-            && commission.is_ordered
+            && commission.cause == Cause::Ordered
         {
             self.open_audit(answer, commission);
         }
@@ -353,18 +373,22 @@ impl State {
     pub fn audit_view(&self, answer: &Answer) -> Option<AuditView> {
         let undrawn = self.head.undrawn.get(&answer.no).map(|undrawn| undrawn.commission);
         let audit = answer.audit.as_deref();
-        let Commission { price, is_ordered, refunded_by, .. } =
+        let Commission { price, cause, refunded_by, .. } =
             audit.map(|it| it.commission).or(undrawn)?;
         let owed = audit.and_then(Audit::owed);
         Some(AuditView {
             status: audit.map_or(AuditStatus::Undrawn, Audit::status),
-            is_ordered,
+            is_ordered: cause == Cause::Ordered,
             price,
             auditor: audit.and_then(|audit| audit.auditor).map(|no| self.ledger[no].key),
             deadline: owed.map(|(debt, _)| debt.deadline),
             sequence: owed.map(|(_, sequence)| sequence),
             refunded_by: refunded_by.map(|no| self.ledger[no].key),
-            forced_by: None,
+            forced_by: if let Cause::Forced { by } = cause {
+                Some(self.ledger[by].key)
+            } else {
+                None
+            },
         })
     }
 
@@ -386,7 +410,7 @@ impl State {
         let owed = audit.owed().zip(audit.auditor);
         audit.stage = stage;
         let is_held = audit.tenure().is_some();
-        let Commission { price, is_ordered, refunded_by, .. } = audit.commission;
+        let Commission { price, cause, refunded_by, .. } = audit.commission;
         let payer = refunded_by.unwrap_or(answer.user);
         if let Some(((debt, _), auditor)) = owed {
             self.ledger[auditor].clock.waive(debt);
@@ -395,8 +419,12 @@ impl State {
         if let Some(auditor) = holder.filter(|_| !is_held) {
             self.relieve_seat(auditor, answer.model);
         }
-        if is_ordered && matches!(stage, Stage::Failed | Stage::Unaudited) {
-            self.ledger.release(payer, payer, price);
+        if matches!(stage, Stage::Failed | Stage::Unaudited) {
+            match cause {
+                Cause::Drawn => {}
+                Cause::Ordered => self.ledger.release(payer, payer, price),
+                Cause::Forced { by } => self.ledger.burn(by, price),
+            }
         }
         self.open_audits.insert(answer);
         let audit = Box::new(self.audit_view(answer).expect("it has an audit"));

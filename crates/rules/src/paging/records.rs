@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Task, encode,
 };
 
 use super::store::decode;
@@ -71,8 +71,16 @@ impl State {
     }
 
     pub fn tokens(&self, no: AnswerNo) -> Result<Option<Tokens>, Refusal> {
-        let table = if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens };
-        Ok(self.rows.get(table, &answer_key(no))?.map(|row| packed::read(&row)))
+        Ok(self.rows.get(self.tokens_table(no), &answer_key(no))?.map(|row| packed::read(&row)))
+    }
+
+    /// The task of an answer that is pending.
+    pub fn task(&self, no: AnswerNo) -> Result<Task, Refusal> {
+        Ok(packed::task(&self.rows.get_kept(self.tokens_table(no), &answer_key(no))?))
+    }
+
+    fn tokens_table(&self, no: AnswerNo) -> Table {
+        if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens }
     }
 
     /// Spares the tokens of the answer at the pruning cursor, until their [`Expiry`].

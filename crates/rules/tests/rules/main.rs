@@ -17,6 +17,7 @@ mod deadlines;
 mod extremes;
 mod finality;
 mod followers;
+mod forced_audits;
 mod games;
 mod harness;
 mod hostile;

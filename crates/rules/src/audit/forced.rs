@@ -1,0 +1,57 @@
+//! A challenger's timeout forces an audit.
+//!
+//! A timeout says nothing of the answer: the challenger may have been right, and cut off. So a seat replays
+//! the answer, and finality waits for that. The price comes out of the part of the lost bond that would be
+//! burned, so it costs the server and the user nothing.
+
+use tollgate_protocol::{Credits, Refusal, Root};
+
+use super::{Cause, Commission, Stage};
+use crate::answer::Answer;
+use crate::ledger::AccountNo;
+use crate::quote::audit_price;
+use crate::state::State;
+
+impl State {
+    /// `challenger` has timed out, and is about to have `forfeit` burned. Gives the part of that which must
+    /// stay locked instead.
+    ///
+    /// An answer is audited once at most. On a model that has never had a seat, an audit would only wait.
+    pub fn force_audit(
+        &mut self,
+        answer: &mut Answer,
+        challenger: AccountNo,
+        forfeit: Credits,
+    ) -> Credits {
+        let undrawn = self.head.undrawn.get(&answer.no);
+        if answer.audit.is_some()
+            || undrawn.is_some_and(|it| it.commission.cause == Cause::Ordered)
+            || !self.finality.frontiers.has_had_a_seat(answer.model)
+        {
+            return Credits::ZERO;
+        }
+        self.head.undrawn.remove(&answer.no);
+        let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
+        let commission = Commission {
+            cache_root: Root::default(),
+            price: price.min(forfeit),
+            cause: Cause::Forced { by: challenger },
+            refunded_by: None,
+        };
+        self.open_audit(answer, commission);
+        self.advance_audit(answer, Stage::Waiting);
+        commission.price
+    }
+
+    /// Whether the claim has this cache root. An answer's row lacks it, so the claim's root is derived again.
+    pub(super) fn is_claimed_cache(
+        &self,
+        answer: &Answer,
+        cache_root: Root,
+    ) -> Result<bool, Refusal> {
+        let task = self.task(answer.no)?;
+        let image = &self.manifest(answer.model).image;
+        let root = image.final_root(&task, answer.lengths.output, answer.output_root, cache_root);
+        Ok(root == answer.root)
+    }
+}
