@@ -53,7 +53,8 @@ fn checksum(call: &Context, first: usize) -> i64 {
     (first..call.len()).fold(0, absorb).cast_signed()
 }
 
-fn check(row: &str, columns: &[&str]) -> String {
+/// An expression that fails unless these `columns` of `row` match its checksum.
+pub fn check(row: &str, columns: &[&str]) -> String {
     let values = String::from_iter(columns.iter().map(|column| format!(", {row}.{column}")));
     format!("require_checksum({row}.checksum{values})")
 }

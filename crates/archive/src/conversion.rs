@@ -6,7 +6,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, params_from_iter};
 use tollgate_protocol::{By, Genesis, encode};
 
-use crate::checksums::checked;
+use crate::checksums::check;
 use crate::records::Head;
 use crate::schema::{by_code, maybe_number};
 use crate::{Error, Result, checkpoints, schema};
@@ -41,10 +41,10 @@ pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
         let names = names.query_map([table], |row| row.get(0))?;
         let columns: Vec<String> = names.collect::<rusqlite::Result<_>>()?;
         let count = columns.len();
+        let columns = Vec::from_iter(columns.iter().map(String::as_str));
+        let check = if format == FORMAT_3 { "true".into() } else { check(table, &columns) };
         let columns = columns.join(", ");
-        let select = format!("SELECT {columns} FROM {table}");
-        let mut select =
-            old.prepare(&if format == FORMAT_3 { select } else { checked(&select) })?;
+        let mut select = old.prepare(&format!("SELECT {columns}, {check} FROM {table}"))?;
         let insert =
             format!("REPLACE INTO {table} ({columns}) VALUES ({})", vec!["?"; count].join(", "));
         let read = |row: &rusqlite::Row| (0..count).map(|column| row.get(column)).collect();
