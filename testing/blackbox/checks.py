@@ -624,7 +624,9 @@ def money(r):
                 lost_games[server] += 1
     is_whole = not any(end["pruned"] for end in r.ends.values())
     for name, party in r.parties.items():
-        held = funds[name]["escrowed"] + funds[name]["locked"] * (party["role"] != "watcher")
+        refundable = sum(end["price"] for end in r.ends.values() if end["status"] == "final" and r.named[end["server"]] == name)
+        locked = funds[name]["locked"] - min(refundable, r.ledger["accounts"][name].get("held_for_refunds", 0))
+        held = funds[name]["escrowed"] + locked * (party["role"] != "watcher")
         yield unless(not held, lambda: f"{name} still has {funds[name]}")
         if party["role"] in ("user", "standby") or party["role"] in ("server", "cheater") and is_whole and not lost_games[name]:
             yield unless(gain[name] == due[name], lambda: f"{name} has gained {gain[name]}, and its answers come to {due[name]}")

@@ -26,7 +26,7 @@ SCHEMA = {
     "Stage": "1 repeat int, 2 nodes *StepBound",
     "StepBound": "1 base int, 2 per_position int",
     "AccountReply": "1 account Account",
-    "Account": "2 funds Funds, 3 record Record, 4 allowance int, 5 owed_moves int, 13 speed int",
+    "Account": "2 funds Funds, 3 record Record, 4 allowance int, 5 owed_moves int, 13 speed int, 24 held_for_refunds int",
     "Funds": "1 balance int, 2 escrowed int, 3 stake int, 4 locked int, 5 issued int",
     "Record": "3 overturned int, 5 challenges_lost int, 7 seats_lost int",
     "AnswerReply": "1 answer Answer",

@@ -5,6 +5,7 @@
 //! nor one that is served as usual, however slowly, costs its replica more than a heartbeat in each
 //! rest.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -73,6 +74,7 @@ pub(crate) async fn listen(
     trip.publish(connection, router);
     let mut timer = pin!(sleep_until(watchdog.due_at));
     let mut patience = SILENCE.max(dial_time);
+    let mut introduction = pin!(introduce(&*connection.judge, router));
     while connection.has_flowed_within(SILENCE) || watchdog.missed_beats * watchdog.beat <= patience
     {
         tokio::select! {
@@ -113,6 +115,7 @@ pub(crate) async fn listen(
                 SUSPECT_BEATS.. if connection.is_awaited() => router.want_witness(),
                 _ => {}
             },
+            never = &mut introduction => match never {},
             () = connection.needed.notified() => watchdog.handle_need(),
         }
         connection.is_silent.store(watchdog.missed_beats >= trip.doubtful_beats(), Relaxed);
@@ -130,6 +133,14 @@ pub(crate) async fn listen(
         timer.as_mut().reset(watchdog.due_at);
     }
     Ending::Silent
+}
+
+/// Tells the replica the number of this process, once it has one.
+async fn introduce(judge: &dyn Judge, router: &Router) -> Infallible {
+    _ = router.process.subscribe().wait_for(|&number| number > 0).await;
+    let number = *router.process.borrow();
+    judge.introduce(number).await;
+    std::future::pending().await
 }
 
 /// A connection's round trip, by how long its streams of heartbeats take to begin.

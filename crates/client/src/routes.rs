@@ -86,6 +86,8 @@ pub(crate) struct Router {
     clock: watch::Sender<LogTime>,
     /// Quick while somebody follows the clock.
     pub(crate) pace: watch::Sender<Pace>,
+    /// The number that this process has taken from the log, or 0. Each connection names it.
+    pub(crate) process: watch::Sender<u64>,
     routes: watch::Sender<Routes>,
     known: Mutex<Known>,
     /// Every replica, in this client's order of preference.
@@ -141,6 +143,7 @@ impl Router {
         Self {
             clock: watch::Sender::default(),
             pace: watch::Sender::new(Pace::Resting),
+            process: watch::Sender::default(),
             routes: watch::Sender::default(),
             known: known.into(),
             order: pool::order(replicas, seed),

@@ -178,6 +178,8 @@ fn account() -> AccountView {
         recent: RecentSales::default(),
         standby: None,
         standby_version: 0,
+        held_for_refunds: <_>::default(),
+        processes: <_>::default(),
         seats: vec![],
         permit: None,
     }

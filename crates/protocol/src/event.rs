@@ -62,13 +62,14 @@ pub enum Event {
         /// The answer.
         answer: AnswerNo,
     },
-    /// A challenger has bought the purchase, so the user's balance holds the price again.
+    /// The user's balance holds the price again. A challenger has bought the purchase, or a final answer
+    /// has been contradicted.
     Refunded {
-        /// The answer, which is still pending.
+        /// The answer.
         answer: AnswerNo,
         /// Its id.
         id: AnswerId,
-        /// Who paid.
+        /// Who paid. After a contradiction that is the server.
         challenger: PartyKey,
     },
     /// A player has lost its game.

@@ -64,8 +64,8 @@ pub use order::{Order, PlacedOrder};
 pub use outcome::{Effect, Outcome};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
-    LateServer, Obligation, Overview, Page, PendingMove, PurchaseView, Query, RecentSales, Record,
-    Reply, Scope, Turn,
+    LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
+    RecentSales, Record, Reply, Scope, Turn,
 };
 pub use refusal::{Fund, Refusal};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery};

@@ -235,10 +235,24 @@ pub struct AccountView {
     pub standby: Option<PartyKey>,
     /// The version of its last naming of a standby.
     pub standby_version: u64,
+    /// The part of its locked stake that is the price of its final answers whose tokens are still kept.
+    /// A [contradiction](crate::Transaction::Contradict) of one refunds the buyer out of it.
+    pub held_for_refunds: Credits,
+    /// The numbers that its processes have taken.
+    pub processes: Processes,
     /// One for each model on which it has ever taken or left a seat.
     pub seats: Vec<SeatView>,
     /// What the operator last decided about its seats.
     pub permit: Option<Permit>,
+}
+
+/// A key may have several processes at once. The log numbers them, from 1, in the order in which they start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Processes {
+    /// The number of the newest.
+    pub started: u64,
+    /// The highest number of one that has said that it has stopped.
+    pub stopped: u64,
 }
 
 /// A server's latest answers: at least its last 64, and at least those of its last minute of selling.
@@ -319,7 +333,8 @@ pub struct AnswerView {
     pub lengths: Lengths,
     /// What the server stands to lose.
     pub collateral: Credits,
-    /// The challenger who has paid the user the price, and owns the escrow in its place.
+    /// The challenger who has paid the user the price, and owns the escrow in its place. It is the server
+    /// if the answer was contradicted after finality.
     pub refunded_by: Option<PartyKey>,
     /// None if no audit was ordered or drawn.
     pub audit: Option<AuditView>,

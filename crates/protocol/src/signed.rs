@@ -176,6 +176,13 @@ impl fmt::Debug for Identity {
     }
 }
 
+impl PartyKey {
+    /// Its first eight bytes, by which replicas tell each other who is present.
+    pub fn short_id(self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|at| self.0[at]))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::{EdwardsPoint, Scalar};

@@ -51,7 +51,8 @@ pub enum Transaction {
         /// The parts of the machine that the step touches.
         proof: Arc<[u8]>,
     },
-    /// Anyone shows that a server streamed other tokens than it claimed.
+    /// Anyone shows that a server streamed other tokens than it claimed. That overturns a pending answer.
+    /// A final one stays final, and its buyer is refunded if its tokens are still kept.
     Contradict(Box<Equivocation>),
     /// A party moves credits from its balance to its stake.
     Stake {
@@ -186,6 +187,14 @@ pub enum Transaction {
         /// last report, and not in the future.
         checked_before: LogTime,
     },
+    /// One of the signer's processes takes the next [number](crate::Processes), or says that it has stopped.
+    /// Log time does not wait for the connections of one that has.
+    Process {
+        /// Its number.
+        number: u64,
+        /// Whether it is starting.
+        is_running: bool,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -274,6 +283,7 @@ impl Transaction {
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
+            | Self::Process { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -300,6 +310,7 @@ impl Transaction {
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
+            | Self::Process { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -341,6 +352,7 @@ impl Transaction {
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
+            | Self::Process { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -386,6 +398,7 @@ impl Transaction {
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
+            | Self::Process { .. }
             | Self::NameStandby { .. }
             | Self::Pass { .. }
             | Self::Seat { .. }

@@ -2,7 +2,7 @@
 
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Root, Speed,
+    Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Processes, Refusal, Root, Speed,
 };
 
 use crate::ledger::{AccountNo, Sells};
@@ -22,7 +22,7 @@ impl State {
         let amount = increase(funds.total_unstaked, total)?;
         let party = self.ledger.covering(signer, Fund::Stake, amount)?;
         // Otherwise one least stake could be passed round to buy any number of guaranteed shares.
-        if funds.locked > Credits::ZERO && self.ledger[party].staked() - amount < min_stake {
+        if self.ledger[party].is_at_risk() && self.ledger[party].staked() - amount < min_stake {
             return Err(Refusal::NotBonded { min_stake });
         }
         self.ledger.unstake(party, amount);
@@ -35,7 +35,7 @@ impl State {
         version: u64,
         speed: Speed,
     ) -> Result<(), Refusal> {
-        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let party = self.account_of(signer)?;
         let account = &self.ledger[party];
         let declared = account.clock.speed;
         if version <= account.clock.speed_version {
@@ -48,6 +48,28 @@ impl State {
         let clock = &mut self.ledger[party].clock;
         clock.speed_version = version;
         clock.speed = speed;
+        Ok(())
+    }
+
+    pub fn start_or_stop_process(
+        &mut self,
+        signer: Option<AccountNo>,
+        number: u64,
+        is_running: bool,
+    ) -> Result<(), Refusal> {
+        let party = self.account_of(signer)?;
+        let Processes { started, stopped } = self.ledger[party].processes;
+        let (last, highest) = if is_running { (started, started + 1) } else { (stopped, started) };
+        if number <= last {
+            return Err(Refusal::Repeated);
+        }
+        if number > highest {
+            return Err(Refusal::malformed(
+                "process numbers leave no gaps; read the account again",
+            ));
+        }
+        let processes = &mut self.ledger[party].processes;
+        *if is_running { &mut processes.started } else { &mut processes.stopped } = number;
         Ok(())
     }
 
@@ -88,7 +110,7 @@ impl State {
         version: u64,
         model: Option<Root>,
     ) -> Result<(), Refusal> {
-        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let party = self.account_of(signer)?;
         if version <= self.ledger[party].offer_version {
             return Err(Refusal::Repeated);
         }

@@ -31,7 +31,7 @@ pub(crate) struct Answer {
     pub price: Credits,
     pub collateral: Credits,
     /// The challenger who has bought the purchase. Until the answer is settled, only the copy in its
-    /// dispute says so.
+    /// dispute says so. After a [late refund](crate::late_refund) it is the server, and only its row says so.
     pub refunded_by: Option<AccountNo>,
     /// Its audit, from the draw on. That too is only in its dispute's copy until it is settled.
     pub audit: Option<Box<Audit>>,
@@ -53,18 +53,26 @@ pub(crate) struct Flags {
     pub is_late: bool,
     /// See [`Claim::is_cut_short`](tollgate_protocol::Claim::is_cut_short).
     pub is_cut_short: bool,
+    /// Whether its price is held for a [late refund](crate::late_refund). Earlier releases held none.
+    pub is_refundable: bool,
 }
 
 impl BorshSerialize for Flags {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (u8::from(self.is_late) | u8::from(self.is_cut_short) << 1).serialize(writer)
+        let [late, cut_short, refundable] =
+            [self.is_late, self.is_cut_short, self.is_refundable].map(u8::from);
+        (late | cut_short << 1 | refundable << 2).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Flags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
-            bits @ 0..4 => Ok(Self { is_late: bits & 1 != 0, is_cut_short: bits & 2 != 0 }),
+            bits @ 0..8 => Ok(Self {
+                is_late: bits & 1 != 0,
+                is_cut_short: bits & 2 != 0,
+                is_refundable: bits & 4 != 0,
+            }),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),
         }
     }

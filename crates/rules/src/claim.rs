@@ -79,7 +79,11 @@ impl State {
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,
             is_overdue: false,
-            flags: Flags { is_late: false, is_cut_short: claim.is_cut_short() },
+            flags: Flags {
+                is_late: false,
+                is_cut_short: claim.is_cut_short(),
+                is_refundable: true,
+            },
         };
         self.check_cap(&answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {

@@ -136,7 +136,7 @@ impl State {
         contest: AssertionNo,
     ) -> Result<(), Refusal> {
         let answer = &dispute.answer;
-        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let party = self.account_of(signer)?;
         if party == answer.server || contest >= dispute.tree.next_assertion() {
             return Err(Refusal::OutOfTurn);
         }
@@ -181,7 +181,7 @@ impl State {
         version: u64,
         standby: Option<PartyKey>,
     ) -> Result<(), Refusal> {
-        let server = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let server = self.account_of(signer)?;
         if version <= self.ledger[server].standby_version {
             return Err(Refusal::Repeated);
         }

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Credits, Fund, Funds, LogTime, Offer, PartyKey, Record, Refusal};
+use tollgate_protocol::{
+    Credits, Fund, Funds, LogTime, Offer, PartyKey, Processes, Record, Refusal,
+};
 
 use crate::audit::Auditor;
 use crate::blocks::Blocks;
@@ -51,6 +53,9 @@ pub(crate) struct Account {
     pub standby: Option<PartyKey>,
     pub standby_version: u64,
     pub auditor: Option<Box<Auditor>>,
+    /// The part of its locked stake that is held for [late refunds](crate::late_refund).
+    pub held_for_refunds: Credits,
+    pub processes: Processes,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -75,6 +80,8 @@ impl Account {
             standby: None,
             standby_version: 0,
             auditor: None,
+            held_for_refunds: Credits::ZERO,
+            processes: Processes::default(),
             is_changed: false,
             is_reported: false,
         }
@@ -91,6 +98,11 @@ impl Account {
 
     pub fn staked(&self) -> Credits {
         self.funds.stake + self.funds.locked
+    }
+
+    /// Whether it has anything locked that it may have to make a move for.
+    pub fn is_at_risk(&self) -> bool {
+        self.funds.locked > self.held_for_refunds
     }
 
     /// What counts toward the least stake. Fees do, so that a party stops being bonded only by losing
@@ -260,6 +272,22 @@ impl Ledger {
 
     pub fn unlock(&mut self, party: AccountNo, amount: Credits) {
         self.transfer((party, LOCKED), (party, STAKE), amount);
+    }
+
+    /// Locks the price of an answer that has just been paid for.
+    pub fn hold(&mut self, server: AccountNo, price: Credits) {
+        self.lock(server, price);
+        self[server].held_for_refunds += price;
+    }
+
+    pub fn release_held(&mut self, server: AccountNo, price: Credits) {
+        self.unlock(server, price);
+        self[server].held_for_refunds -= price;
+    }
+
+    pub fn refund_held(&mut self, server: AccountNo, user: AccountNo, price: Credits) {
+        self.award(server, user, price);
+        self[server].held_for_refunds -= price;
     }
 
     /// Gives some of what `from` has locked to another party.

@@ -37,6 +37,7 @@ mod event_buffer;
 mod game;
 mod import;
 mod inline_vec;
+mod late_refund;
 mod ledger;
 mod obligations;
 mod outlook;
@@ -61,7 +62,7 @@ mod verdict;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerNo, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey, Refusal,
-    TrafficClass, Transaction,
+    Status, TrafficClass, Transaction,
 };
 
 pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound};
@@ -212,7 +213,13 @@ impl<S: Store> Rules<S> {
                 self.play(*answer, observer, |state, d| state.prove(d, *assertion, proof))
             }
             Transaction::Contradict(evidence) => {
-                self.play(evidence.answer, observer, |state, d| state.contradict(d, evidence))
+                match self.play(evidence.answer, observer, |state, d| state.contradict(d, evidence))
+                {
+                    Err(Refusal::Settled(Status::Final)) => {
+                        self.run(observer, |state| state.refund_late(evidence))
+                    }
+                    outcome => outcome,
+                }
             }
             Transaction::Pass { answer, children } => {
                 self.play(*answer, observer, |state, d| state.pass(&mut d.answer, party, children))
@@ -234,6 +241,9 @@ impl<S: Store> Rules<S> {
                 self.state.offer(party, *version, offer.as_deref())
             }
             Transaction::Confine { version, model } => self.state.confine(party, *version, *model),
+            Transaction::Process { number, is_running } => {
+                self.state.start_or_stop_process(party, *number, *is_running)
+            }
             Transaction::Declare { version, speed } => self.state.declare(party, *version, *speed),
             Transaction::NameStandby { version, standby } => {
                 self.state.name_standby(party, *version, *standby)
@@ -261,13 +271,18 @@ impl<S: Store> Rules<S> {
     /// it when it put at risk what is still locked.
     pub fn is_bonded(&self, party: PartyKey) -> bool {
         self.state.ledger.find(party).is_some_and(|party| {
-            self.state.bonded(Some(party)).is_ok() || self.state.ledger[party].funds().locked.0 > 0
+            self.state.bonded(Some(party)).is_ok() || self.state.ledger[party].is_at_risk()
         })
     }
 
     /// Whether the operator has ever issued `party` credits.
     pub fn has_account(&self, party: PartyKey) -> bool {
         self.state.ledger.find(party).is_some()
+    }
+
+    /// The highest number of a process of `party`'s that has stopped, or 0.
+    pub fn stopped_process(&self, party: PartyKey) -> u64 {
+        self.state.ledger.find(party).map_or(0, |party| self.state.ledger[party].processes.stopped)
     }
 
     /// Every party that [has an account](Self::has_account).

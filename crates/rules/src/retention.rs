@@ -55,6 +55,8 @@ impl State {
         }
         if answer.settled == Status::Pending || answer.flags.is_late {
             self.spare_tokens(no)?;
+        } else {
+            self.release_refund(&answer);
         }
         self.head.pruning_cursor = no.next();
         Ok(true)
@@ -71,6 +73,7 @@ impl State {
         if due_at > self.head.now || answer >= self.head.pruning_cursor {
             return Ok(false);
         }
+        self.release_refund(&self.answer(answer)?);
         self.discard_spared_tokens(answer);
         self.discard_expiry(first);
         self.head.expiries.first += 1;

@@ -121,6 +121,11 @@ impl State {
         self.head.sequence
     }
 
+    /// The signer's account, for a transaction that needs no stake.
+    pub fn account_of(&self, signer: Option<AccountNo>) -> Result<AccountNo, Refusal> {
+        signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })
+    }
+
     /// The signer's account, if it has the stake to take on new risks.
     pub fn bonded(&self, party: Option<AccountNo>) -> Result<AccountNo, Refusal> {
         let min_stake = self.head.terms.min_stake;

@@ -31,14 +31,8 @@ impl State {
         evidence: &Equivocation,
     ) -> Result<(), Refusal> {
         let has_games = dispute.open_games() > 0;
-        let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
-        let is_about_it =
-            (excerpt.signer, excerpt.body.id) == (self.ledger[answer.server].key, answer.id);
-        let is_cut_short = answer.flags.is_cut_short;
-        if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output, is_cut_short)
-        {
-            return Err(Refusal::NoContradiction);
-        }
+        let answer = &mut dispute.answer;
+        self.check_contradiction(answer, evidence)?;
 
         let auditor = self.fail_audit(answer);
         let mut reward = self.overturn(answer, By::Contradiction);
@@ -54,6 +48,19 @@ impl State {
             self.with_tree(dispute, |tree, host| tree.abandon(host, By::Contradiction));
         }
         Ok(())
+    }
+
+    /// Fails unless the answer's own server has signed tokens that its claim lacks.
+    pub fn check_contradiction(
+        &self,
+        answer: &Answer,
+        evidence: &Equivocation,
+    ) -> Result<(), Refusal> {
+        let excerpt = &evidence.excerpt;
+        let holds = excerpt.signer == self.ledger[answer.server].key
+            && excerpt.body.id == answer.id
+            && evidence.holds(answer.output_root, answer.lengths.output, answer.flags.is_cut_short);
+        if holds { Ok(()) } else { Err(Refusal::NoContradiction) }
     }
 
     /// A player has lost to a player of `winner`'s. That shields nothing: other games go on, and new
@@ -154,7 +161,7 @@ impl State {
         self.close(dispute, reward, auditor);
     }
 
-    /// The answer is final: the server gets the price, and its collateral back.
+    /// The answer is final: the server gets the price, and all of its collateral that is not held for a refund.
     pub fn pay(&mut self, answer: &mut Answer) {
         assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
         assert!(!self.awaits_reports(answer), "nothing is paid for before its seats have reported");
@@ -166,6 +173,7 @@ impl State {
         self.ledger[answer.server].record.paid += 1;
         self.head.counts.paid += 1;
         self.settle(answer, Status::Final);
+        self.ledger.hold(answer.server, answer.held_for_refund());
     }
 
     /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can

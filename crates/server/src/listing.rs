@@ -3,14 +3,17 @@
 //! An offer confines the key to its model. After another process has changed the model or retired, that
 //! would let claims land which nobody defends. So an offer is posted only over one of the same model, or
 //! over this process's own last word. It names the very next version, so nothing can come in between.
+//!
+//! The newest process, by its number from the log, decides on the standby. An older one names its own again
+//! only once the newest has gone.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, Offer, PartyKey, Refusal, Transaction};
+use tollgate_protocol::{AccountView, Offer, PartyKey, Processes, Refusal, Transaction};
 
 use crate::capacity::Capacity;
 
@@ -18,22 +21,27 @@ use crate::capacity::Capacity;
 const RETRY: Duration = Duration::from_secs(10);
 /// How often it reads whether another process with its key has taken its listing.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
+/// A process that has not taken its listing back for this long has gone.
+const GONE_AFTER: Duration = BETWEEN_LOOKS.saturating_mul(2);
 
 /// What a process told the judge as it started.
 #[derive(Clone, Copy, Debug)]
 pub struct Confinement {
+    /// Its [number](Party::start_process).
+    pub process: u64,
     /// The version of its offer that its [confinement](Party::confine) counts as.
     pub version: u64,
-    /// The standby that it was started with. An older process may have named another since.
+    /// The standby that it was started with.
     pub standby: Option<PartyKey>,
 }
 
 pub(crate) struct Listing {
     pub party: Party,
     pub offer: Offer,
-    /// The standby that it keeps named. With none it leaves another process's in place, since that one
-    /// may be the last to run, and a standby can do no harm.
-    pub standby: Option<PartyKey>,
+    /// With none, it leaves the standby alone.
+    pub confinement: Option<Confinement>,
+    /// When it last found another process's offer in place of its own.
+    pub contested_at: Instant,
     pub capacity: Arc<Capacity>,
     /// That of this process's last offer, or of its confinement.
     pub version: u64,
@@ -83,7 +91,11 @@ impl Listing {
                 self.version = version;
                 break;
             }
-            was_displaced |= self.is_displaced(&account);
+            if version != self.version {
+                was_displaced = true;
+                self.contested_at = Instant::now();
+            }
+            self.restore_standby(&account).await?;
             let offer = Some(Box::new(self.offer.clone()));
             match self.party.transact(Transaction::Offer { version: version + 1, offer }).await {
                 // The version was taken, by this offer or by another: look again.
@@ -97,17 +109,33 @@ impl Listing {
         }
         self.is_withdrawn.store(false, Relaxed);
         if was_displaced {
-            if self.standby.is_some() {
-                self.party.name_standby(self.standby).await?;
-            }
             self.capacity.take_back().await;
         }
         Ok(())
     }
 
+    /// Names its own standby if that is due, unless the naming in `account` has been replaced meanwhile.
+    pub async fn restore_standby(&self, account: &AccountView) -> Result<(), Refusal> {
+        let Some(standby) = self.due_standby(account) else { return Ok(()) };
+        let version = account.standby_version.saturating_add(1);
+        match self.party.transact(Transaction::NameStandby { version, standby }).await {
+            Ok(_) | Err(Refusal::Repeated) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// What this process should name in place of the present standby. An older process drops none, since
+    /// a standby can do no harm.
+    fn due_standby(&self, account: &AccountView) -> Option<Option<PartyKey>> {
+        let Confinement { process, standby, .. } = self.confinement?;
+        let Processes { started, stopped } = account.processes;
+        let is_alone = stopped == started || self.contested_at.elapsed() >= GONE_AFTER;
+        let decides = process == started || (is_alone && standby.is_some());
+        (decides && account.standby != standby).then_some(standby)
+    }
+
     fn is_displaced(&self, account: &AccountView) -> bool {
-        account.offer_version != self.version
-            || self.standby.is_some() && account.standby != self.standby
+        account.offer_version != self.version || self.due_standby(account).is_some()
     }
 
     pub fn may_replace(&self, account: &AccountView) -> bool {

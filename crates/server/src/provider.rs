@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 use tollgate_client::Party;
 use tollgate_protocol::{
     Claim, Credits, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff, Token,
@@ -133,13 +134,14 @@ impl Provider {
         let mut listing = Listing {
             party: party.clone(),
             offer,
-            standby: confinement.and_then(|it| it.standby),
+            confinement,
+            contested_at: Instant::now(),
             capacity: capacity.clone(),
             version: confinement.map_or(view.offer_version, |it| it.version),
             is_withdrawn: is_withdrawn.clone(),
         };
-        if confinement.is_some() && listing.may_replace(&view) && view.standby != listing.standby {
-            refused(party.name_standby(listing.standby).await)?;
+        if listing.may_replace(&view) {
+            refused(listing.restore_standby(&view).await)?;
         }
         if is_new {
             refused(listing.post().await)?;

@@ -41,6 +41,11 @@ pub trait Judge: Send + Sync + 'static {
         Box::pin(stream::empty())
     }
 
+    /// Names the [process](tollgate_protocol::Transaction::Process) that holds this connection.
+    fn introduce(&self, _process: u64) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// The bytes that have arrived on the connection, if its carrier counts them. On a slow link
     /// they show that a long message is on its way.
     fn received_bytes(&self) -> u64 {

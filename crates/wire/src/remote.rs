@@ -231,6 +231,11 @@ impl Judge for Remote {
         self.received.bytes.load(Relaxed)
     }
 
+    fn introduce(&self, process: u64) -> BoxFuture<'static, ()> {
+        let mut client = self.client.clone();
+        async move { _ = client.introduce(proto::Introduction { process }).await }.boxed()
+    }
+
     fn is_unheard(&self) -> bool {
         self.received.is_unheard.load(Relaxed)
     }

@@ -30,6 +30,7 @@ pub const REQUESTS: Requests = Requests {
     list_bytes: |path, message| match path.rsplit('/').next() {
         Some("Ask") => list_bytes::<proto::Query>(message),
         Some("Feed") => list_bytes::<proto::FeedRequest>(message),
+        Some("Introduce") => list_bytes::<proto::Introduction>(message),
         Some("Log") => list_bytes::<proto::LogRequest>(message),
         Some("Pulses") => list_bytes::<proto::PulsesRequest>(message),
         _ => list_bytes::<proto::Submission>(message),
@@ -124,6 +125,14 @@ impl judge_server::Judge for Edge {
         let decode = |message: Result<_, _>| Convert::from_proto(message.ok()?).ok();
         let submissions = request.into_inner().scan((), move |(), message| ready(decode(message)));
         respond(self.judge.submit(submissions.boxed()))
+    }
+
+    async fn introduce(
+        &self,
+        request: Request<proto::Introduction>,
+    ) -> Returned<proto::Introduction> {
+        self.judge.introduce(request.get_ref().process).await;
+        Ok(Response::new(request.into_inner()))
     }
 
     async fn ask(&self, request: Request<proto::Query>) -> Returned<proto::Reply> {

@@ -222,6 +222,34 @@ impl Party {
         Ok(0)
     }
 
+    /// Takes a number for this process from the log, higher than that of any earlier one with its key.
+    /// Call it once, for the party that the client's connections belong to.
+    pub async fn start_process(&self) -> Result<u64, Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let number = account.map_or(0, |it| it.processes.started) + 1;
+            match self.transact(Transaction::Process { number, is_running: true }).await {
+                // Another process may have taken it.
+                Err(Refusal::Repeated) => {}
+                Err(refusal) => return Err(refusal),
+                Ok(_) => {
+                    self.client().0.router.process.send_replace(number);
+                    return Ok(number);
+                }
+            }
+        }
+    }
+
+    /// Tells the judge that this process is ending, if it has a number. That only saves the judge a wait, so
+    /// it gives up after a second.
+    pub async fn stop_process(&self) {
+        let number = *self.client().0.router.process.borrow();
+        if number > 0 {
+            let stop = self.transact(Transaction::Process { number, is_running: false });
+            _ = tokio::time::timeout(std::time::Duration::from_secs(1), stop).await;
+        }
+    }
+
     /// Sees that the party's declared speed is `speed`.
     pub async fn declare(&self, speed: Speed) -> Result<(), Refusal> {
         loop {

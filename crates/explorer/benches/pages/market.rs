@@ -189,6 +189,8 @@ impl Market {
             recent: RecentSales::default(),
             standby: None,
             standby_version: 0,
+            held_for_refunds: <_>::default(),
+            processes: <_>::default(),
             seats: vec![],
             permit: None,
         }

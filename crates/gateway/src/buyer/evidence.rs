@@ -1,7 +1,8 @@
 //! Holding servers to the tokens that they signed.
 //!
 //! A server streams an answer as *excerpts*: runs of tokens, each under its signature. One that its claim
-//! contradicts is an equivocation, which overturns the answer with no game.
+//! contradicts is an equivocation, which overturns the answer with no game. If the answer is final by
+//! then, it refunds the user instead.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -14,8 +15,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AnswerRef, AnswerView, Equivocation, Identity, LogTime, Outcome, PartyKey, Refusal,
-    Signed, SignedTokens, Status, Token, Transaction, Transcript,
+    AnswerId, AnswerRef, AnswerView, Equivocation, Identity, LogTime, Outcome, PartyKey, Signed,
+    SignedTokens, Status, Token, Transaction, Transcript,
 };
 
 use super::Failure;
@@ -54,14 +55,10 @@ impl Evidence {
         let Some((view, transcript)) = claim else { return Ok(None) };
         let transcript = transcript.ok_or(Failure::Spent { by: self.id })?;
         let found = contradiction(&self.excerpts.borrow(), &view, &transcript);
-        match (found, view.status) {
-            (None, _) => {}
-            // It is paid for, and is the user's unless other tokens have been streamed.
-            (Some(_), Status::Final) => {
-                tracing::error!(id = %self.id, "a claim was final before it could be contradicted")
-            }
-            (Some(found), _) => return Err(self.file(found).await),
-        }
+        let view = match found {
+            Some(found) => self.file(found).await?,
+            None => view,
+        };
         match view.status {
             Status::Overturned(_) => Err(Failure::Overturned),
             Status::Pending | Status::Final => Ok(Some((view, transcript.output))),
@@ -85,21 +82,24 @@ impl Evidence {
             .await
     }
 
-    async fn file(&self, contradiction: Equivocation) -> Failure {
-        match self.submit(contradiction).await {
-            Ok(_) | Err(Refusal::Repeated | Refusal::Settled(Status::Overturned(_))) => {
-                // That is one replica's word, and the purchase may go on to pay for another answer.
-                let view = self.client.agreed_answer(AnswerRef::Id(self.id)).await;
-                if !view.is_some_and(|view| matches!(view.status, Status::Overturned(_))) {
-                    tracing::error!(id = %self.id, "a replica took a contradiction, and dropped it");
-                    return Failure::Diverged;
-                }
+    /// Sends a contradiction. A claim that is final survives it, and is the user's unless other tokens
+    /// have been streamed.
+    async fn file(&self, contradiction: Equivocation) -> Result<AnswerView, Failure> {
+        let outcome = self.submit(contradiction).await;
+        // That is one replica's word, and the purchase may go on to pay for another answer.
+        match self.client.agreed_answer(AnswerRef::Id(self.id)).await {
+            Some(AnswerView { status: Status::Overturned(_), .. }) => {
                 tracing::info!(id = %self.id, "overturned a claim by its server's own signature");
-                Failure::Contradicted
+                Err(Failure::Contradicted)
             }
-            Err(refusal) => {
-                tracing::error!(id = %self.id, %refusal, "a contradiction was refused");
-                Failure::Diverged
+            Some(view @ AnswerView { status: Status::Final, .. }) => {
+                let is_refunded = view.is_refunded();
+                tracing::warn!(id = %self.id, is_refunded, "contradicted a claim that was final");
+                Ok(view)
+            }
+            _ => {
+                tracing::error!(id = %self.id, ?outcome, "a contradiction had no effect");
+                Err(Failure::Diverged)
             }
         }
     }
@@ -194,7 +194,8 @@ impl Lookout {
             leave();
         };
         let proof = async {
-            if let (Status::Pending, Some(transcript)) = (view.status, &transcript) {
+            if let (Status::Pending | Status::Final, Some(transcript)) = (view.status, &transcript)
+            {
                 self.contradict(&view, transcript).await;
                 leave();
             }

@@ -32,6 +32,8 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         seats: vec![],
         permit: None,
         standby_version: 0,
+        held_for_refunds: <_>::default(),
+        processes: <_>::default(),
         key: key(number),
         funds: Funds { stake: Credits(stake), ..Funds::default() },
         record: Record::default(),

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Listing, Purchase};
 use tollgate_protocol::{
-    By, Delivery, GameParams, LogTime, PlacedOrder, Query, Reply, Status, Token, Topics,
+    AnswerRef, By, Delivery, GameParams, LogTime, PlacedOrder, Query, Reply, Status, Token, Topics,
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
@@ -115,10 +115,9 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
 }
 
-/// Known issue W33. Each read takes half of the window, as on a link that is full.
+/// Each read takes half of the window, as on a link that is full.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the streamed lie has become final")]
-async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
+async fn a_streamed_lie_is_refunded_however_slow_the_link_to_the_judge_is() {
     let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     let user = square.party(PLENTY).await;
@@ -136,7 +135,10 @@ async fn a_streamed_lie_falls_however_slow_the_link_to_the_judge_is() {
     _ = buyer.buy(lie).await;
     eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
         .await;
-    assert_ne!(square.status(id).await, Some(Status::Final), "the streamed lie has become final");
+    let view = square.client.answer(AnswerRef::Id(id)).await.unwrap();
+    assert_eq!((view.status, view.refunded_by), (Status::Final, Some(view.server)));
+    let funds = square.client.account(user.key()).await.unwrap().funds;
+    assert_eq!(funds.balance, funds.total_issued, "the user has paid for a streamed lie");
 }
 
 /// A purchase that gives up frees its place, and goes on reading. So places do not bound the line.

@@ -163,7 +163,7 @@ impl Machine {
             *machine.chain.lock() = chain;
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
-            machine.hints.reset_accounts(rules.account_holders());
+            machine.hints.reset_accounts(&rules);
             *machine.history.lock() = tollgate_wire::History::at(position);
             machine.feed.restart(machine.chain.lock().cursor(position.index), rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));

@@ -3,11 +3,12 @@
 //! Sharing the rules' lock would make the one thread that applies entries wait for threads that
 //! have been preempted. The answers here may be out of date, and only ever err toward the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 use tollgate_protocol::{AnswerNo, By, Event, PartyKey, Refusal, Status, Transaction};
+use tollgate_rules::{Rules, Store};
 
 /// Answers are numbered in order, so the ones that a storm is about rarely share a slot.
 const SLOTS: usize = 1 << 18;
@@ -21,12 +22,19 @@ pub struct Hints {
     bonded: RwLock<BTreeSet<PartyKey>>,
     /// Every party that has an account. None is ever closed.
     holders: RwLock<BTreeSet<PartyKey>>,
+    /// The last process that each party has stopped, by the party's [short id](PartyKey::short_id).
+    stopped: RwLock<BTreeMap<u64, u64>>,
 }
 
 impl Default for Hints {
     fn default() -> Self {
         let overturned = (0..SLOTS).map(|_| AtomicU64::new(u64::MAX)).collect();
-        Self { overturned, bonded: RwLock::default(), holders: RwLock::default() }
+        Self {
+            overturned,
+            bonded: RwLock::default(),
+            holders: RwLock::default(),
+            stopped: RwLock::default(),
+        }
     }
 }
 
@@ -48,9 +56,22 @@ impl Hints {
         self.holders.read().contains(&party)
     }
 
-    pub(super) fn reset_accounts(&self, holders: impl Iterator<Item = PartyKey>) {
-        let holders = holders.collect();
+    /// Whether the party with this [short id](PartyKey::short_id) has said that `process` has stopped.
+    pub fn has_stopped(&self, party: u64, process: u64) -> bool {
+        self.stopped.read().get(&party) == Some(&process)
+    }
+
+    pub(super) fn reset_accounts(&self, rules: &Rules<impl Store>) {
+        let holders = rules.account_holders().collect();
         *self.holders.write() = holders;
+        self.stopped.write().clear();
+        rules.account_holders().for_each(|party| self.note_processes(party, rules));
+    }
+
+    pub(super) fn note_processes(&self, party: PartyKey, rules: &Rules<impl Store>) {
+        if let process @ 1.. = rules.stopped_process(party) {
+            self.stopped.write().insert(party.short_id(), process);
+        }
     }
 
     pub(super) fn note_account(&self, party: PartyKey) {

@@ -148,7 +148,7 @@ impl Machine {
         feed.recall(chain.milestones());
         let hints = Hints::default();
         hints.reset_bonds(rules.bonded_parties());
-        hints.reset_accounts(rules.account_holders());
+        hints.reset_accounts(&rules);
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
@@ -391,6 +391,9 @@ impl Machine {
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 for transaction in runs().flatten() {
+                    if matches!(transaction, Transaction::Process { .. }) {
+                        self.hints.note_processes(*signer, &rules);
+                    }
                     if let Transaction::Issue { to, .. }
                     | Transaction::Raise { total: Total::Issued(to), .. } = *transaction
                         && rules.has_account(to)

@@ -86,6 +86,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Declare { .. }
         | Transaction::Offer { .. }
         | Transaction::Confine { .. }
+        | Transaction::Process { .. }
         | Transaction::NameStandby { .. } => "a change to an account",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } => "a change of seat",

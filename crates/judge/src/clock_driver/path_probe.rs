@@ -121,7 +121,9 @@ impl PathProbe {
     /// Makes a new presence report.
     pub(super) fn sweep(&self) {
         let before = self.presence.report();
-        self.presence.sweep(self.latest_log_time(), |key| self.machine.hints.was_bonded(key));
+        let hints = &self.machine.hints;
+        let has_stopped = |party, process| hints.has_stopped(party, process);
+        self.presence.sweep(self.latest_log_time(), |key| hints.was_bonded(key), has_stopped);
         if self.log_time_as_leader().is_none() {
             self.presence.last_seen.lock().note_departures(&before, &self.presence.report());
         }

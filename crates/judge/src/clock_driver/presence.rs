@@ -32,9 +32,15 @@ impl Presence {
         report.aged(made_at.elapsed(), 0)
     }
 
-    pub(super) fn sweep(&self, log_time: LogTime, is_bonded: impl Fn(PartyKey) -> bool) {
+    pub(super) fn sweep(
+        &self,
+        log_time: LogTime,
+        is_bonded: impl Fn(PartyKey) -> bool,
+        has_stopped: impl Fn(u64, u64) -> bool,
+    ) {
         let now = Instant::now();
-        let (report, is_urgent) = self.tracker.lock().sweep(now.into_std(), log_time, is_bonded);
+        let (report, is_urgent) =
+            self.tracker.lock().sweep(now.into_std(), log_time, is_bonded, has_stopped);
         *self.latest.lock() = (now, report);
         if is_urgent {
             self.has_news.notify_one();

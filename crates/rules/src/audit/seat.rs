@@ -161,7 +161,7 @@ impl State {
         model: Root,
         is_taken: bool,
     ) -> Result<(), Refusal> {
-        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let party = self.account_of(signer)?;
         let model = self.find_model(model)?;
         let mut seat = self.seat(party, model);
         if version <= seat.version {

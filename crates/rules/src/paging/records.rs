@@ -71,7 +71,11 @@ impl State {
     }
 
     pub fn tokens(&self, no: AnswerNo) -> Result<Option<Tokens>, Refusal> {
-        Ok(self.rows.get(self.tokens_table(no), &answer_key(no))?.map(|row| packed::read(&row)))
+        Ok(self.token_row(no)?.map(|row| packed::read(&row)))
+    }
+
+    pub fn token_row(&self, no: AnswerNo) -> Result<Option<Bytes>, Refusal> {
+        self.rows.get(self.tokens_table(no), &answer_key(no))
     }
 
     /// The task of an answer that is pending.

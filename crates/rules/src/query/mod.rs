@@ -101,6 +101,8 @@ impl<S: Store> Rules<S> {
             recent: account.recent.sales(),
             standby: account.standby,
             standby_version: account.standby_version,
+            held_for_refunds: account.held_for_refunds,
+            processes: account.processes,
             seats: self.state.seat_views(no),
             permit: auditor.and_then(|auditor| auditor.permit),
         }
@@ -118,6 +120,7 @@ impl<S: Store> Rules<S> {
             let games = self.games(dispute, games_from);
             (dispute.status(state), dispute.answer.clone(), games)
         });
+        let refunded_by = answer.refunded_by;
         let no_games = Page { items: Vec::new(), next: None };
         let (status, answer, games) =
             disputed.unwrap_or((state.undisputed_status(&answer), answer, no_games));
@@ -129,7 +132,7 @@ impl<S: Store> Rules<S> {
             model: state.manifest(answer.model).root(),
             lengths: answer.lengths,
             collateral: answer.collateral,
-            refunded_by: answer.refunded_by.map(|challenger| state.ledger[challenger].key),
+            refunded_by: refunded_by.or(answer.refunded_by).map(|payer| state.ledger[payer].key),
             audit: state.audit_view(&answer),
             now: self.now(),
             games,

@@ -138,7 +138,8 @@ fn a_server_that_loses_no_game_stays_bonded_when_its_audit_is_passed() {
     room.restart();
     room.close_windows();
     assert_eq!(room.status(answer), Status::Final);
-    assert!(room.gain(SERVER) > 0);
+    assert!(room.gain(SERVER) > 0 && room.account(SERVER).is_bonded);
+    room.wait(SETTINGS.retention_ms);
     let account = room.account(SERVER);
     assert!(account.is_bonded && account.funds.stake == min_stake, "{:?}", account.funds);
 }

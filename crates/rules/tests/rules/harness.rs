@@ -326,7 +326,8 @@ impl<S: Store> Harness<S> {
         self.assert_conserved();
         assert_eq!(self.overview().counts.open_games, 0);
         for account in (1..self.parties).map(|party| self.account(Party(party))) {
-            let left = [account.funds.locked.0, account.funds.escrowed.0, account.owed_work.0];
+            let at_risk = account.funds.locked - account.held_for_refunds;
+            let left = [at_risk.0, account.funds.escrowed.0, account.owed_work.0];
             assert_eq!(account.recent.challenged, 0);
             assert_eq!((left, account.owed_moves), ([0; 3], 0), "{account:?}");
             assert_eq!((account.obligations, account.load.0), (vec![], 0));

@@ -153,7 +153,7 @@ fn a_server_is_bonded_during_and_after_a_false_challenge() {
     room.sell(&honest);
     room.play_out(answer, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
     room.sell(&honest);
-    room.wait(SETTINGS.challenge_window_ms);
+    room.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms);
     assert_eq!(room.account(SERVER).funds.stake, Economics::default().min_stake);
 }
 

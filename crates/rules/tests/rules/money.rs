@@ -202,6 +202,9 @@ fn only_stake_that_is_not_at_risk_can_be_withdrawn() {
         Refusal::NotBonded { .. }
     ));
     room.wait(SETTINGS.challenge_window_ms);
+    room.must(SERVER, Transaction::Unstake { total: STAKE - PRICE });
+    assert!(!room.rules.is_bonded(SERVER.key()));
+    room.wait(SETTINGS.retention_ms);
     room.must(SERVER, all.clone());
     assert_eq!(room.refusal(SERVER, &all), Refusal::Repeated);
     assert!(!room.rules.is_bonded(SERVER.key()));

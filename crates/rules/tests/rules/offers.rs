@@ -4,7 +4,7 @@ use tollgate_protocol::{
     AnswerRef, Credits, Offer, PartyKey, Query, RecentSales, Refusal, Reply, Tariff, Transaction,
 };
 
-use crate::harness::{Harness, Party, RIVAL, SERVER, SETTINGS, STAKE, WATCHER, ask};
+use crate::harness::{Harness, Party, RIVAL, SERVER, SETTINGS, STAKE, STRANGER, WATCHER, ask};
 use crate::toy::{Run, TOY};
 
 fn offer(version: u64) -> Transaction {
@@ -152,4 +152,22 @@ fn every_claim_game_and_outcome_is_counted_once_for_its_party_and_once_in_all() 
     assert_eq!((watcher.challenges_won, watcher.challenges_lost), (1, 0));
     let counts = room.overview().counts;
     assert_eq!((counts.claimed, counts.paid, counts.overturned, counts.games), (3, 2, 1, 2));
+}
+
+#[test]
+fn each_process_number_is_taken_once_and_only_a_process_that_has_started_can_stop() {
+    let mut room = Harness::new();
+    let start = |number| Transaction::Process { number, is_running: true };
+    let stop = |number| Transaction::Process { number, is_running: false };
+    assert!(matches!(room.refusal(STRANGER, &start(1)), Refusal::NotBonded { .. }));
+    for transaction in [start(1), start(2), stop(1)] {
+        room.must(SERVER, transaction.clone());
+        assert_eq!(room.refusal(SERVER, &transaction), Refusal::Repeated);
+    }
+    for transaction in [start(4), start(u64::MAX), stop(3)] {
+        assert!(matches!(room.refusal(SERVER, &transaction), Refusal::Malformed(_)));
+    }
+    room.restart();
+    let processes = room.account(SERVER).processes;
+    assert_eq!((processes.started, processes.stopped), (2, 1));
 }

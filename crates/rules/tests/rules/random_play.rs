@@ -903,6 +903,10 @@ impl RandomPlay {
             ticks += 1;
             assert!(ticks < 200_000, "{:?} are never settled", Vec::from_iter(self.pending()));
         }
+        let pruned_at = self.steady.now().after(self.genesis.settings.retention_ms);
+        while self.steady.now() < pruned_at {
+            self.tick(u64::MAX);
+        }
         self.tick(0);
         while self.steady.has_deferred() {
             self.tick(0);

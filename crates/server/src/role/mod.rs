@@ -134,6 +134,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         if let Some(outbox) = outbox.filter(|_| args.retire) {
             file_left_over(&outbox, std::slice::from_ref(&party), manifest.root()).await;
         }
+        // A key with no account yet can have no standby either.
+        let process = party.start_process().await.unwrap_or(0);
         // A claim of the key's last process may have been on its way at the first check.
         let sold = (!args.retire).then(|| manifest.root());
         let confined_at =
@@ -158,7 +160,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             runner,
             account,
             endpoint,
-            confinement: Confinement { version: confined_at, standby: args.standby },
+            confinement: Confinement { process, version: confined_at, standby: args.standby },
             speeds,
             soundness: soundness.clone(),
             hooks,
@@ -175,10 +177,12 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
                     },
                 }
             };
-            tokio::select! {
+            let result = tokio::select! {
                 result = try_join(work, obligations.warn_at(stop.clone()).map(Ok)) => result.map(drop),
                 error = soundness.guard(model) => Err(error),
-            }
+            };
+            party.stop_process().await;
+            result
         })
     })
 }

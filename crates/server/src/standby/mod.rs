@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use tokio::task::block_in_place;
+use tollgate_client::Party;
 use tollgate_model_import::ModelName;
 use tollgate_party::Hooks;
 use tollgate_party::account::Account;
@@ -61,12 +62,14 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     );
     tollgate_service::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let (obligations, standing_by) = start(args, probes, &*hooks, stop.clone()).await?;
+        let (party, obligations, standing_by) = start(args, probes, &*hooks, stop.clone()).await?;
         Ok(async move {
-            tokio::select! {
+            let result = tokio::select! {
                 () = obligations.warn_at(stop) => Ok(()),
                 error = standing_by => Err(error),
-            }
+            };
+            party.stop_process().await;
+            result
         })
     })
 }
@@ -76,7 +79,7 @@ async fn start(
     probes: &Probes,
     hooks: &dyn Hooks,
     stop: Stop,
-) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Error> + use<>)> {
+) -> anyhow::Result<(Party, Obligations, impl Future<Output = anyhow::Error> + use<>)> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
     ensure!(
@@ -115,6 +118,7 @@ async fn start(
     fitness(&model, &manifest, probes).await?;
     // An overloaded judge makes time only for bonded parties.
     stake(&party, args.stake.map(Credits), 0, probes).await;
+    party.start_process().await?;
     account.refresh();
     // Its own games would count against it.
     player_runtime.idle().await;
@@ -124,12 +128,13 @@ async fn start(
     probes.gauge("standby_speed", help, move || speed.floors() as f64);
     tracing::info!(key = %party.key(), "standing by, at {speed} times the floor speed");
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
+    let pledging = party.clone();
     let standing_by = async move {
         let _defending = player_runtime;
         tokio::select! {
             error = soundness.guard(model) => error,
-            error = pledge::keep(&party, server) => error,
+            error = pledge::keep(&pledging, server) => error,
         }
     };
-    Ok((obligations, standing_by))
+    Ok((party, obligations, standing_by))
 }

@@ -40,6 +40,10 @@ pub fn stake(args: &Args, output: Output) -> anyhow::Result<()> {
 pub fn unstake(args: &Args, output: Output) -> anyhow::Result<()> {
     args.transfer(output, async |party| {
         let min_stake = patiently(party.client(), party.client().overview()).await?.terms.min_stake;
+        // Stake that is only held for late refunds keeps nobody bonded.
+        let account = patiently(party.client(), party.client().account(party.key())).await?;
+        let is_at_risk = account.is_some_and(|it| it.funds.locked > it.held_for_refunds);
+        let min_stake = if is_at_risk { min_stake } else { Credits::ZERO };
         let amount = |funds| {
             args.amount(withdrawable(funds, min_stake)).with_context(|| {
                 format!(

@@ -142,10 +142,12 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
                 stop.await;
                 tokio::join!(seat.leave(), obligations.warn());
             };
-            tokio::select! {
+            let result = tokio::select! {
                 () = parting => Ok(()),
                 result = watching => result,
-            }
+            };
+            starting.party.get().expect("it has started").stop_process().await;
+            result
         })
     })
 }
@@ -277,6 +279,8 @@ async fn start(
         challenge_finds(&client, &player_runtime, &bookmark).await;
     }
     tokio::spawn(challenge_lies);
+    let numbered = party.clone();
+    tokio::spawn(async move { numbered.start_process().await });
     publish(probes, account, &watcher, &player_runtime, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     let held = seat.clone();

@@ -3,8 +3,9 @@
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
     GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
-    Offer, Overview, Page, PendingMove, Permit, PurchaseView, Query, Receipt, RecentSales, Record,
-    Reply, ReportView, Root, Scope, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict,
+    Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView, Query, Receipt,
+    RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing, Tariff,
+    Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -49,8 +50,10 @@ messages! {
     AccountView => AccountView {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
-        offer_expires_at, recent, standby, standby_version, seats, permit
+        offer_expires_at, recent, standby, standby_version, seats, permit, held_for_refunds,
+        processes
     }
+    Processes => Processes { started, stopped }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
     RecentSales => RecentSales { sold, challenged }
     Funds => Funds { balance, escrowed, stake, locked, total_issued, total_staked, total_unstaked }

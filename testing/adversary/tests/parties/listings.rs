@@ -37,9 +37,10 @@ async fn open(test_market: &TestMarket, confinement: Confinement) -> (Server, Te
 
 /// What a process does as it starts.
 async fn confine(test_market: &TestMarket, standby: Option<PartyKey>) -> Confinement {
+    let process = test_market.server.start_process().await.unwrap();
     let version = test_market.server.confine(Some(TINY.root())).await.unwrap();
     test_market.server.name_standby(standby).await.unwrap();
-    Confinement { version, standby }
+    Confinement { process, version, standby }
 }
 
 async fn account(test_market: &TestMarket) -> AccountView {
@@ -119,7 +120,6 @@ async fn wait_for_renewals(test_market: &TestMarket) {
 async fn a_server_with_no_standby_takes_its_listing_back_and_leaves_anothers_named() {
     let (test_market, _) = test_market().await;
     let _old = open(&test_market, confine(&test_market, None).await).await;
-    test_market.server.name_standby(NEW).await.unwrap();
     confine(&test_market, NEW).await;
     wait_for_renewals(&test_market).await;
     assert_eq!(account(&test_market).await.standby, NEW);
@@ -134,14 +134,27 @@ async fn a_server_names_its_standby_again_though_its_offer_is_untouched() {
     assert_eq!(account(&test_market).await.standby, NEW);
 }
 
-/// The older process has named its standby again, and has then been stopped.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the standby that it dropped is named")]
 async fn a_standby_that_a_server_has_dropped_stays_dropped() {
     let (test_market, _) = test_market().await;
-    test_market.server.name_standby(OLD).await.unwrap();
-    let _server = open(&test_market, confine(&test_market, None).await).await;
-    confine(&test_market, OLD).await;
+    let _old = open(&test_market, confine(&test_market, OLD).await).await;
+    let newer = confine(&test_market, None).await;
     wait_for_renewals(&test_market).await;
-    assert!(account(&test_market).await.standby.is_none(), "the standby that it dropped is named");
+    assert_eq!(account(&test_market).await.standby, None, "the older process has named it again");
+
+    // An older process names it all the same if the newer one is paused for long.
+    let _new = open(&test_market, newer).await;
+    test_market.server.name_standby(OLD).await.unwrap();
+    let is_dropped = async || account(&test_market).await.standby.is_none();
+    test_market.until("the newer process had dropped it again", is_dropped).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_process_names_its_standby_again_once_the_newer_has_stopped() {
+    let (test_market, _) = test_market().await;
+    let _old = open(&test_market, confine(&test_market, OLD).await).await;
+    confine(&test_market, None).await;
+    test_market.server.stop_process().await;
+    let is_named = async || account(&test_market).await.standby == OLD;
+    test_market.until("it had named its standby", is_named).await;
 }

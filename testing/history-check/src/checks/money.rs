@@ -41,7 +41,7 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     }
     if totals.paid.checked_add(totals.overturned) == Some(totals.claimed) && totals.open_games == 0
     {
-        let tied = tied.abs_diff(sum(|it| it.seat_bonds));
+        let tied = tied.abs_diff(sum(|it| it.seat_bonds) + sum(|it| it.held_for_refunds));
         require!(finding, tied == 0, "all is settled, and {tied} credits are still tied up");
     }
 }
@@ -84,7 +84,8 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
                 .map(|(it, _)| i128::from(part(it)))
                 .sum()
         };
-        let at_risk = sum(Status::Pending, |it| it.collateral.unwrap_or(0));
+        let held = sum(Status::Final, |it| it.receipt.price).min(account.held_for_refunds.into());
+        let at_risk = sum(Status::Pending, |it| it.collateral.unwrap_or(0)) + held;
         require!(
             finding,
             i128::from(*locked) == at_risk,

@@ -125,6 +125,9 @@ pub struct Account {
     /// The part of `locked` that its seats hold.
     #[serde(default)]
     pub seat_bonds: u64,
+    /// The part of `locked` that is the price of final answers, and may yet be refunded.
+    #[serde(default)]
+    pub held_for_refunds: u64,
     #[serde(default)]
     pub seats_lost: u64,
 }

@@ -92,6 +92,7 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
         | Transaction::Declare { .. }
         | Transaction::Offer { .. }
         | Transaction::Confine { .. }
+        | Transaction::Process { .. }
         | Transaction::NameStandby { .. }
         | Transaction::Issue { .. }
         | Transaction::Register(_)
@@ -303,7 +304,9 @@ pub fn overview(at: Moment, overview: &Overview) -> Value {
     })
 }
 
-pub fn account(AccountView { key, funds, allowance_ms, seats, record, .. }: &AccountView) -> Value {
+pub fn account(
+    AccountView { key, funds, allowance_ms, seats, record, held_for_refunds, .. }: &AccountView,
+) -> Value {
     json!({
         "kind": "account",
         "key": key,
@@ -311,6 +314,7 @@ pub fn account(AccountView { key, funds, allowance_ms, seats, record, .. }: &Acc
         "escrowed": funds.escrowed,
         "stake": funds.stake,
         "locked": funds.locked,
+        "held_for_refunds": held_for_refunds,
         "total_issued": funds.total_issued,
         "allowance_ms": allowance_ms,
         "seat_bonds": seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond.0).sum::<u64>(),

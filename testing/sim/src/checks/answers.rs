@@ -48,6 +48,10 @@ impl History {
         let challenges = view.games.items.iter().filter(|game| game.side == Side::Challenger);
         let mut challengers = challenges.map(|game| game.party);
         let is_sound = match payer {
+            // It was contradicted after finality, which no honest server can be.
+            Some(payer) if payer == view.server && view.status == Status::Final => {
+                self.hosts[&payer] != Node::SERVER
+            }
             Some(payer) => challengers.any(|challenger| challenger == payer),
             None => {
                 !challengers.any(|challenger| Node::WATCHERS.contains(&self.hosts[&challenger]))

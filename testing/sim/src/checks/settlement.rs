@@ -26,8 +26,10 @@ pub fn check_books(
     for account in accounts {
         let (node, funds) = (history.hosts[&account.key], account.funds);
         let seated = account.seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond).sum();
-        let is_free =
-            (funds.escrowed, funds.locked, account.owed_moves) == (Credits::ZERO, seated, 0);
+        let is_refundable = |it: &&AnswerView| it.server == account.key && !it.is_refunded();
+        let refundable = answers.iter().filter(is_refundable).map(|it| it.receipt.price).sum();
+        let locked = funds.locked - account.held_for_refunds.min(refundable);
+        let is_free = (funds.escrowed, locked, account.owed_moves) == (Credits::ZERO, seated, 0);
         require!(history.story, Conservation, is_free, "{node} is still bound: {account:?}");
         if node == Node::GATEWAY {
             check_user(&mut history.story, account, answers);

@@ -1,6 +1,7 @@
 //! Whose a connection is.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,6 +22,8 @@ pub(super) struct Caller {
     pub address: Owner,
     /// Whose ticket it has shown.
     pub key: Mutex<Option<PartyKey>>,
+    /// Where its connection's monitor keeps the number of its process.
+    pub process: OnceLock<Arc<AtomicU64>>,
     pub share: Mutex<Arc<Share>>,
     /// For as long as its owner is a party.
     pub slot: Mutex<Option<Slot>>,

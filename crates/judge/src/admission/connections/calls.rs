@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
@@ -134,6 +135,11 @@ impl Judge for CallHandler {
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         self.replica.feed(after, topics)
+    }
+
+    fn introduce(&self, process: u64) -> BoxFuture<'static, ()> {
+        self.caller.process.get().inspect(|it| it.store(process, Relaxed));
+        async {}.boxed()
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {

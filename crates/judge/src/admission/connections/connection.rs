@@ -66,6 +66,7 @@ impl PartyPort {
             origin: self.replica.admission.origin(),
             address,
             key: key.into(),
+            process: <_>::default(),
             share: self.shares.get(owner, Limits::default).into(),
             slot: slot.into(),
             slot_lost,
@@ -116,6 +117,7 @@ impl PartyPort {
         let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
         let watch = || self.replica.watch_connection(party, began.elapsed(), is_padded);
         let monitor = is_counted.then(watch).flatten();
+        monitor.iter().for_each(|it| _ = caller.process.set(it.process.clone()));
         let ping_period = monitor.as_ref().map(|it| it.ping_period);
         let (stream, open_calls) = charge_tables(stream, &caller.tab);
         let caller = caller.clone();

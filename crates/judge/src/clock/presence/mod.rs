@@ -11,7 +11,8 @@
 //! | stranded | the replica that last heard it is lost. It counts as absent |
 //!
 //! A **guest** is any caller that shows no stake. A party that hangs up because it cannot hear the
-//! judge, or that keeps calling, has not gone.
+//! judge, or that keeps calling, has not gone. A party is no longer missed for a process that has said
+//! in the log that it has stopped.
 //!
 //! Each replica watches its own connections (`tracker`), and sends the leader a `report`. The leader
 //! remembers where each party was `last_seen`, and adds it all up in a `headcount`.

@@ -1,6 +1,7 @@
 //! Presence and the outage budget together, on a model of two replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tollgate_protocol::{GameParams, LogTime, PartyKey};
@@ -28,6 +29,8 @@ struct Market {
     budget: OutageBudget,
     now: Instant,
     log_time: LogTime,
+    /// The process of each party's that has stopped, by the log.
+    stopped: Option<u64>,
     /// The connections that answer.
     heard: Vec<Arc<ConnectionMonitor>>,
     silent: Vec<Arc<ConnectionMonitor>>,
@@ -44,6 +47,7 @@ impl Market {
             budget: OutageBudget::new(&params(), now),
             now,
             log_time: LogTime(0),
+            stopped: None,
             heard: vec![],
             silent: vec![],
         };
@@ -80,6 +84,11 @@ impl Market {
             connection.handle_sign(Sign::FirstPadding);
             self.heard.push(connection);
         }
+    }
+
+    /// The last `count` connections say that they are those of `process`.
+    fn introduce(&self, count: usize, process: u64) {
+        self.heard.iter().rev().take(count).for_each(|it| it.process.store(process, Relaxed));
     }
 
     /// The last `count` connections fall silent.
@@ -129,7 +138,14 @@ impl Market {
         for _ in 0..span.as_millis() / SWEEP.as_millis() {
             self.heard.iter().for_each(|connection| connection.handle_bytes());
             for (tracker, report) in &mut self.replicas {
-                *report = tracker.sweep(self.now, self.log_time, |party| party.0[0] > 0).0;
+                *report = tracker
+                    .sweep(
+                        self.now,
+                        self.log_time,
+                        |party| party.0[0] > 0,
+                        |_, process| self.stopped == Some(process),
+                    )
+                    .0;
             }
             let headcount = self.headcount();
             match self.budget.pauses(self.now, headcount) {
@@ -388,26 +404,53 @@ fn a_replica_that_comes_back_says_who_has_left_meanwhile() {
     assert!(market.paused_in(MINUTE) <= GRACE_S);
 }
 
-/// A known limit: the judge sees the same if they visited the second replica first, and were cut off afterwards.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the clock was paused")]
-async fn a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another() {
-    let mut market = Market::padded(1..=3);
-    market.cut(3);
+/// Each party's `silent` processes fall silent at a replica that is then lost, and its process 1 stops by way of
+/// another. Gives the seconds for which the clock is paused once the first replica is back.
+fn paused_after_a_goodbye_elsewhere(silent: &[u64]) -> u64 {
+    let mut market = Market::of([]);
+    for &process in silent {
+        market.echo_at(0, 1..=3);
+        market.introduce(3, process);
+    }
+    market.paused_in(2 * SECOND);
+    market.cut(market.heard.len());
     market.paused_in(10 * SECOND);
     market.boots[0] = None;
     market.echo_at(1, 1..=3);
     market.paused_in(SECOND);
+    market.stopped = Some(1);
     market.heard.drain(..).for_each(|connection| connection.handle_sign(Sign::Goodbye));
     market.paused_in(SWEEP);
     market.restart_replica(0);
-    assert!(market.paused_in(MINUTE) <= GRACE_S, "the clock was paused");
+    market.paused_in(MINUTE)
+}
+
+#[test]
+fn a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another() {
+    assert!(paused_after_a_goodbye_elsewhere(&[1]) <= GRACE_S, "the clock was paused");
+}
+
+#[test]
+fn the_clock_waits_for_a_process_that_is_cut_off_though_another_with_its_key_has_stopped() {
+    for silent in [&[2][..], &[0], &[1, 2], &[2, 1], &[0, 1]] {
+        assert!(paused_after_a_goodbye_elsewhere(silent) >= 59, "the clock ran for {silent:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_was_killed_does_not_wait_for_its_parties_once_they_have_stopped() {
+    let mut market = Market::padded(1..=3);
+    market.introduce(3, 1);
+    market.restart();
+    market.stopped = Some(1);
+    assert_eq!(market.paused_in(MINUTE), 0);
 }
 
 /// Their first connections come back unknown to the leader, outlast the visit, and are cut again.
 #[test]
 fn the_clock_waits_for_parties_that_are_cut_off_again_after_a_goodbye_elsewhere() {
     let mut market = Market::padded(1..=3);
+    market.introduce(3, 1);
     market.cut(3);
     market.paused_in(10 * SECOND);
     market.boots[0] = None;

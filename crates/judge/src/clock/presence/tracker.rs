@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,6 +47,8 @@ pub struct MissedParties {
     /// When each fell silent.
     since: BTreeMap<PartyId, LogTime>,
     gone: BTreeSet<PartyId>,
+    /// The process that held all of a party's missed connections, if they named the same one.
+    processes: BTreeMap<PartyId, u64>,
 }
 
 struct Watched {
@@ -68,6 +70,8 @@ struct Watched {
 pub struct ConnectionMonitor {
     /// How long the connection may be quiet before the transport must ping it.
     pub ping_period: Duration,
+    /// The number of the process that holds the connection, or 0 until it has named one.
+    pub process: Arc<AtomicU64>,
     has_spoken: AtomicBool,
     is_silent: AtomicBool,
     state: Mutex<State>,
@@ -139,6 +143,7 @@ impl PresenceTracker {
         let state = Mutex::new(if echoes_padding { State::Calling } else { State::Plain });
         let monitor = Arc::new(ConnectionMonitor {
             ping_period,
+            process: Arc::default(),
             has_spoken: true.into(),
             is_silent: false.into(),
             state,
@@ -162,6 +167,7 @@ impl PresenceTracker {
         now: Instant,
         log_time: LogTime,
         is_bonded: impl Fn(PartyKey) -> bool,
+        has_stopped: impl Fn(PartyId, u64) -> bool,
     ) -> (PresenceReport, bool) {
         let Self { connections, missed, catching_up_sweeps, .. } = self;
         let has_stalled = now - std::mem::replace(&mut self.swept_at, now) > STALL;
@@ -172,16 +178,17 @@ impl PresenceTracker {
             let has_ended = Arc::get_mut(&mut it.monitor).is_some();
             let has_spoken = it.monitor.has_spoken.swap(false, Relaxed);
             let state = *it.monitor.state.lock();
-            let party = it.party.filter(|&key| is_bonded(key)).map_or(GUESTS, id_of);
+            let party = it.party.filter(|&key| is_bonded(key)).map_or(GUESTS, PartyKey::short_id);
+            let process = it.monitor.process.load(Relaxed);
             if has_ended {
                 let was_in = it.is_settled || (it.has_echoed && state == State::GivingUp);
                 let end_counts = was_in && *catching_up_sweeps == 0;
                 is_urgent |= end_counts && matches!(state, State::GivingUp | State::Echoing);
                 match state {
-                    State::GivingUp if end_counts => missed.note_silent(party, log_time),
+                    State::GivingUp if end_counts => missed.note_silent(party, process, log_time),
                     State::GivingUp => {}
                     State::Echoing if end_counts && !it.is_silent() => {
-                        missed.note_dropped(party, log_time);
+                        missed.note_dropped(party, process, log_time);
                     }
                     _ => missed.gone.extend(has_spoken.then_some(party)),
                 }
@@ -195,7 +202,7 @@ impl PresenceTracker {
             if is_through && !it.is_silent() {
                 present.push(party);
             } else if it.quiet_sweeps == it.silent_after && silence_counts {
-                missed.note_silent(party, log_time);
+                missed.note_silent(party, process, log_time);
                 is_urgent |= party != GUESTS;
             }
             true
@@ -203,10 +210,13 @@ impl PresenceTracker {
         self.anonymous = connections.iter().filter(|it| it.party.is_none()).count();
         present.sort_unstable();
         present.dedup();
-        let MissedParties { since, gone } = missed;
+        let MissedParties { since, gone, processes } = missed;
         since.retain(|party, &mut at| {
-            log_time.since(at) <= MISSED_MS && present.binary_search(party).is_err()
+            log_time.since(at) <= MISSED_MS
+                && present.binary_search(party).is_err()
+                && processes.get(party).is_none_or(|&process| !has_stopped(*party, process))
         });
+        processes.retain(|party, _| since.contains_key(party));
         gone.retain(|party| since.contains_key(party));
         let report = PresenceReport {
             present: present.into(),
@@ -223,10 +233,19 @@ impl PresenceTracker {
     /// result changes seldom.
     pub fn after_a_crash(&self, latest: &PresenceReport, log_time: LogTime) -> MissedParties {
         let mut missed = self.missed.clone();
-        for &party in latest.present.iter().filter(|&&party| party != GUESTS) {
-            missed.note_dropped(party, LogTime(log_time.0.next_multiple_of(1000)));
+        let at = LogTime(log_time.0.next_multiple_of(1000));
+        for Watched { party, monitor, .. } in &self.connections {
+            let party = party.map_or(GUESTS, PartyKey::short_id);
+            if party != GUESTS && latest.present.binary_search(&party).is_ok() {
+                missed.note_dropped(party, monitor.process.load(Relaxed), at);
+            }
         }
         missed
+    }
+
+    #[cfg(test)]
+    pub fn are_all_introduced(&self) -> bool {
+        self.connections.iter().all(|it| it.party.is_none() || it.monitor.process.load(Relaxed) > 0)
     }
 
     #[cfg(test)]
@@ -235,21 +254,28 @@ impl PresenceTracker {
     }
 }
 
-fn id_of(party: PartyKey) -> PartyId {
-    u64::from_le_bytes(std::array::from_fn(|at| party.0[at]))
-}
-
 impl MissedParties {
-    fn note_silent(&mut self, party: PartyId, log_time: LogTime) {
-        self.since.insert(party, log_time);
+    fn note_silent(&mut self, party: PartyId, process: u64, log_time: LogTime) {
+        self.note(party, process, log_time);
         self.gone.remove(&party);
     }
 
     /// A connection has ended without a goodbye. Its party has gone, unless it was missed already.
-    fn note_dropped(&mut self, party: PartyId, log_time: LogTime) {
-        if self.since.insert(party, log_time).is_none() {
+    fn note_dropped(&mut self, party: PartyId, process: u64, log_time: LogTime) {
+        if self.note(party, process, log_time) {
             self.gone.insert(party);
         }
+    }
+
+    /// Says whether the party is newly missed.
+    fn note(&mut self, party: PartyId, process: u64, log_time: LogTime) -> bool {
+        let is_new = self.since.insert(party, log_time).is_none();
+        if is_new && process > 0 {
+            self.processes.insert(party, process);
+        } else if self.processes.get(&party) != Some(&process) {
+            self.processes.remove(&party);
+        }
+        is_new
     }
 
     #[cfg(test)]

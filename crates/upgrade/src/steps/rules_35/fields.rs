@@ -29,7 +29,9 @@ fn account(row: &mut Rewriter) -> io::Result<()> {
             // It owes no reports yet, and has its whole allowance for them.
             seat.add((0_u8, [0_u64; 2]))
         })
-    })
+    })?;
+    // It holds nothing for late refunds, and none of its processes has a number.
+    row.add([0_u64; 3])
 }
 
 /// Where each of the latest raises of three totals began, and its id.

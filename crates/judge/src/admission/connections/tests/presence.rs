@@ -1,5 +1,8 @@
 //! Log time waits while parties are cut off from every replica.
 
+use tollgate_client::Client;
+use tollgate_protocol::Transaction;
+
 use super::*;
 
 /// Carries connections to `address`, and drops their packets while `is_cut`. Gives its own address.
@@ -88,6 +91,37 @@ async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
     until(|| held_ms() >= before + 1000).await;
     // The cables close their sockets, with pings unread.
     drop(is_cut);
+    bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn log_time_goes_on_once_processes_that_fell_silent_have_stopped_by_way_of_another_replica() {
+    let (bench, parties) = (Bench::new().await, [(); 2].map(|()| new_identity()));
+    bench.bond(&parties).await;
+    let (mut cabled, is_cut) =
+        (bench.judge.cluster().clone(), tokio::sync::watch::Sender::new(false));
+    for replica in &mut cabled.replicas {
+        replica.parties = cable_to(replica.parties.clone(), is_cut.subscribe()).await;
+    }
+    let processes = parties.clone().map(|party| Client::connect_as(&cabled, &party).party(party));
+    for process in &processes {
+        process.start_process().await.unwrap();
+    }
+    let trackers =
+        || bench.ports.iter().map(|port| &port.replica.clock.path_probe.presence.tracker);
+    until(|| trackers().all(|tracker| tracker.lock().are_all_introduced())).await;
+
+    is_cut.send_replace(true);
+    bench.assert_clock_waits_within(5000).await;
+    let elsewhere = Client::connect(bench.judge.cluster());
+    for party in parties {
+        let number = elsewhere.account(party.key()).await.unwrap().processes.started;
+        _ = elsewhere
+            .party(party)
+            .transact(Transaction::Process { number, is_running: false })
+            .await;
+    }
+    until(|| trackers().all(|tracker| !tracker.lock().missed.has_silences())).await;
     bench.wait_for_clock().await;
 }
 
