@@ -95,6 +95,11 @@ pub struct Args {
     /// Have a storm's servers make no move until all its games are open
     #[arg(long)]
     hold_back: bool,
+    // Shows that a run fails when right answers fall beside a live watcher; it gains nothing else. Turn it
+    // on to test that check. See journal/load-on-the-tree.md.
+    /// Have watchers defend no answer whose server is late
+    #[arg(long)]
+    no_volunteers: bool,
     // Times the parties' computing alone, which no judge can beat; it gains no speed. It is off by
     // default because it runs no judge. Turn it on to compare changes to the engine or to traces,
     // as in journal/traces.md and journal/node-size.md.
@@ -166,6 +171,7 @@ impl Args {
                 watcher_threads: self.watcher_threads,
                 checked_share: self.checked_share,
                 hold_back: self.hold_back,
+                volunteers: !self.no_volunteers,
                 mob_connections: self.mob_connections,
             },
             history: self.history.clone(),

@@ -54,6 +54,8 @@ pub struct Conduct {
     pub watcher_threads: Option<NonZeroU32>,
     /// Whether a storm's servers make no move until all its games are open.
     pub hold_back: bool,
+    /// Whether watchers defend the right answers of servers that are late.
+    pub volunteers: bool,
     /// How many connections to each replica a storm's false challengers are spread over.
     pub mob_connections: NonZeroU32,
 }

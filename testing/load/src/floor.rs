@@ -16,8 +16,8 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_model_import::Catalog;
 use tollgate_player::{Trace, respond};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Bisection, Lengths, PendingMove, Task, Token, Transaction, Turn,
-    encoded_len,
+    AnswerId, AnswerNo, AssertionNo, Bisection, Dissection, Lengths, Move, PendingMove, Side, Task,
+    Token, Transaction, Turn, encoded_len,
 };
 
 use crate::plan::{Contest, Plan};
@@ -107,33 +107,35 @@ fn play(
     lengths: Lengths,
     sides: &mut [Box<dyn Trace>; 2],
 ) -> (usize, usize) {
-    let [server, challenger] = sides.each_mut().map(Box::as_mut);
-    let (mut interval, mut rounds, mut bytes) = (bisection.whole(lengths), 0, 0);
-    let mut make = |trace: &mut dyn Trace, interval, turn| {
-        let pending_move = PendingMove {
-            answer: AnswerNo(0),
-            interval,
-            round: 0,
-            turn,
-            deadline: None,
-            sequence: None,
-            grace_ms: 0,
-            is_lodged: false,
-            is_following: false,
-        };
-        respond(bisection, trace, &pending_move)
-            .inspect(|transaction| bytes += encoded_len(transaction))
+    let [mut mover, mut opponent] = sides.each_mut().map(Box::as_mut);
+    let mut owed = PendingMove {
+        answer: AnswerNo(0),
+        side: Side::Server,
+        assertion: AssertionNo(0),
+        interval: bisection.whole(lengths),
+        turn: Turn::Reply(Arc::default()),
+        deadline: None,
+        sequence: None,
+        following: None,
     };
-    while interval.lone_step().is_none()
-        && let Some(Transaction::Dissect { roots, .. }) = make(server, interval, Turn::Dissect)
-        && let Some(Transaction::Pick { segment, .. }) =
-            make(challenger, interval, Turn::Pick(roots))
+    let mut rounds = 0;
+    let mut bytes = 0;
+    while owed.interval.lone_step().is_none()
+        && let Some(reply) = respond(bisection, mover, &owed)
+        && let Transaction::Move(Move { segment, dissection, .. }) = &reply
+        && let Dissection::Stated(fingerprints) = dissection
     {
-        interval = bisection.segment(interval, segment).expect("a pick names a segment");
-        rounds += 1;
+        if rounds > 0 {
+            owed.interval =
+                bisection.segment(owed.interval, *segment).expect("a pick names a segment");
+        }
+        owed.turn = Turn::Reply(fingerprints.clone());
+        rounds += usize::from(!fingerprints.is_empty());
+        bytes += encoded_len(&reply);
+        std::mem::swap(&mut mover, &mut opponent);
     }
-    make(challenger, interval, Turn::Prove);
-    (rounds, bytes)
+    let proof = respond(bisection, &mut *sides[1], &PendingMove { turn: Turn::Prove, ..owed });
+    (rounds, bytes + proof.as_ref().map_or(0, encoded_len))
 }
 
 /// Does `work` for each of `items` on `cores` threads, and gives the seconds that this took.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::{News, Party};
 use tollgate_protocol::{
@@ -38,6 +39,8 @@ impl Run {
         operator.amend(amend).await.context("cannot set the audit share")?;
         let sit = async |watcher| {
             let watcher = operator.client().party(self.cast.identity(watcher));
+            let key = watcher.key();
+            self.recorder.record(move || json!({ "kind": "seat", "key": key }));
             watcher.seat(self.manifest.root(), true).await
         };
         try_join_all(self.watchers().map(sit)).await.context("cannot seat the watchers").map(drop)
@@ -74,7 +77,8 @@ impl Run {
     /// Returns once every answer has had its draw, and no seat holds an audit.
     pub(super) async fn until_audits_end(&self) {
         let last = self.tally.lock().last_answer();
-        let Some(last) = last.filter(|_| self.has_audits()) else { return };
+        // Shipped watchers take seats by themselves, and a challenger's timeout then forces an audit.
+        let Some(last) = last.filter(|_| self.has_audits() || self.split.shipped) else { return };
         self.drawn_audit(last).await;
         // An audit that moves from one seat to another could be missed, if it moved during the reads.
         loop {

@@ -79,7 +79,7 @@ impl Run {
         }
         let run = json!({
             "kind": "run",
-            "version": 1,
+            "version": 2,
             "workload": self.plan.workload,
             "genesis": self.cluster.genesis,
             "nodes_per_position": self.manifest.graph.nodes_per_position(),

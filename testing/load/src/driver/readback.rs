@@ -16,7 +16,7 @@ use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Bisection, By, Funds, GameView,
-    PartyKey, Root, Side, Status,
+    PartyKey, Root, Status,
 };
 use tollgate_vm::tokens_root;
 
@@ -75,6 +75,8 @@ struct Examiner<'a> {
     /// The watchers and servers that are away for no longer than they are promised to survive.
     protected: BTreeSet<PartyKey>,
     watchers: BTreeSet<PartyKey>,
+    /// Some watcher is hit by no fault, and so must defend every right answer whose server is away.
+    has_steady_watcher: bool,
     truths: BTreeMap<AnswerId, Truth>,
     /// The `output` lies that their users accepted, with the root of the tokens that they got.
     misdeliveries: BTreeMap<AnswerId, (Ticket, Root)>,
@@ -206,6 +208,8 @@ impl<'a> Examiner<'a> {
                 .map(key)
                 .collect(),
             watchers: (0..plan.workload.watchers).map(Member::Watcher).map(key).collect(),
+            has_steady_watcher: (0..plan.workload.watchers)
+                .any(|watcher| plan.faults_on(Member::Watcher(watcher)).is_empty()),
             truths: plan.contests().map(truth).collect(),
             misdeliveries: tally.purchases.values().filter_map(misdelivery).collect(),
         }
@@ -237,10 +241,11 @@ impl<'a> Examiner<'a> {
             Bisection::new(&self.run.manifest.graph, self.run.cluster.genesis.settings.arity);
         let mut flaws = Vec::from_iter(self.check_status(id, view));
         for game in &view.games.items {
-            if game.rounds > bisection.round_bound(view.lengths) {
+            // Each round is one move, and the pick of the last step is another.
+            if game.moves > bisection.round_bound(view.lengths) + 1 {
                 flaws.push((Broken::Rounds, "has a game that went on past the bound"));
             }
-            flaws.extend(self.check_verdict(view.status, game));
+            flaws.extend(self.check_verdict(view, game));
         }
         flaws
     }
@@ -264,7 +269,8 @@ impl<'a> Examiner<'a> {
             }
             Status::Overturned(_) if is_wrong => return None,
             Status::Overturned(By::Timeout) if !self.protected.contains(&view.server) => {
-                return None;
+                let flaw = (Broken::WrongVerdict, "is right, and fell while a watcher was up");
+                return self.has_steady_watcher.then_some(flaw);
             }
             Status::Overturned(By::Timeout) => (Broken::HonestForfeit, "is right, and timed out"),
             Status::Overturned(_) => (Broken::WrongVerdict, "is right, and was overturned"),
@@ -280,22 +286,23 @@ impl<'a> Examiner<'a> {
         })
     }
 
-    fn check_verdict(&self, status: Status, game: &GameView) -> Option<Flaw> {
-        let is_honest = self.watchers.contains(&game.challenger);
-        if game.resumptions > 0 && is_honest && self.protected.contains(&game.challenger) {
-            return Some((Broken::HonestForfeit, "had a watcher time out"));
-        }
-        match game.verdict.map(|verdict| (verdict.winner, verdict.by)) {
-            None if status == Status::Pending => Some((Broken::Unfinished, "has an open game")),
-            None => Some((Broken::Status, "is settled, and has an open game")),
-            Some((Side::Server, By::Timeout)) if is_honest => {
-                let is_protected = self.protected.contains(&game.challenger);
-                is_protected.then_some((Broken::HonestForfeit, "had a watcher time out"))
+    fn check_verdict(&self, view: &AnswerView, game: &GameView) -> Option<Flaw> {
+        // The only game that is listed under the server's key is its standby's.
+        let is_honest = self.watchers.contains(&game.party) || game.party == view.server;
+        let Some(verdict) = game.verdict else {
+            return match view.status {
+                Status::Overturned(_) if game.is_excused => None,
+                Status::Pending => Some((Broken::Unfinished, "has an open game")),
+                _ => Some((Broken::Status, "is settled, and has an open game")),
+            };
+        };
+        match verdict.by {
+            _ if !is_honest || verdict.winner == game.side => None,
+            By::Timeout => {
+                let is_protected = self.protected.contains(&game.party);
+                is_protected.then_some((Broken::HonestForfeit, "had an honest party time out"))
             }
-            Some((Side::Server, _)) if is_honest => {
-                Some((Broken::WrongVerdict, "had a watcher lose"))
-            }
-            Some(_) => None,
+            _ => Some((Broken::WrongVerdict, "had an honest party lose")),
         }
     }
 }

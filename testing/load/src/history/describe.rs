@@ -2,8 +2,9 @@
 
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AccountView, AnswerRef, AuditView, Batch, ClusterId, Effect, Event, GameView, Interval,
-    Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, Transaction, encoded_len,
+    AccountView, AnswerRef, AuditView, Batch, ClusterId, Dissection, Effect, Event, GameView,
+    Interval, Move, Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, Transaction,
+    encoded_len,
 };
 use tollgate_wire::{Cursor, EventBatch, Response, Unavailable};
 
@@ -67,19 +68,24 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
             "root": piece.claim.root.to_string(),
         }),
         Transaction::Challenge { answer, refunds } => {
-            json!({ "act": "challenge", "answer": answer, "refunds": refunds })
+            json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": 0 })
         }
-        Transaction::Resume { answer, at, .. } => {
-            json!({ "act": "resume", "answer": answer, "at_ms": at.0 })
+        Transaction::ChallengeAgain { answer, refunds, serial } => {
+            json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": serial })
         }
-        Transaction::Dissect { answer, interval: at, .. } => {
-            json!({ "act": "dissect", "answer": answer, "interval": interval(*at) })
+        Transaction::Volunteer { answer, contest } => {
+            json!({ "act": "volunteer", "answer": answer, "contest": contest.0 })
         }
-        Transaction::Pick { answer, round, segment } => {
-            json!({ "act": "pick", "answer": answer, "round": round, "segment": segment })
+        Transaction::Move(Move { answer, reply_to, segment, dissection }) => json!({
+            "act": "move", "answer": answer, "reply_to": reply_to.0, "segment": segment,
+            "dissection": short_hash(dissection),
+        }),
+        Transaction::Prove { answer, assertion, .. } => {
+            json!({ "act": "prove", "answer": answer, "assertion": assertion.0 })
         }
-        Transaction::Prove { answer, node, step, .. } => {
-            json!({ "act": "prove", "answer": answer, "node": node.0, "step": step.0 })
+        Transaction::Seat { is_taken, .. } => json!({ "act": "seat", "taken": is_taken }),
+        Transaction::Report { checked_before, .. } => {
+            json!({ "act": "report", "checked_before_ms": checked_before })
         }
         Transaction::Pass { answer, .. } => json!({ "act": "pass", "answer": answer }),
         Transaction::Contradict(evidence) => {
@@ -96,8 +102,6 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
         | Transaction::NameStandby { .. }
         | Transaction::Issue { .. }
         | Transaction::Register(_)
-        | Transaction::Seat { .. }
-        | Transaction::Report { .. }
         | Transaction::Permit { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
@@ -105,14 +109,22 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
     merge(fields, json!({ "bytes": encoded_len(transaction) }))
 }
 
+/// Enough of a dissection's hash to tell it from the others on its answer.
+fn short_hash(dissection: &Dissection) -> u32 {
+    let hash = dissection.hash().0;
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
 fn outcome(outcome: &Outcome) -> Value {
     match outcome {
         Ok(Effect::Accepted | Effect::Each(_)) => json!({ "outcome": "accepted" }),
         Ok(Effect::Partial) => json!({ "outcome": "partial" }),
-        Ok(Effect::Lodged) => json!({ "outcome": "lodged" }),
         Ok(Effect::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
-        Ok(Effect::Arrived { ahead, .. } | Effect::Following { ahead }) => {
-            json!({ "outcome": "arrived", "ahead": ahead })
+        Ok(Effect::Backed { assertion, ahead }) => {
+            json!({ "outcome": "backed", "backs": assertion.0, "ahead": ahead })
+        }
+        Ok(Effect::Following { challenge, ahead }) => {
+            json!({ "outcome": "following", "backs": challenge.0, "ahead": ahead })
         }
         Err(why) => merge(json!({ "outcome": "refused" }), refusal(why)),
     }
@@ -139,6 +151,9 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::Late => "late",
         Refusal::GameOver => "game_over",
         Refusal::OutOfTurn => "out_of_turn",
+        Refusal::Moot => "moot",
+        Refusal::UnknownDissection => "unknown_dissection",
+        Refusal::TimedOut { .. } => "timed_out",
         Refusal::BadProof => "bad_proof",
         Refusal::BadPass => "bad_pass",
         Refusal::NoSeat => "no_seat",
@@ -217,6 +232,7 @@ fn audit(audit: &AuditView) -> Value {
         "status": audit.status.to_string(),
         "auditor": audit.auditor,
         "ordered": audit.is_ordered,
+        "forced_by": audit.forced_by,
         "price": audit.price,
         "deadline_ms": audit.deadline,
     })
@@ -224,23 +240,28 @@ fn audit(audit: &AuditView) -> Value {
 
 fn game(game: &GameView) -> Value {
     json!({
-        "challenger": game.challenger,
-        "rounds": game.rounds, "fees": game.fees, "resumptions": game.resumptions,
+        "party": game.party,
+        "side": game.side.to_string(),
+        "serial": game.serial,
+        "moves": game.moves,
+        "fees": game.fees,
+        "excused": game.is_excused,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),
     })
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, refunds, audits, servers, dissections, .. } = topics;
-    let named = ["claims", "games", "settlements", "refunds", "audits", "servers", "dissections"];
-    let wanted =
-        [*claims, *games, *settlements, *refunds, *audits, !servers.is_empty(), *dissections];
-    named
-        .into_iter()
-        .zip(wanted)
-        .filter_map(|(name, is_wanted)| is_wanted.then_some(name))
-        .collect()
+    let all = [
+        ("claims", topics.claims),
+        ("games", topics.games),
+        ("settlements", topics.settlements),
+        ("refunds", topics.refunds),
+        ("audits", topics.audits),
+        ("servers", !topics.servers.is_empty()),
+        ("late_servers", topics.late_servers),
+    ];
+    all.into_iter().filter_map(|(name, is_wanted)| is_wanted.then_some(name)).collect()
 }
 
 pub fn event_batch(topics: &[&str], after: Option<Cursor>, event_batch: &EventBatch) -> Value {
@@ -259,15 +280,21 @@ pub fn event_batch(topics: &[&str], after: Option<Cursor>, event_batch: &EventBa
 fn event(event: &Event) -> Value {
     match event {
         Event::Claimed(it) => json!({ "event": "claimed", "answer": it.answer, "id": it.id }),
-        Event::Demanded { answer, interval: at, deadline, grace_ms, .. } => json!({
-            "event": "demanded", "answer": answer, "interval": interval(*at), "deadline_ms": deadline,
-            "grace_ms": grace_ms,
+        Event::Asserted { answer, assertion: it, .. } => json!({
+            "event": "asserted", "answer": answer, "assertion": it.no.0, "parent": it.parent.0,
+            "segment": it.segment, "side": it.side.to_string(), "interval": interval(it.interval),
+            "dissection": short_hash(&Dissection::Stated(it.dissection.clone())),
         }),
-        Event::Dissected { answer, interval: at, .. } => {
-            json!({ "event": "dissected", "answer": answer, "interval": interval(*at) })
+        Event::Demanded { answer, party, side, is_standbys, assertion, deadline, .. } => json!({
+            "event": "demanded", "answer": answer, "party": party, "side": side.to_string(),
+            "standbys": is_standbys, "assertion": assertion.0, "deadline_ms": deadline,
+        }),
+        Event::ServerLate { answer, contest, .. } => {
+            json!({ "event": "server_late", "answer": answer, "contest": contest.0 })
         }
-        Event::Dismissed { answer, challenger, by } => json!({
-            "event": "dismissed", "answer": answer, "challenger": challenger, "by": by.to_string(),
+        Event::Dismissed { answer, party, side, serial, by, .. } => json!({
+            "event": "dismissed", "answer": answer, "party": party, "side": side.to_string(),
+            "serial": serial, "by": by.to_string(),
         }),
         Event::Refunded { answer, challenger, .. } => {
             json!({ "event": "refunded", "answer": answer, "challenger": challenger })

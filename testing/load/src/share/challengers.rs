@@ -1,15 +1,17 @@
 //! Watchers and false challengers.
 //!
 //! The plan tells a watcher only when to challenge. It checks answers that the feed brings, and
-//! challenges none that it has not found wrong itself. Its audits are not planned at all.
+//! challenges none that it has not found wrong itself. Its audits, its reports and its volunteering
+//! are not planned at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
+use rand::RngExt;
 use tokio::task::block_in_place;
 use tollgate_adversary::Mob;
-use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Speeds};
+use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{Side, Transcript};
 use tollgate_watcher::{Checked, Config, Watcher, secret_share};
 
@@ -20,7 +22,7 @@ use crate::plan::{Contest, Member};
 pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
     let places: BTreeMap<_, _> = stage.members.iter().copied().zip((0..).map(PartyNo)).collect();
     let targets = honest_targets(stage);
-    let player_runtime = targets.prosecute(stage.honest_setup());
+    let player_runtime = targets.prosecute(with_lot(stage, stage.honest_setup()));
     if stage.is_capped() {
         declare_speeds(stage, &player_runtime).await;
     }
@@ -35,7 +37,15 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
     let identity = stage.briefing.cast.identity(stage.members[0]);
     let is_in_share = secret_share(&identity, stage.briefing.conduct.checked_share);
     let config = config(stage, move |transcript| is_in_share(transcript.id), accuse);
+    let has_seats = stage.plan.workload.audit_share_ppm() > 0;
+    let config = Config { seats: if has_seats { stage.parties() } else { vec![] }, ..config };
     watch(stage, player_runtime, on_schedule(&targets, config)).await
+}
+
+/// `setup`, with the lot by which the share's watchers volunteer for late servers.
+pub fn with_lot(stage: &Stage, setup: Setup) -> Setup {
+    let lot = stage.plan.generator("lot", stage.members[0]).random();
+    Setup { lot: stage.briefing.conduct.volunteers.then_some(lot), ..setup }
 }
 
 /// The watchers share their replays, so each opens at what `tollgate watcher` would on this machine.

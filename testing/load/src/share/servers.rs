@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tollgate_adversary::Forger;
+use tollgate_client::Party;
 use tollgate_listener::Listener;
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::{PlayerRuntime, Setup, Speeds};
@@ -106,11 +107,14 @@ pub fn start_standbys(stage: &Stage) -> PartyGroup {
         Member::Standby(server) => stage.briefing.cast.identity(Member::Server(server)).key(),
         _ => unreachable!("a share's parties are all of one kind"),
     };
-    let servers = stage.members.iter().map(server).zip(stage.parties()).collect();
     let mut setup = stage.honest_setup();
     setup.strategy = Arc::new(Vouching(Honest(stage.engine.clone())));
-    let player_runtime = PlayerRuntime::stand_by(&stage.client, servers, setup);
-    Box::new(move || player_runtime.stats().replays)
+    let stand_by = |(member, standby): (&Member, Party)| {
+        let client = standby.client().clone();
+        PlayerRuntime::stand_by(&client, standby, &[server(member)], setup.clone())
+    };
+    let standbys = Vec::from_iter(stage.members.iter().zip(stage.parties()).map(stand_by));
+    Box::new(move || standbys.iter().map(|standby| standby.stats().replays).sum())
 }
 
 /// How honest servers learn what they may declare. Cheaters have no limit, nor has anyone who can

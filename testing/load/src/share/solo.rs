@@ -125,7 +125,8 @@ impl Solo {
     /// Has the driver hear of a watcher's verdicts.
     pub fn adapt_games(&self, client: &Client, engine: &Engine, setup: Setup) -> Setup {
         let targets = || challengers::honest_targets(&self.stage(client, engine, &setup));
-        self.targets.get_or_init(targets).overhear(setup)
+        let targets = self.targets.get_or_init(targets);
+        targets.overhear(challengers::with_lot(&targets.stage, setup))
     }
 
     /// Has a watcher check the answers that it is to challenge, and accuse them on schedule.

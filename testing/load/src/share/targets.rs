@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_player_runtime::{Challenger, Notice, PlayerRuntime, Setup};
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, PartyKey, Status, Transcript};
+use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, PartyKey, Side, Status, Transcript};
 
 use super::Stage;
 use crate::control::Note;
@@ -171,7 +171,7 @@ impl Targets {
         }
         let own: BTreeSet<_> = self.stage.parties().iter().map(|party| party.key()).collect();
         let lost = view.games.items.iter().filter(|game| game.verdict.is_some());
-        lost.filter(|game| own.contains(&game.challenger))
-            .for_each(|it| self.dismiss(id, it.challenger));
+        lost.filter(|game| game.side == Side::Challenger && own.contains(&game.party))
+            .for_each(|game| self.dismiss(id, game.party));
     }
 }

@@ -33,6 +33,7 @@ fn run(lie: &str) -> Arc<Run> {
             checked_share: 0.0,
             watcher_threads: None,
             hold_back: false,
+            volunteers: true,
             mob_connections: one,
         },
         history: None,
