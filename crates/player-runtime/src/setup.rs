@@ -173,6 +173,15 @@ pub enum Notice {
         /// Whether it passes.
         is_right: bool,
     },
+    /// The answer of a late server has been replayed.
+    OrphanReplayed {
+        /// The answer.
+        answer: AnswerNo,
+        /// If so, the first party is about to volunteer for it.
+        is_right: bool,
+    },
+    /// One of the parties has lost a game as a defender. This is not said if the feed skips it.
+    DefenceLost(AnswerNo, By),
     /// A transaction on an answer was refused for a reason that someone should know of.
     Refused(AnswerNo, PartyKey, Refusal),
 }

@@ -170,11 +170,13 @@ impl Shard {
                             fallen.pop_first();
                         }
                     }
-                    if let Event::Dismissed { answer, party, side: Side::Challenger, by, .. } =
-                        *event
+                    if let Event::Dismissed { answer, party, side, by, .. } = *event
                         && self.shared.keys.contains(&party)
                     {
-                        self.notify(Notice::Dismissed(answer, party, by));
+                        self.notify(match side {
+                            Side::Challenger => Notice::Dismissed(answer, party, by),
+                            Side::Server => Notice::DefenceLost(answer, by),
+                        });
                     }
                 }
                 self.tracker.handle_feed_time(now);

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tollgate_player::{Line, Preparation, Strategy, Trace};
 use tollgate_protocol::{AnswerNo, Bisection, GameParams, Manifest, Transaction, Transcript, Turn};
 
-use crate::scheduler::{Job, RunningJobs, Scheduler};
+use crate::scheduler::{Job, RunningJobs, Scheduler, is_audit};
 use crate::spare::{Audit, Check, SpareQueue, SpareWork, Stretch};
 use crate::{Notice, Setup, Stats, Workers};
 
@@ -265,7 +265,11 @@ impl Solver {
         if pending_move.turn == Turn::Audit {
             if let Some(transaction) = self.strategy.audit(transcript, trace.as_mut()) {
                 let is_right = matches!(transaction, Transaction::Pass { .. });
-                (self.notify)(Notice::Audited { transcript: transcript.clone(), is_right });
+                (self.notify)(if is_audit(pending_move) {
+                    Notice::Audited { transcript: transcript.clone(), is_right }
+                } else {
+                    Notice::OrphanReplayed { answer: transcript.answer, is_right }
+                });
                 made.push((pending_move.answer, line, transaction));
             }
         } else if let Some(transaction) =

@@ -123,6 +123,12 @@ fn bytes_of(transcript: &Transcript) -> usize {
     size_of_val(transcript) + size_of_val(&prompt[..]) + size_of_val(&output[..])
 }
 
+/// Whether it is an audit that the judge has demanded. An orphan is replayed in the same way, but is not
+/// challenged if it is wrong, so no check may leave its answer to that replay.
+pub(crate) fn is_audit(pending_move: &PendingMove) -> bool {
+    pending_move.turn == Turn::Audit && pending_move.sequence.is_some()
+}
+
 impl Entry {
     fn transcript_bytes(&self) -> usize {
         self.transcript.as_deref().map_or(0, bytes_of)
@@ -137,7 +143,7 @@ impl Entry {
     }
 
     fn has_audit(&self) -> bool {
-        self.pending_moves.front().is_some_and(|(_, pending_move)| pending_move.turn == Turn::Audit)
+        self.pending_moves.front().is_some_and(|(_, pending_move)| is_audit(pending_move))
     }
 
     /// Says whether the pending move is new.
@@ -338,7 +344,7 @@ impl Scheduler {
     /// None if `answer` has had no audit here, or that was taken away before it was done.
     pub fn audit_of(&self, answer: AnswerNo) -> Option<Audit> {
         let is_owed = self.entries.get(&answer).is_some_and(|entry| {
-            entry.has_audit() || entry.in_hand.iter().any(|it| it.pending_move.turn == Turn::Audit)
+            entry.has_audit() || entry.in_hand.iter().any(|it| is_audit(&it.pending_move))
         });
         if self.audited.contains(&answer) {
             Some(Audit::Done)
@@ -469,7 +475,7 @@ impl Scheduler {
 
     pub fn finish(&mut self, job: Job) {
         self.stats.moves += u64::from(!job.is_abandoned());
-        if job.pending_move.turn == Turn::Audit && !job.is_abandoned() {
+        if is_audit(&job.pending_move) && !job.is_abandoned() {
             self.audited.insert(job.pending_move.answer);
             if self.audited.len() > REMEMBERED_AUDITS {
                 self.audited.pop_first();

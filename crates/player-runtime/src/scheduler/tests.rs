@@ -679,3 +679,15 @@ fn only_the_latest_claims_are_kept_for_their_audits() {
     assert!(scheduler.add(Line::default(), audit(0)));
     assert!(!scheduler.add(Line::default(), audit(1)));
 }
+
+/// Nobody challenges an orphan that turns out wrong, so a late cheater would escape the check.
+#[test]
+fn a_check_leaves_its_answer_to_an_audit_and_never_to_an_orphans_replay() {
+    for (sequence, is_check_needed) in [(Some(SequenceNo(0)), false), (None, true)] {
+        let mut scheduler = scheduler(1, usize::MAX);
+        scheduler.handle_claim(transcript(0));
+        scheduler.add(Line::default(), PendingMove { sequence, ..audit(0) });
+        assert_eq!(scheduler.begin_check(AnswerNo(0)), is_check_needed);
+        assert_eq!(scheduler.end_check(&transcript(0), ballast()).is_some(), is_check_needed);
+    }
+}

@@ -1,19 +1,20 @@
-//! `tollgate watcher`: does its audits, checks other answers, and challenges the wrong ones.
+//! `tollgate watcher`: does its audits, checks other answers, challenges the wrong ones, and defends the right
+//! ones of servers that are late.
 
 mod bookmark;
 #[cfg(test)]
 #[path = "../../../party/src/far_judge.rs"]
 mod far_judge;
+mod notices;
 mod seat;
 #[cfg(test)]
 mod tests;
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -27,15 +28,13 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
-use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Setup, Speeds};
-use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, By, Credits, Manifest, Refusal, Root, Side, Speed, Staffing,
-    Status, Transcript,
-};
+use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
+use tollgate_protocol::{AccountView, AnswerNo, Credits, Manifest, Root, Side, Speed, Transcript};
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::{Bookmark, Find, Watch};
+use self::notices::{counter, listener};
 use self::seat::Seat;
 use crate::{Config, Progress, Watcher, secret_share};
 
@@ -222,7 +221,9 @@ async fn start(
     let first_new = AnswerNo(overview.counts.claimed);
     setup.notify =
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
-    setup.lot = lot.first_chunk().copied();
+    // With no seat and no share it is winding down, and must take on no new game.
+    let is_volunteer = !args.no_seat || args.share > 0.0;
+    setup.lot = lot.first_chunk().copied().filter(|_| is_volunteer);
     let setup = hooks.adapt_games(&client, &engine, setup);
     let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
     let (judged, stopping) = (soundness.clone(), player_runtime.clone());
@@ -408,16 +409,6 @@ async fn challenge_finds(
     }
 }
 
-/// After a loss that wrong replays would explain, no later life may challenge on their word.
-fn doubt(soundness: &Soundness, bookmark: &Arc<Bookmark>) {
-    soundness.doubt();
-    if bookmark.forget_finds() {
-        // Games must not wait for the disk.
-        let bookmark = bookmark.clone();
-        spawn_blocking(move || bookmark.erase_forgotten_finds());
-    }
-}
-
 /// Returns once the file has no finds, since the process may be about to end.
 fn disown_finds_now(bookmark: &Bookmark) {
     bookmark.forget_finds();
@@ -434,11 +425,9 @@ fn accuser(
     soundness: Arc<Soundness>,
     probes: &Probes,
 ) -> (impl Fn(Arc<Transcript>) + use<>, impl Future<Output = ()> + use<>) {
-    let unchallenged = Arc::new(AtomicU64::new(0));
-    let count = unchallenged.clone();
     let help =
         "Answers found wrong, and not challenged since this machine has been shown to be wrong";
-    probes.counter("watcher_unchallenged", help, move || count.load(Ordering::Relaxed));
+    let unchallenged = counter(probes, "watcher_unchallenged", help);
     let (sender, mut lies) = mpsc::unbounded_channel();
     let held = bookmark.clone();
     let accuse = move |transcript: Arc<Transcript>| {
@@ -488,107 +477,6 @@ async fn adjust(
     }
     seat.review(&AccountView { speed, ..account }, speeds.measured, player_runtime.is_too_slow())
         .await;
-}
-
-/// A game on an answer before `first_new` is an earlier process's, if it was open at the start, is on one of that
-/// one's finds, or this process has not accused the answer. That one's weights may have been bad, so to lose it
-/// says nothing of this one.
-fn listener(
-    bookmark: Arc<Bookmark>,
-    first_new: AnswerNo,
-    seat: Arc<Seat>,
-    soundness: Arc<Soundness>,
-    probes: &Probes,
-) -> impl Fn(Notice) + use<> {
-    let [won, refused, passed, failed] = [(); 4].map(|()| Arc::new(AtomicU64::new(0)));
-    let reader = |count: &Arc<AtomicU64>| {
-        let count = count.clone();
-        move || count.load(Ordering::Relaxed)
-    };
-    probes.counter("watcher_overturned", "Answers overturned that it accused", reader(&won));
-    probes.counter("watcher_refusals", "Challenges and moves that were refused", reader(&refused));
-    probes.counter("watcher_audits_passed", "Audits that found a right answer", reader(&passed));
-    probes.counter("watcher_audits_failed", "Audits that found a wrong one", reader(&failed));
-    let held = seat.clone();
-    probes
-        .gauge("watcher_seated", "1 while it has a seat", move || u8::from(held.is_taken()).into());
-    let inherited = Mutex::new(BTreeSet::new());
-    move |notice| {
-        let mut inherited = inherited.lock().expect("no holder panics");
-        let is_own = |answer| {
-            answer >= first_new || (bookmark.holds(answer) && !inherited.contains(&answer))
-        };
-        match notice {
-            Notice::Inherited(answer) => {
-                inherited.insert(answer);
-                bookmark.hold(answer);
-            }
-            Notice::Audited { transcript, is_right: true } => {
-                passed.fetch_add(1, Ordering::Relaxed);
-                bookmark.checked().insert(transcript.answer);
-            }
-            Notice::Audited { transcript, is_right: false } => {
-                tracing::info!(id = %transcript.id, answer = %transcript.answer, "fails its audit");
-                failed.fetch_add(1, Ordering::Relaxed);
-                bookmark.hold(transcript.answer);
-                bookmark
-                    .hand_on(transcript.answer, Find::of(&transcript), || soundness.is_trusted());
-            }
-            Notice::Settled(answer, status) => {
-                if bookmark.release(answer) | inherited.remove(&answer) {
-                    won.fetch_add(u64::from(status != Status::Final), Ordering::Relaxed);
-                    tracing::info!(%answer, "{status}");
-                }
-            }
-            Notice::Dismissed(answer, _, by) => {
-                if by == By::Step && is_own(answer) {
-                    seat.handle_lost_step();
-                    soundness.condemn("it has lost a game on a step");
-                }
-                doubt(&soundness, &bookmark);
-                // A game that has timed out is resumed, by the next start if not by this one.
-                if by != By::Timeout {
-                    bookmark.release(answer);
-                    inherited.remove(&answer);
-                }
-                tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
-            }
-            Notice::Refused(answer, _, refusal) => {
-                if refusal == Refusal::Late {
-                    tokio::spawn(release_if_closed(
-                        seat.client().clone(),
-                        bookmark.clone(),
-                        answer,
-                    ));
-                }
-                // If its replays are wrong, the stake is all that bounds these, so they are not handed on.
-                if matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. }) {
-                    bookmark.put_back(answer);
-                }
-                if refusal == Refusal::BadProof {
-                    if is_own(answer) {
-                        seat.handle_lost_step();
-                        soundness.condemn("the judge has refused its proof of a step");
-                    }
-                    doubt(&soundness, &bookmark);
-                }
-                // A watcher that is short of stake is refused again and again.
-                if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {
-                    tracing::warn!(%answer, "refused: {refusal}");
-                }
-            }
-        }
-    }
-}
-
-/// A late move or a late audit is refused just as a late challenge is. But while the answer can be
-/// challenged again, the next process must know of the lie.
-async fn release_if_closed(client: Client, bookmark: Arc<Bookmark>, answer: AnswerNo) {
-    let Some(view) = client.answer(AnswerRef::No(answer)).await else { return };
-    let holds_it = |it: &Staffing| it.model == view.model && it.frontier <= view.receipt.claimed_at;
-    if view.now >= view.receipt.window_closes_at && !client.staffing().await.iter().any(holds_it) {
-        bookmark.release(answer);
-    }
 }
 
 fn publish(

@@ -12,15 +12,16 @@ use tokio::time::Instant;
 use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
-use tollgate_player_runtime::{Setup, Workers};
+use tollgate_player_runtime::{Notice, Setup, Workers};
 use tollgate_protocol::{
-    Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Root, Sampling, Tariff,
-    Task, Transaction,
+    By, Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root,
+    Sampling, Tariff, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 
 use super::far_judge::{FarJudge, LAST_INDEX, landmark};
+use super::notices::release_if_closed;
 use super::*;
 
 const LIE: AnswerNo = AnswerNo(0);
@@ -102,6 +103,34 @@ async fn a_late_move_leaves_the_lie_for_the_next_life_while_its_window_is_open()
 async fn a_challenge_that_missed_the_window_does_not_hold_the_bookmark_back() {
     let refused = refused_as_late(2000, true).await;
     until(async || !refused.bookmark.holds(LIE)).await;
+}
+
+#[tokio::test]
+async fn a_volunteer_that_loses_a_step_by_its_own_moves_stops_trusting_its_machine() {
+    let first_new = AnswerNo(5);
+    let adoption = Notice::OrphanReplayed { answer: AnswerNo(4), is_right: true };
+    for (notices, is_condemned) in [
+        (vec![Notice::DefenceLost(first_new, By::Step)], true),
+        (vec![Notice::DefenceLost(first_new, By::Timeout)], false),
+        (vec![Notice::DefenceLost(AnswerNo(4), By::Step)], false),
+        (vec![adoption, Notice::DefenceLost(AnswerNo(4), By::Step)], true),
+    ] {
+        let party = FarJudge::connect(TRIP).party(new_identity());
+        let model = Root::default();
+        let watch = Watch {
+            cluster: party.client().cluster(),
+            epoch: 0,
+            model,
+            key: party.key(),
+            share: 1.0,
+        };
+        let bookmark = Arc::new(Bookmark::open(None, watch));
+        let seat = Arc::new(Seat::new(party, model, false));
+        let soundness = Arc::<Soundness>::default();
+        let notify = listener(bookmark, first_new, seat, soundness.clone(), &Probes::default());
+        notices.iter().cloned().for_each(notify);
+        assert_eq!(soundness.fault().is_some(), is_condemned, "{notices:?}");
+    }
 }
 
 const TRIP: Duration = Duration::from_millis(2500);

@@ -114,7 +114,11 @@ impl Targets {
                 open.ids.insert(transcript.answer, transcript.id);
                 open.dismissed.entry(transcript.id).or_default();
             }
-            Notice::Refused(..) | Notice::Audited { .. } | Notice::Inherited(_) => {}
+            Notice::Refused(..)
+            | Notice::Audited { .. }
+            | Notice::Inherited(_)
+            | Notice::OrphanReplayed { .. }
+            | Notice::DefenceLost(..) => {}
         }
     }
 
