@@ -128,10 +128,12 @@ fn describe(obligation: &Obligation, side: Side, name: &str, now: LogTime) -> St
     let model = format!("{name} (model {:.16})", obligation.model);
     match (side, obligation.last_window_closes_at.since(now)) {
         (Side::Challenger, _) => format!("{count} open game{plural} on {model}"),
-        (Side::Server, 0) => format!("{count} disputed or audited answer{plural} on {model}"),
+        (Side::Server, 0) => format!(
+            "{count} answer{plural} on {model}, waiting for a game, an audit or the watchers"
+        ),
         (Side::Server, ms) => format!(
             "{count} pending answer{plural} on {model}, open to challenge for another {}, and for \
-             longer if an audit is open",
+             longer if an audit is open or the watchers are late",
             rough_span(ms)
         ),
     }

@@ -7,6 +7,7 @@ mod decoys;
 mod evidence;
 mod explorer;
 mod failover;
+mod finality;
 mod floods;
 mod games;
 mod gateway_settings;

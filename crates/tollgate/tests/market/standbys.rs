@@ -89,6 +89,9 @@ fn a_watcher_saves_the_right_answer_of_a_lost_server_that_has_no_standby() {
     let watcher = key(&Layout::key_path(dir.path(), "watcher-0")).to_string();
     let mut games = answer["games"].as_array().unwrap().iter();
     assert!(games.any(|it| it["party"] == watcher && it["winner"] == it["side"]), "{answer}");
+    let counts = ["orphans", "volunteered", "defences_lost"]
+        .map(|it| crate::monitoring::level(&local, "watcher-0", &format!("watcher_{it}_total")));
+    assert_eq!(counts, [1.0, 1.0, 0.0]);
 }
 
 #[test]

@@ -29,7 +29,9 @@ use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
-use tollgate_protocol::{AccountView, AnswerNo, Credits, Manifest, Root, Side, Speed, Transcript};
+use tollgate_protocol::{
+    AccountView, AnswerNo, Credits, Identity, Manifest, Root, Side, Speed, Transcript,
+};
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
 
@@ -187,7 +189,7 @@ async fn start(
     let (data, cluster) = (args.data.clone(), client.cluster());
     link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
     link::publish(probes, &client, &directory);
-    let lot = blake3::derive_key("tollgate 1 watcher's lot", &identity.secret());
+    let lot = volunteers_lot(&args, &identity);
     let party = starting.party.get_or_init(|| client.party(identity)).clone();
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
@@ -200,7 +202,7 @@ async fn start(
     let obligations =
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
     let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
-    if view.is_some_and(|it| has_other_models(&it, manifest.root())) {
+    if view.as_ref().is_some_and(|it| has_other_models(it, manifest.root())) {
         // First, so that no audit can come after the check.
         seat::leave_others(&party, manifest.root()).await?;
         obligations.check(&manifest, args.share == 0.0).await?;
@@ -216,21 +218,16 @@ async fn start(
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
+    view.inspect(|account| seat.observe(account));
     starting.seat.get_or_init(|| seat.clone());
     let soundness = Arc::<Soundness>::default();
     let first_new = AnswerNo(overview.counts.claimed);
     setup.notify =
         Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
-    // With no seat and no share it is winding down, and must take on no new game.
-    let is_volunteer = !args.no_seat || args.share > 0.0;
-    setup.lot = lot.first_chunk().copied().filter(|_| is_volunteer);
+    setup.lot = lot;
     let setup = hooks.adapt_games(&client, &engine, setup);
     let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
-    let (judged, stopping) = (soundness.clone(), player_runtime.clone());
-    tokio::spawn(async move {
-        judged.condemned().await;
-        stopping.stop_challenging();
-    });
+    tokio::spawn(stop_if_condemned(soundness.clone(), player_runtime.clone()));
 
     let (accuse, challenge_lies) =
         accuser(player_runtime.clone(), bookmark.clone(), soundness.clone(), probes);
@@ -296,6 +293,18 @@ async fn start(
         }
     };
     Ok((obligations, seat, watching))
+}
+
+/// See [`Setup::lot`]. A watcher with no seat and no share is winding down, and must take on no new game.
+fn volunteers_lot(args: &Args, identity: &Identity) -> Option<[u8; 16]> {
+    let lot = blake3::derive_key("tollgate 1 watcher's lot", &identity.secret());
+    lot.first_chunk().copied().filter(|_| !args.no_seat || args.share > 0.0)
+}
+
+/// A machine that has been shown to compute wrongly starts no more games.
+async fn stop_if_condemned(soundness: Arc<Soundness>, player_runtime: PlayerRuntime<Challenger>) {
+    soundness.condemned().await;
+    player_runtime.stop_challenging();
 }
 
 /// Checks that take up where `bookmark` left off.

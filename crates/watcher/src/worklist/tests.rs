@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_protocol::{AnswerId, By, Root, Sampling, Task};
+use tollgate_game_tree::{Allowance, Frontier};
+use tollgate_protocol::{AnswerId, By, ReportView, Root, Sampling, Task};
 
 use super::*;
+use crate::reports::ReportPlanner;
 
 const WINDOW_S: u64 = 20;
 const PAGE: usize = 50;
@@ -21,13 +23,25 @@ struct Market {
     kept: Checked,
     checks_a_second: usize,
     is_feed_up: bool,
+    /// The frontier. Later answers wait for the watcher.
+    passed_before: LogTime,
 }
 
 impl Market {
     fn new(watcher: u8, checks_a_second: usize) -> Self {
         let (now, log, lies, checked, kept) = Default::default();
         let worklist = worklist(watcher, 0, &kept);
-        Self { worklist, now, log, lies, checked, kept, checks_a_second, is_feed_up: true }
+        Self {
+            worklist,
+            now,
+            log,
+            lies,
+            checked,
+            kept,
+            checks_a_second,
+            is_feed_up: true,
+            passed_before: LogTime(u64::MAX),
+        }
     }
 
     fn sell(&mut self, server: u8, count: usize) -> Vec<AnswerNo> {
@@ -80,7 +94,7 @@ impl Market {
         match self.worklist.poll_read() {
             None => {}
             Some(Read::Overview) => {
-                let closed = self.log.partition_point(|it| it.window_closes_at <= self.now);
+                let closed = self.log.partition_point(|it| self.is_final(it));
                 self.worklist.handle_overview(AnswerNo(closed as u64), claimed);
             }
             Some(read @ (Read::Sweep(from) | Read::Search(from))) => {
@@ -92,9 +106,14 @@ impl Market {
         }
     }
 
+    fn is_final(&self, transcript: &Transcript) -> bool {
+        let closes_at = transcript.window_closes_at;
+        closes_at <= self.now && closes_at < self.passed_before.after(WINDOW_S * 1000)
+    }
+
     fn check(&mut self) {
         let Some(transcript) = self.worklist.take(self.now) else { return };
-        assert!(transcript.window_closes_at > self.now, "it checked a closed answer");
+        assert!(!self.is_final(&transcript), "it checked a closed answer");
         self.checked.push(transcript.answer);
         if self.lies.contains(&transcript.answer) {
             self.worklist.suspect(transcript.server);
@@ -271,9 +290,8 @@ fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new
     }
 }
 
-/// Nothing tells the lies from the rest before their replays, and there is time for only half of those.
+/// Nothing tells the lies from the rest before their replays, and the window has time for only half of those.
 #[test]
-#[should_panic(expected = "a lie was never checked")]
 fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {
     let mut market = Market::new(1, 0);
     let mut lies = vec![];
@@ -281,8 +299,24 @@ fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {
         market.sell(1, 9);
         lies.extend(market.lie(1, 1));
     }
-    for awake in 0..WINDOW_S {
-        market.checks_a_second = if awake % 10 == 0 { 100 } else { 0 };
+    let params = market.worklist.settings;
+    let mut reporter = Frontier::default().seat(&params, market.now, Allowance::default());
+    let mut planner = ReportPlanner::new(params);
+    for second in 0..2 * WINDOW_S {
+        let checked_before = if market.worklist.backlog() == 0 { market.now } else { LogTime(0) };
+        let reported = reporter.checked_before();
+        let seat = ReportView {
+            checked_before: reported,
+            deadline: reporter.deadline(),
+            frontier: reported,
+        };
+        let plan = planner.plan(market.now, checked_before, Some(seat));
+        if let Some(report) = plan.report {
+            reporter.report(&params, market.now, report).unwrap();
+        }
+        market.passed_before = reporter.checked_before();
+        market.worklist.handle_reports(plan.passed_before);
+        market.checks_a_second = if second % 10 == 0 { 100 } else { 0 };
         market.pass(1);
     }
     assert_eq!(market.checked_of(&lies), lies.len(), "a lie was never checked");
