@@ -6,6 +6,8 @@
 
 mod disputes;
 mod fields;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
