@@ -220,6 +220,7 @@ pub(super) fn newest_assertion<'a>(
 ) -> Result<&'a Assertion, Refusal> {
     let stance = dispute.stances.last_up_to(stance_key(player.id, LAST_ASSERTION))?;
     let newest = stance.filter(|stance| stance.player == player.id).map(|it| it.assertion);
+    let newest = newest.filter(|&no| no >= player.contest);
     dispute.assertion(newest.unwrap_or(AssertionNo(player.contest.0 + 1)))
 }
 

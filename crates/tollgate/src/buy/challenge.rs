@@ -144,15 +144,16 @@ impl Strategy for OneBond {
 async fn follow(party: &Party, answer: AnswerNo) {
     let allowance = rough_span(party.client().genesis().settings.allowance_ms);
     say(format!("A server that falls silent loses, but only after {allowance} or more."));
-    let mut told = String::new();
-    while let Some(PendingMove { interval, turn, .. }) =
+    let mut told = None;
+    while let Some(PendingMove { assertion, turn, .. }) =
         however_long(party, pending_move(party, answer)).await
     {
         let mover = if turn == Turn::Wait { "the server" } else { "this machine" };
-        let news = format!("At {interval}: {mover} is to move.");
-        if news != told {
-            say(&news);
-            told = news;
+        if told.replace((assertion, mover)) != Some((assertion, mover))
+            && let Some(history) =
+                however_long(party, party.client().story(answer, party.key())).await
+        {
+            say(format!("Round {}: {mover} is to move.", history.game.moves));
         }
         tokio::time::sleep(POLL).await;
     }

@@ -8,10 +8,10 @@ use tollgate_client::{Client, Party};
 use tollgate_devnet::Layout;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_model_import::Catalog;
-use tollgate_player::respond;
+use tollgate_player::{Trace, respond};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Order, PendingMove, Receipt, Refusal,
-    Root, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
+    AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Dissection, Order, PendingMove,
+    Receipt, Refusal, Root, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
@@ -142,6 +142,10 @@ impl Game {
         // A false challenger has no root to object to, and heads for the middle.
         if let (Transaction::Move(made), Side::Challenger) = (&mut transaction, pending_move.side) {
             made.segment /= 2;
+            let picked = bisection.segment(pending_move.interval, made.segment).unwrap();
+            let cuts = Vec::from_iter(bisection.cuts(picked));
+            let stated = (!cuts.is_empty()).then(|| self.trace.fingerprints(picked, &cuts));
+            made.dissection = Dissection::Stated(stated.unwrap_or_default().into());
         }
         runtime.block_on(party.transact_once(transaction)).map(drop)
     }

@@ -116,7 +116,7 @@ fn a_challenger_who_has_timed_out_plays_again_when_it_asks_to_and_not_before() {
         let mut verify = tollgate(local.dir, &format!("verify {id} --challenge"));
         let mut verify = verify.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let mut said = BufReader::new(verify.stderr.as_mut().unwrap()).lines();
-        let has_game = said.any(|line| line.unwrap().ends_with("is to move."));
+        let has_game = said.any(|line| line.unwrap().starts_with("Round"));
         (verify, has_game)
     };
     let mut game = Hand::join(&local).cheat(&local);
