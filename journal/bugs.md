@@ -257,7 +257,7 @@ its block, as `--port 0` does. Test: cluster `two_clusters_that_prefer_the_same_
 started by chores. See [the audit](audit-of-the-rules.md#a-watchers-work-could-be-kept-off-its-clock). Test: rules `a_watcher_at_floor_speed_has_time_for_the_picks`.
 
 **A proof could read nine rows, and not eight.** The count had left out the answer's row, which is read when no game is open. Test: rules
-`a_proof_that_comes_after_every_game_is_lost`.
+`a_proof_that_comes_after_every_other_game_is_lost`.
 
 **The first claim after a power cut read a whole filter from the disk**, and took up to 1.1 ms. See [slow-checks](slow-checks.md#just-after-a-start).
 Test: judge `a_filter_that_has_left_the_first_level`.
