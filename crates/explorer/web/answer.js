@@ -13,8 +13,10 @@ import {
   outcome,
   party,
   plural,
+  role,
   span,
   status,
+  whoseTurn,
 } from "./words.js";
 
 export function answerPage(main, name) {
@@ -96,6 +98,10 @@ function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }) {
 
 /** What has become of it, or how long it may still be challenged. */
 export function standing(answer) {
+  if (answer.is_contradicted) {
+    const why = "Final, but refunded: the server signed other tokens than it claimed.";
+    return h("p.banner.overturned", `${why} It has paid ${plural(answer.price, "credit")} back.`);
+  }
   if (isUnchecked(answer)) {
     const caution = " It passed no audit, so nobody is known to have checked it. It may be wrong.";
     return h("p.banner.disputed", answer.settlement, caution);
@@ -106,10 +112,23 @@ export function standing(answer) {
   const share = 1 - leftMs / (closesMs - opensMs);
   const words = leftMs
     ? `Pending: it can be challenged for another ${span(leftMs)}.`
-    : `Pending: its window has closed, and it waits for its ${answer.open_games ? "games" : "audit"}.`;
+    : `Pending: its window has closed, and it waits for ${awaited(answer)}.`;
+  const late =
+    answer.awaits_watchers &&
+    " Too few of them have reported past it, so one that has a seat may still challenge it.";
   const open = answer.open_games > 0 && ` In dispute now, in ${plural(answer.open_games, "game")}.`;
   const refund = answer.refunded && " A challenger has refunded the user already.";
-  return h("p.banner.pending", words, open, refund, h("span.meter", { "--share": share }));
+  const meter = h("span.meter", { "--share": share });
+  return h("p.banner.pending", words, late, open, whoseTurn(answer), refund, meter);
+}
+
+function awaited({ open_games, audit, awaits_watchers }) {
+  const causes = [
+    open_games > 0 && "its games",
+    ["undrawn", "waiting", "owed"].includes(audit?.status) && "its audit",
+    awaits_watchers && "the watchers",
+  ];
+  return causes.filter(Boolean).join(" and ") || "its payment";
 }
 
 /** What is missing of an answer, if the mirror did not see all of its life. */
@@ -118,27 +137,30 @@ export function gapNote({ has_gap, is_uncopied, was_pruned }) {
     ? "The mirror is still copying it from a snapshot."
     : was_pruned
       ? "Any games from then were pruned before the mirror could copy them."
-      : "Any dissections from then are missing, and so are the times of moves.";
+      : "The times of its moves are missing, and dissections may be.";
   const gap = h("a", { href: "/mirror" }, "a gap in the mirror's log");
   return (
     has_gap && h("p.banner.disputed", "Part of this answer's history lies in ", gap, ". ", lack)
   );
 }
 
-export function gameLink(answer, { challenger }) {
-  return h("a.more", { href: `/answers/${answer.id}/games/${challenger.key}` }, "See the game");
+export function gameLink(answer, { id }) {
+  return h("a.more", { href: `/answers/${answer.id}/games/${id}` }, "See the game");
 }
+
+const isRepeat = ({ side, serial }) => side === "challenger" && serial > 0;
 
 export function games(answer) {
   const none = answer.was_pruned ? "None is known." : "Nobody has challenged it.";
   const listed = table(answer.games, none, [
-    ["Challenger", (game) => party(game.challenger)],
-    ["Rounds", (game) => game.rounds, ".number"],
+    ["Player", (game) => party(game.challenger)],
+    ["As", (game) => [role(game, answer), isRepeat(game) && `, game ${game.serial + 1}`]],
+    ["Rounds", (game) => game.rounds, ".number.minor"],
     ["Narrowed to", (game) => game.place, ".minor"],
     ["Verdict", outcome, ".minor"],
     ["", (game) => gameLink(answer, game), ".number"],
   ]);
-  const total = answer.game_count > 1 && count(answer.game_count);
+  const total = answer.game_count > 1 && plural(answer.game_count, "challenge");
   const hasPages = location.pathname.startsWith("/answers/");
   return card("Games", total, listed, hasPages && pager("after", answer.next));
 }
@@ -168,6 +190,11 @@ const AUDIT_WORDS = {
   unaudited: "No auditor took it in time. Nobody is known to have checked the answer.",
 };
 
+function auditCause({ is_ordered, forced_by }) {
+  if (forced_by) return ["the timeout of the challenger ", party(forced_by)];
+  return is_ordered ? "the buyer" : "the judge's draw";
+}
+
 function checks({ audit, model, status, ...answer }) {
   const isOpen = answer.window_closes_at.log_ms > answer.log_time_ms;
   const none = ["None was ordered or drawn.", model.seats === 0 && " The model has no auditor."];
@@ -179,7 +206,7 @@ function checks({ audit, model, status, ...answer }) {
       exactly(answer.settled_at),
     ],
     ["Audit", audit ? AUDIT_WORDS[audit.status] : none],
-    audit && ["Asked for by", audit.is_ordered ? "the buyer" : "the judge's draw"],
+    audit && ["Asked for by", auditCause(audit)],
     audit?.auditor && ["Auditor", party(audit.auditor)],
     audit && ["A pass earns", plural(audit.price, "credit")],
   ];

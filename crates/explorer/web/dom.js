@@ -88,8 +88,8 @@ export function table(rows, whenEmpty, columns) {
   const cells = (row) => columns.map(([, cell, classes = ""]) => h(`td${classes}`, cell(row)));
   const line = (row) => {
     const tr = h("tr", cells(row));
-    // A row's first link is to what the row is about.
-    const link = tr.querySelector("a");
+    // A row is about what its last cell leads to, or else its first link.
+    const link = tr.querySelector("a.more") ?? tr.querySelector("a");
     if (link) tr.dataset.key = link.getAttribute("href");
     return tr;
   };

@@ -19,7 +19,7 @@ export function funnel(story, ending) {
       isLast ? "li.last" : "li",
       { "--place": place },
       above && beam(above),
-      isLast ? lastCaption(round) : caption(round, place, above),
+      isLast ? lastCaption(round) : caption(round, above),
       isLast ? ending : bar(round),
     );
   });
@@ -36,14 +36,14 @@ function beam({ pick, segments }) {
   return h("div.beam", { "--from": pick / whole, "--to": (pick + width) / whole });
 }
 
-function caption(round, place, above) {
+function caption(round, above) {
   const isNew = round.scale !== above?.scale;
   const within = { node: `position ${round.position}`, step: round.node }[round.scale];
   return [
     isNew && h("h3", QUESTIONS[round.scale], within && h("span", within)),
     h(
       "div.caption",
-      h("b", `Round ${place + 1}`),
+      h("b", round.role[0].toUpperCase() + round.role.slice(1)),
       h("span", plural(round.end - round.start, round.scale)),
     ),
   ];

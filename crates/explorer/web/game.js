@@ -3,36 +3,41 @@
 import { gapNote } from "./answer.js";
 import { card, facts, h, notice, show, tile } from "./dom.js";
 import { funnel } from "./funnel.js";
+import { place } from "./lists.js";
 import { follow } from "./live.js";
-import { count, harmless, hash, outcome, party, when } from "./words.js";
+import { count, harmless, hash, outcome, party, role, when, whoseTurn } from "./words.js";
 
 /** How many tokens are shown on either side of those in dispute. */
 const CONTEXT_TOKENS = 120;
 
-export function gamePage(main, answer, challenger) {
-  const path = `answers/${answer}/games/${challenger}`;
+/** The part of a request that names a branch, if the address asks for another than the game's newest. */
+const BRANCH = place("to");
+
+export function gamePage(main, answer, name) {
+  const path = `answers/${answer}/games/${name}`;
   let [game, text] = [];
   const draw = () => game && show(main, page(game, text, path));
   const onGame = (latest) => {
     game = latest;
     document.title = `A game on answer #${game.answer.number} · Tollgate`;
     draw();
-    return (game.winner !== null || game.is_outcome_unknown) && !game.answer.is_uncopied;
+    return game.answer.status !== "pending" && !game.answer.is_uncopied;
   };
   const onText = (latest) => {
     text = latest;
     draw();
     return true;
   };
-  follow(path, 400, onGame, (why) => show(main, notice("No such game", why)));
+  follow(`${path}?${BRANCH}`, 400, onGame, (why) => show(main, notice("No such game", why)));
   follow(`answers/${answer}/text`, 1000, onText, () => {});
 }
 
 function page(game, text, path) {
-  const { answer, story, ruling } = game;
+  const { answer, ruling } = game;
+  const [story, earlier] = [game.story, game.earlier_story].map((it) => withRoles(it, answer));
   const back = h("a", { href: `/answers/${answer.id}` }, `answer #${count(answer.number)}`);
   const ending = ruling
-    ? judgement(ruling, path)
+    ? judgement(ruling, story, path)
     : h(
         "p.unproven",
         `The step has not been proven${answer.has_gap ? ", as far as the mirror knows" : ""}.`,
@@ -40,27 +45,47 @@ function page(game, text, path) {
   return [
     h(
       "div",
-      h("p.eyebrow", party(game.challenger), " challenges ", party(answer.server), " on ", back),
-      h("div.title", h("h1", headline(game)), outcome(game)),
+      h("p.eyebrow", players(game), party(answer.server), " on ", back),
+      h("div.title", h("h1", headline(game, story)), outcome(game)),
     ),
     gapNote(answer),
+    BRANCH !== "" && h("p.banner.pending", "This branch of the answer's tree may be another game's."),
     figures(game),
     h("section.card", h("div", text && tokens(text, story.at(-1))), funnel(story, ending)),
     verdict(game),
-    moves(game),
+    moves("Moves", story, game),
+    earlier.length > 0 && moves("Moves before the upgrade started it again", earlier, game),
+    game.other_steps.length > 0 && otherSteps(game),
     card("How a game goes", null, h("p.prose", RULES)),
   ];
 }
 
-const RULES = `The judge cannot run the model, so the two players find one instruction to disagree on.
-In each round the server states the hash of its memory at every cut of the bar, and the challenger
-picks the first segment whose end it rejects. When one step is left, the challenger sends the few
-bytes of memory that it touches, and the judge runs it.`;
+const RULES = `The judge cannot run the model, so the two sides find one instruction to disagree on.
+They take turns. Each picks the first segment of the other's bar whose end it rejects, and states a
+fingerprint of its own run at every cut of that segment. When one step is left, the challenger sends
+the few bytes of memory that it touches, and the judge runs it. If the server misses a deadline, its
+standby or any volunteer may defend the answer in its place, from the top.`;
 
-function headline({ winner, ruling, story, place }) {
-  const { node } = story.at(-1);
-  if (ruling) return [ruling.winner === "server" ? "Upheld: " : "Caught: ", h("em", node)];
-  return [winner ? "Ended at " : "Narrowed to ", h("em", place)];
+function players(game) {
+  return {
+    challenger: [party(game.challenger), game.serial > 0 ? " again challenges " : " challenges "],
+    volunteer: [party(game.challenger), " volunteers to defend "],
+    standby: "A standby defends ",
+  }[role(game, game.answer)];
+}
+
+function withRoles(rounds, { server }) {
+  const roleIn = ({ side, player }) =>
+    side === "server" && player.key !== server.key ? "volunteer" : side;
+  return rounds.map((round) => ({ ...round, role: roleIn(round) }));
+}
+
+/** A step that a volunteer has lost says nothing about the server's claim. */
+function headline({ winner, is_excused, ruling, place }, story) {
+  const node = h("em", story.at(-1).node);
+  if (ruling?.winner === "server") return ["Challenger refuted: ", node];
+  if (ruling) return [story[0].role === "volunteer" ? "Volunteer refuted: " : "Caught: ", node];
+  return [winner || is_excused ? "Ended at " : "Narrowed to ", h("em", place)];
 }
 
 function figures({ story, nodes, rounds, resumptions, round_bound, ruling, answer }) {
@@ -99,12 +124,13 @@ function tokens({ prompt, output }, round) {
   );
 }
 
-function judgement(ruling, path) {
+function judgement(ruling, story, path) {
   const [, offset, instruction = ruling.instruction] =
     ruling.instruction.match(/^(0x\w+): (.*)/) ?? [];
   const operand = ({ register, before, after }) =>
     h("li", h("b", register), ` ${before}`, after !== before && h("em", ` → ${after}`));
-  const isRight = ruling.winner === "server";
+  const isRight = ruling.winner === ruling.claimed_by;
+  const claimant = ruling.claimed_by === "server" ? story[0].role : "challenger";
   const root = (tone, title, hex) => h(`div.${tone}`, h("span.label", title), hash(hex));
   return h(
     "div.judgement",
@@ -119,28 +145,28 @@ function judgement(ruling, path) {
     ),
     h(
       "div.roots",
-      root(isRight ? "final" : "overturned", "The server's claim", ruling.claimed),
+      root(isRight ? "final" : "overturned", `The ${claimant}'s claim`, ruling.claimed),
       h("span.sign", isRight ? "=" : "≠"),
       root("final", "The judge's result", ruling.result),
     ),
     h(
       "p.aside",
-      h("a", { href: `/api/${path}/proof`, download: "" }, "Save the step proof"),
+      h("a", { href: `/api/${path}/proof?${BRANCH}`, download: "" }, "Save the step proof"),
       " and check it offline with ",
       h("code", "tollgate verify FILE"),
     ),
   );
 }
 
-/** Each round's dissection and pick, with every root that the server stated. */
-function moves({ story, started_at }) {
+/** Each round's dissection and pick, with every state that its player stated. */
+function moves(title, story, { started_at }) {
   // In log time, since that is what deadlines are in. A dissection may be older than the game.
   const since = (time) => {
     if (!started_at) return when(time);
     const s = (time.log_ms - started_at.log_ms) / 1000;
     return s < 0 ? "earlier" : `at +${s.toFixed(2)} s`;
   };
-  const round = ({ span, segments, roots, agreed, disputed, at, pick, picked_at }, place) => {
+  const round = ({ span, segments, roots, agreed, disputed, at, pick, picked_at, player }, place) => {
     const ends = [...(roots ?? segments.slice(1).map(() => null)), disputed];
     const root = (hex) => (hex ? hash(hex) : h("span.aside", "not known"));
     const row = (name, n) => [h(n === pick ? "b.picked" : "span", `After ${name}`), root(ends[n])];
@@ -150,25 +176,37 @@ function moves({ story, started_at }) {
     ];
     return h(
       "details",
-      h("summary", h("b", `Round ${place + 1}`), ` ${span}`, h("span.aside", times)),
+      h("summary", h("b", `Round ${place + 1}`), " ", party(player), ` cuts ${span}`, h("span.aside", times)),
       facts([["At the start", root(agreed)], ...segments.map(row)]),
     );
   };
   const rounds = story.filter(({ segments }) => segments.length).map(round);
-  return card("Moves", ["challenged ", when(started_at)], h("div.moves", rounds));
+  return card(title, ["began ", when(started_at)], h("div.moves", rounds));
 }
 
-function verdict({ winner, by, ruling, answer, is_outcome_unknown }) {
-  if (is_outcome_unknown) {
+function otherSteps({ other_steps }) {
+  const link = ({ to, place }) => h("p", h("a", { href: `?to=${to}` }, place));
+  return card("Other steps that the judge has run on this answer", null, other_steps.map(link));
+}
+
+function verdict(game) {
+  const { winner, by, ruling, answer } = game;
+  if (game.is_outcome_unknown) {
     return h("p.banner.pending", "The game is over. The judge had pruned it when this mirror came back.");
   }
-  if (!winner) return h("p.banner.pending", "The game is in play.");
+  if (game.is_excused) {
+    return h("p.banner.pending", "The server lost the answer by itself, so its defender loses nothing.");
+  }
+  if (!winner) return h("p.banner.pending", "The game is in play.", whoseTurn(answer));
+  const how = by === "timeout" ? "ran out of time" : "lost at a step that the judge ran";
   if (winner === "server") {
-    const why =
-      by === "timeout"
-        ? "The challenger ran out of time"
-        : "The result is just what the server said";
-    return h("p.banner.final", `${why}, so the challenger loses its bond.`);
+    const who = game.side === "server" ? "The last challenger" : "The challenger";
+    const caution = "Only a passed audit shows that the whole answer was checked.";
+    return h("p.banner.pending", `${who} ${how}, and loses its bond. ${caution}`);
+  }
+  if (game.side === "server") {
+    const loss = role(game, answer) === "volunteer" ? ", and loses its bond" : "";
+    return h("p.banner.overturned", `The ${role(game, answer)} ${how}${loss}.`);
   }
   const shared =
     by === "step" && !ruling && " Another game got there first, and won for all that were in play.";

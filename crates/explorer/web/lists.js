@@ -23,8 +23,8 @@ export function chosen(lists) {
 }
 
 /** The part of a request that says which page is wanted. `cursor` is `before` or `after`. */
-export function place(cursor) {
-  const value = new URLSearchParams(location.search).get(cursor);
+export function place(cursor, alias = cursor) {
+  const value = new URLSearchParams(location.search).get(alias);
   return value === null ? "" : `&${new URLSearchParams({ [cursor]: value })}`;
 }
 
@@ -38,11 +38,11 @@ export function pager(cursor, next) {
   return h("p.pager", first, next !== null && h("a.more", { href: `?${query}` }, "Next page"));
 }
 
-/** A box that keeps one page of the list at `path` up to date. */
-export function paged({ path, cursor, columns, whenEmpty }) {
+/** A box that keeps one page of the list at `path` up to date. `alias` names its cursor in the address. */
+export function paged({ path, cursor, alias = cursor, columns, whenEmpty }) {
   const box = h("div");
-  follow(path + place(cursor), 1500, ({ rows, next }) =>
-    show(box, table(rows, whenEmpty, columns), pager(cursor, next)),
+  follow(path + place(cursor, alias), 1500, ({ rows, next }) =>
+    show(box, table(rows, whenEmpty, columns), pager(alias, next)),
   );
   return box;
 }

@@ -113,6 +113,7 @@ function models({ models }) {
     ["Root", (model) => h("code", model.root.slice(0, 16)), ".minor"],
     ["Auditors", seats, ".number"],
     ["Audits that need one", (model) => count(model.waiting_audits), ".number"],
+    ["Reports behind by", (it) => it.seats > 0 && span(it.unreported_ms), ".number.minor"],
   ]);
   return card("Models", null, listed);
 }
@@ -124,7 +125,7 @@ function gaps({ gaps }) {
     ["Ended", (gap) => when(gap.ended_at), ".number.minor"],
   ]);
   const note = `Across a gap the mirror relies on a snapshot that three replicas signed. That has every answer
-    and verdict. It has no dissections and no times of moves, and no tokens or games that were pruned.`;
+    and verdict. It has no times of moves, no dissections of settled answers, and no tokens or games that were pruned.`;
   return card("Gaps", null, listed, gaps.length > 0 && h("p.aside.note", note));
 }
 

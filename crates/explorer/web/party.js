@@ -4,14 +4,29 @@ import { gameLink } from "./answer.js";
 import { card, facts, h, notice, show, tile } from "./dom.js";
 import { COLUMNS, chosen, paged } from "./lists.js";
 import { follow } from "./live.js";
-import { answerLink, count, harmless, hash, outcome, party, pill, plural, when } from "./words.js";
+import {
+  answerLink,
+  count,
+  credits,
+  deadline,
+  harmless,
+  hash,
+  outcome,
+  party,
+  pill,
+  plural,
+  role,
+  when,
+} from "./words.js";
 
 export function partyPage(main, key) {
-  const [top, history] = [h("div.stack"), h("div")];
-  main.append(top, history);
+  const [top, open, rest, history] = [h("div.stack"), h("div.stack"), h("div.columns"), h("div")];
+  main.append(top, open, rest, history);
   const draw = (account) => {
     document.title = `Account ${key.slice(0, 10)} · Tollgate`;
-    show(top, title(account), record(account), h("div.columns", identity(account), funds(account)));
+    show(top, title(account), record(account), account.is_server && sales(account.sales));
+    show(rest, identity(account), funds(account));
+    if (account.is_server && !open.hasChildNodes()) open.append(disputes(key));
     if (!history.hasChildNodes()) history.append(lists(account));
   };
   follow(`parties/${key}`, 1500, draw, (why) => show(top, notice("No such account", why)));
@@ -43,6 +58,33 @@ function record(account) {
     ],
   ];
   return h("div.tiles", tiles);
+}
+
+function sales({ earned, pending, refunded, lost }) {
+  return h(
+    "div.tiles",
+    tile("Credits earned", credits(earned), "the price of final answers", "final"),
+    tile("Credits pending", credits(pending), "paid once the answers are final", "pending"),
+    tile("Credits refunded", credits(refunded), "prices that went back"),
+    tile("Credits lost", credits(lost), "collateral of overturned answers", "overturned"),
+  );
+}
+
+function disputes(key) {
+  const mover = ({ party: who, side }) =>
+    who.key === key && side === "server"
+      ? h("b.blot", "this server")
+      : [side === "server" ? "volunteer " : "challenger ", party(who)];
+  const columns = [
+    COLUMNS.answer,
+    ["Open games", (answer) => count(answer.open_games), ".minor"],
+    ["Whose turn", ({ turn }) => (turn ? mover(turn) : "the judge")],
+    ["Deadline", ({ turn }) => turn && deadline(turn), ".number"],
+  ];
+  const path = `answers?list=disputed&party=${key}`;
+  const whenEmpty = "None of its answers is in dispute.";
+  const listed = paged({ path, cursor: "before", alias: "disputes-before", columns, whenEmpty });
+  return card("Open disputes", null, listed);
 }
 
 function identity({ party: { key }, offer, seats, speed, standby, owed_moves, ...account }) {
@@ -78,7 +120,8 @@ function funds({ balance, escrowed, stake, locked, issued }) {
 
 const GAMES = [
   ["Answer", (game) => answerLink(game.answer)],
-  ["Challenged", (game) => when(game.started_at), ".minor"],
+  ["As", (game) => role(game, game.answer), ".minor"],
+  ["Began", (game) => when(game.started_at), ".minor"],
   ["Server", (game) => party(game.answer.server)],
   ["Rounds", (game) => game.rounds, ".number.minor"],
   ["Verdict", outcome, ".number.minor"],
@@ -92,7 +135,7 @@ function lists({ party: { key }, is_server, is_watcher }) {
     return { name, title, whenEmpty, path, columns: Object.values(columns) };
   };
   const path = `parties/${key}/games?`;
-  const games = { name: "games", title: "Games", whenEmpty: "It has challenged nothing.", path };
+  const games = { name: "games", title: "Games", whenEmpty: "It has played no game.", path };
   const [list, links] = chosen(
     [
       is_server && answers("sold", "Sold", "It has sold nothing.", own),

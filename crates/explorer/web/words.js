@@ -70,8 +70,10 @@ export const isUnchecked = ({ status, audit }) => status === "final" && audit?.s
 
 /** A pending answer that is being disputed says so, and so does a final one that nobody checked. */
 export function status(answer) {
+  if (answer.is_contradicted) return pill("overturned", "final, refunded");
   if (isUnchecked(answer)) return pill("unchecked", "final, unchecked");
-  return answer.open_games ? pill("disputed", "in dispute") : pill(answer.status);
+  if (answer.open_games) return pill("disputed", "in dispute");
+  return answer.awaits_watchers ? pill("pending", "awaits watchers") : pill(answer.status);
 }
 
 /** For each status of an audit, its tone and its name. */
@@ -91,8 +93,23 @@ export function auditPill({ audit }, prefix = "") {
   return pill(tone, audit.status === "unaudited" ? name : prefix + name);
 }
 
-export function outcome({ winner, by, is_outcome_unknown }) {
-  if (is_outcome_unknown) return pill("pending", "outcome pruned");
-  if (!winner) return pill("disputed", "in play");
-  return pill(winner === "server" ? "final" : "overturned", `${winner} won by ${by}`);
+/** Whose game it is. A standby plays under its server's name. */
+export function role({ side, challenger }, { server }) {
+  if (side === "challenger") return side;
+  return challenger.key === server.key ? "standby" : "volunteer";
 }
+
+/** A game that a challenger has lost is not green: it does not show that the answer is right. */
+export function outcome({ winner, by, is_excused, is_outcome_unknown }) {
+  if (is_outcome_unknown) return pill("pending", "outcome pruned");
+  if (is_excused) return pill("unchecked", "excused");
+  if (!winner) return pill("disputed", "in play");
+  const name = winner === "server" ? "defence" : winner;
+  return pill(winner === "server" ? "unchecked" : "overturned", `${name} won by ${by}`);
+}
+
+/** The last moment for a move, and the log time that is left until then. */
+export const deadline = (turn) => [when(turn.deadline), ` (in ${span(turn.left_ms)})`];
+
+export const whoseTurn = ({ turn }) =>
+  turn && [" ", party(turn.party), " must move by ", deadline(turn), "."];

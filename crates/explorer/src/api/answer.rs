@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_archive::{Answer, Audit, Game};
+use tollgate_archive::{Answer, Audit, Game, GameId};
 use tollgate_evidence::{Legend, settlement};
 use tollgate_protocol::{LogTime, Side, Status};
 
@@ -55,7 +55,25 @@ impl View {
             "game_count": answer.games,
             "open_games": answer.open_games,
             "turn": turn,
+            "awaits_watchers": self.awaits_watchers(answer),
+            "is_contradicted": self.is_contradicted(answer)?,
         }))
+    }
+
+    /// Whether its window has closed, and too few of its model's watchers have reported past it.
+    fn awaits_watchers(&self, Answer { status, receipt, model, .. }: &Answer) -> bool {
+        let head = &self.archive.head;
+        let is_unreported = head.frontiers.get(*model).is_some_and(|&it| it <= receipt.claimed_at);
+        *status == Status::Pending && receipt.window_closes_at <= head.now && is_unreported
+    }
+
+    /// Whether it is final, and its server has since had to refund it for signing other tokens. The only
+    /// other refund that a server can pay is as the challenger of its own answer.
+    fn is_contradicted(&self, answer: &Answer) -> Result<bool> {
+        let id = GameId { party: answer.server.key, side: Side::Challenger, serial: game_name::LATEST };
+        Ok(answer.status == Status::Final
+            && answer.refunded_by.as_ref() == Some(&answer.server)
+            && self.archive.game(answer.receipt.answer, id)?.is_none())
     }
 
     fn turn(&self, answer: &Answer) -> Result<Value> {
@@ -106,6 +124,7 @@ impl View {
             "is_ordered": audit.is_ordered,
             "price": audit.price,
             "auditor": audit.auditor.as_ref().map(|auditor| self.party(auditor)),
+            "forced_by": audit.forced_by.as_ref().map(|challenger| self.party(challenger)),
         })
     }
 

@@ -10,7 +10,7 @@ use tollgate_archive::{Answer, Branch, EarlierGame, Game, Party, Pick};
 use tollgate_evidence::{Legend, SavedStep, Scale};
 use tollgate_protocol::{AssertionNo, Bisection, Interval, LogTime, Manifest, Side};
 
-use super::{Failure, Reply, Result, State, View, game_name, read};
+use super::{Failure, PAGE_ROWS, Reply, Result, State, View, game_name, read};
 
 type Names = Path<(String, String)>;
 
@@ -58,6 +58,8 @@ pub async fn story(explorer: State, names: Names, place: Query<Place>) -> Reply 
         body["story"] = rounds.iter().map(show).collect::<Result<_>>()?;
         body["earlier_story"] = earlier_rounds.iter().map(show).collect::<Result<_>>()?;
         body["ruling"] = json!(step.and_then(|step| step.check().ok()));
+        let shown = place.to.map(AssertionNo).or(game.newest);
+        body["other_steps"] = view.other_steps(&answer, shown)?.into();
         Ok(Json(body))
     })
     .await
@@ -170,6 +172,18 @@ impl View {
             return Err(Failure::missing("The mirror does not have this game's moves."));
         }
         Ok(Story { answer, game, rounds, earlier_rounds: earlier.0, step })
+    }
+
+    /// The latest steps that the judge has run on the answer, but for the one that is `shown`.
+    fn other_steps(&self, answer: &Answer, shown: Option<AssertionNo>) -> Result<Vec<Value>> {
+        let (number, legend) = (answer.receipt.answer, Legend::new(self.manifest(answer)?));
+        let mut steps = Vec::new();
+        for no in self.archive.proven_steps(number, PAGE_ROWS)? {
+            if let Some(step) = self.archive.assertion(number, no)?.filter(|_| Some(no) != shown) {
+                steps.push(json!({"to": no.0, "place": legend.describe(step.round.span.interval)}));
+            }
+        }
+        Ok(steps)
     }
 
     fn round(&self, at: &Round, bisection: Bisection, legend: Legend) -> Result<Value> {

@@ -50,12 +50,13 @@ pub async fn mirror(explorer: State) -> Reply {
         let signature = |it: Signature| {
             json!({"entry": it.entry, "age_ms": now_ms.saturating_sub(it.heard_unix_ms)})
         };
-        let models = view.models.iter().zip(&head.seats).map(|(manifest, seats)| {
+        let models = view.models.iter().zip(&head.seats).enumerate().map(|(nth, (manifest, seats))| {
             json!({
                 "name": manifest.name,
                 "root": manifest.root().to_string(),
                 "seats": seats.taken,
                 "waiting_audits": seats.waiting_audits,
+                "unreported_ms": head.frontiers.get(nth).map(|&frontier| head.now.since(frontier)),
             })
         });
         let gaps = view.archive.gaps(GAPS_LISTED)?.into_iter().map(|gap| view.gap(gap));

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_archive::{Account, Parties, Party};
+use tollgate_archive::{Account, Earnings, Parties, Party};
 use tollgate_protocol::{Offer, PartyKey, Root};
 
 use super::{Failure, PAGE_ROWS, Reply, State, View, cut_page, read};
@@ -35,7 +35,10 @@ pub async fn account(explorer: State, Path(key): Path<String>) -> Reply {
     let missing = || Failure::missing("The mirror has no account with this key.");
     let key = key.parse().map_err(|_| missing())?;
     read(explorer, move |view| {
-        Ok(Json(view.account(&view.archive.account(key)?.ok_or_else(missing)?)))
+        let mut body = view.account(&view.archive.account(key)?.ok_or_else(missing)?);
+        let Earnings { earned, pending, refunded, lost } = view.archive.earnings(key)?;
+        body["sales"] = json!({"earned": earned, "pending": pending, "refunded": refunded, "lost": lost});
+        Ok(Json(body))
     })
     .await
 }
