@@ -1,5 +1,6 @@
 //! The files of earlier releases, converted with no old binary and no running judge.
 
+mod converted;
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
 
@@ -12,29 +13,17 @@ use std::path::Path;
 
 use tollgate_judge_state::host::StateDisk;
 use tollgate_judge_state::store::{FileState, claim_directory};
-use tollgate_protocol::{AnswerRef, AnswerView, Credits, Genesis, Query, Reply};
-use tollgate_rules::{MemoryStore, Rules, Store, Table};
+use tollgate_protocol::{AnswerRef, AnswerView, Credits, Query, Reply};
+use tollgate_rules::{MemoryStore, Rules};
 use tollgate_upgrade::{Conversion, Replica, Report, Upgrade};
 use tollgate_wire::{Cluster, Founding};
 
+use self::converted::{converted_rules, genesis};
 use self::fixtures::Fixture;
 
 const RELEASES: [&str; 2] = ["4071d756", "b373414"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
-
-fn genesis(fixture: &Fixture) -> Genesis {
-    Cluster::read(&Founding::cluster_path(&fixture.path("market"))).unwrap().genesis
-}
-
-fn converted_rules(fixture: &Fixture, backup: &str) -> Rules<MemoryStore> {
-    let conversion = Conversion::open(&fixture.path(backup), &genesis(fixture)).unwrap();
-    let mut store = MemoryStore::default();
-    for row in conversion.rows().unwrap().map(Result::unwrap) {
-        store.put(Table::ALL[usize::from(row.table)], &row.key, row.value);
-    }
-    Rules::open(store, &genesis(fixture)).unwrap()
-}
 
 fn answer(rules: &Rules<MemoryStore>, id: &serde_json::Value) -> AnswerView {
     let answer = AnswerRef::Id(id.as_str().unwrap().parse().unwrap());

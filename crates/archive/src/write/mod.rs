@@ -232,6 +232,9 @@ impl Recorder {
         {
             copying::copy(state, AnswerNo(answer), changes);
         }
+        let turns = changes.next_moves.iter();
+        self.played
+            .extend(turns.filter_map(|&(answer, next)| next?.is_provisional.then_some(answer)));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 use tollgate_archive::Archive;
@@ -139,7 +140,11 @@ fn close(Mirror { recorder, directory, .. }: Mirror) -> (TempDir, PathBuf) {
 fn spoil(file: &Path, table: &str, change: &str) {
     let open =
         || Connection::open_with_flags_and_vfs(file, OpenFlags::default(), c"tollgate-checksums");
-    let run = |statement: &str| open().unwrap().execute_batch(statement).unwrap();
+    let run = |statement: &str| {
+        let db = open().unwrap();
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).unwrap();
+        db.execute_batch(statement).unwrap();
+    };
     let edit = |from: &str, to: &str| {
         run(&format!(
             "PRAGMA writable_schema = ON;

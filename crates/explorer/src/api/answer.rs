@@ -70,7 +70,8 @@ impl View {
     /// Whether it is final, and its server has since had to refund it for signing other tokens. The only
     /// other refund that a server can pay is as the challenger of its own answer.
     fn is_contradicted(&self, answer: &Answer) -> Result<bool> {
-        let id = GameId { party: answer.server.key, side: Side::Challenger, serial: game_name::LATEST };
+        let id =
+            GameId { party: answer.server.key, side: Side::Challenger, serial: game_name::LATEST };
         Ok(answer.status == Status::Final
             && answer.refunded_by.as_ref() == Some(&answer.server)
             && self.archive.game(answer.receipt.answer, id)?.is_none())

@@ -37,7 +37,8 @@ pub async fn account(explorer: State, Path(key): Path<String>) -> Reply {
     read(explorer, move |view| {
         let mut body = view.account(&view.archive.account(key)?.ok_or_else(missing)?);
         let Earnings { earned, pending, refunded, lost } = view.archive.earnings(key)?;
-        body["sales"] = json!({"earned": earned, "pending": pending, "refunded": refunded, "lost": lost});
+        body["sales"] =
+            json!({"earned": earned, "pending": pending, "refunded": refunded, "lost": lost});
         Ok(Json(body))
     })
     .await

@@ -159,7 +159,7 @@ impl<S: Store> Rules<S> {
         moves
     }
 
-    fn owed_move(
+    pub(super) fn owed_move(
         &self,
         dispute: &Dispute,
         stance: &Stance,

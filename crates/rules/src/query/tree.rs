@@ -44,6 +44,8 @@ pub struct NextMove {
     pub side: Side,
     /// The last moment for it.
     pub deadline: LogTime,
+    /// Whether the dispute has deferred work, which may make the move needless with no event.
+    pub is_provisional: bool,
 }
 
 impl<S: Store> Rules<S> {
@@ -99,9 +101,15 @@ impl<S: Store> Rules<S> {
                 ..=stance_key(standby_id(server, claim), LAST_ASSERTION);
             let (deadline, id) = [servers, 0..=Key::MAX].into_iter().find_map(|keys| {
                 let owing = dispute.stances.iter_owing(&self.store, keys).take(MOST_OWED_MOVES);
-                owing.filter_map(|stance| Some((stance.debt?.debt.deadline, stance.player))).min()
+                let needed = |stance| self.read(dispute, || self.owed_move(dispute, stance))?;
+                owing.filter_map(|stance| Some((needed(stance)?.deadline?, stance.player))).min()
             })?;
-            Some(NextMove { party: self.state.ledger[account(id)].key, side: id.side, deadline })
+            Some(NextMove {
+                party: self.state.ledger[account(id)].key,
+                side: id.side,
+                deadline,
+                is_provisional: !dispute.tasks.is_empty(),
+            })
         })?
     }
 }

@@ -2,9 +2,10 @@
 
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tollgate_devnet::Ports;
 
+use crate::by_hand::Hand;
 use crate::evidence::verify;
 use crate::local::{Local, eventually, get};
 use crate::newcomers::Service;
@@ -58,6 +59,73 @@ fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_
     assert_eq!((&receipt["id"], &proof["winner"]), (&proof["id"], &"challenger".into()));
 }
 
+/// Has a browser check one scene of `disputes.cjs`. Says whether there is a browser.
+fn look(local: &Local, scene: &str, facts: Value) -> bool {
+    let Some(mut browser) = browser("disputes.cjs") else { return false };
+    browser.env("CLUSTER_DIR", local.dir).args([scene, &facts.to_string()]);
+    assert!(browser.status().unwrap().success(), "{scene}");
+    true
+}
+
+#[test]
+fn a_seller_sees_its_earnings_and_whose_turn_it_is_in_disputes_older_than_a_page_of_sales() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--cheaters 1 --challenge-window 20s --response-window 10s --allowance 20m";
+    let mut local = Local::up(dir.path(), clocks);
+    let hands = [(); 2].map(|()| Hand::join(&local));
+    let [paid, lie] = ["server-0", "cheater-0"].map(|server| local.buy(server));
+    let disputed = [(); 2].map(|()| local.buy("server-0"));
+    let mut games =
+        Vec::from_iter(hands.into_iter().zip(&disputed).map(|(hand, id)| hand.challenge(id)));
+    let owed = Vec::from_iter(games.iter_mut().map(|game| game.wait_for_turn()));
+    let sold = Vec::from_iter((0..26).map(|_| local.buy("server-0")).chain([paid]));
+    let earned: u64 = sold.iter().map(|id| local.settled(id)["price"].as_u64().unwrap()).sum();
+    local.kill("server-0");
+    games[0].make_move(&owed[0]);
+
+    let open = disputed.each_ref().map(|id| shown(&local, &format!("answers/{id}"), |_| true));
+    let server = &open[0]["server"]["key"];
+    let pending: u64 = open.iter().map(|answer| answer["price"].as_u64().unwrap()).sum();
+    let turns = json!({"server": server, "ownTurn": disputed[0], "challengersTurn": disputed[1]});
+    look(&local, "disputes", turns);
+    let sums = json!({"server": server, "earned": earned, "pending": pending, "lost": 0});
+    look(&local, "earnings", sums);
+    let lie = shown(&local, &format!("answers/{lie}"), |it| it["status"] == "overturned");
+    let (server, refunded, lost) = (&lie["server"]["key"], &lie["price"], &lie["collateral"]);
+    let sums = json!({"server": server, "earned": 0, "refunded": refunded, "lost": lost});
+    look(&local, "earnings", sums);
+}
+
+#[test]
+fn a_browser_follows_a_volunteer_from_the_top_to_a_proof_that_verifies() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--challenge-window 1h --response-window 10s --allowance 10s";
+    let mut local = Local::up(dir.path(), clocks);
+    let (challenger, id) = (Hand::join(&local), local.buy("server-0"));
+    local.wipe("server-0");
+    challenger.challenge(&id).play_out();
+    if look(&local, "volunteer", json!({"id": id})) {
+        assert_eq!(verify(dir.path(), &dir.path().join("proof.json")).unwrap()["winner"], "server");
+    }
+}
+
+#[test]
+fn a_browser_is_told_of_an_audit_that_a_timeout_forced_and_of_a_wait_for_the_watchers() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--challenge-window 10s --response-window 3s --allowance 40s";
+    let mut local = Local::up(dir.path(), clocks);
+    local.json("operator amend --audit-share 0");
+    let (challenger, id) = (Hand::join(&local), local.buy("server-0"));
+    drop(challenger.challenge(&id));
+    look(&local, "forced audit", json!({"id": id}));
+
+    local.kill("watcher-0");
+    let id = local.buy("server-0");
+    look(&local, "awaits the watchers", json!({"id": id}));
+    let paid = shown(&local, &format!("answers/{id}"), |it| it["status"] == "final");
+    assert_eq!(paid["awaits_watchers"], false);
+}
+
 #[test]
 fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
     let dir = tempfile::tempdir().unwrap();
@@ -74,12 +142,16 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
         format!("api/answers/{most}0/text"),
         format!("api/answers/{id}/games/{id}"),
         format!("api/answers/{id}/games/%00/proof"),
+        format!("api/answers/{id}/games/{id}-%C3%A9"),
+        format!("api/answers/{id}/games/{id}-d{most}?to=7"),
         "api/answers/%3Cscript%3E".to_owned(),
         "..%2fcluster.json".to_owned(),
     ] {
         assert_eq!(status(&path), 404, "{path}");
     }
     assert_eq!(status("api/answers?before=-1"), 400);
+    assert_eq!(status(&format!("api/answers/{id}?after={id}-")), 400);
+    assert_eq!(status(&format!("api/parties/{id}/games?before=-c1")), 400);
     for path in [
         format!("api/answers?before={most}"),
         format!("api/answers/{id}?after={id}"),

@@ -83,12 +83,12 @@ async function aCheatIsOverturnedAtOneInstruction(page) {
   await see(page, ".instruction", /^0x[0-9a-f]+[a-z]+|halted/);
   await see(page, ".tokens", MARKUP);
   const [claim, result] = await page.locator(".roots .hash").allTextContents();
-  assert.ok(claim.length === 64 && result.length === 64 && claim !== result);
+  assert.ok(claim.length === 32 && result.length === 32 && claim !== result);
   const rounds = await page.locator(".tile", { hasText: "rounds" }).locator("strong").textContent();
   assert.equal(await page.locator(".bar .picked").count(), Number(rounds));
   await save(page, "Save the step proof", "proof.json");
   await page.locator("summary").first().click();
-  await see(page, "details[open] .hash", /^[0-9a-f]{64}$/);
+  await see(page, "details[open] .hash", /^[0-9a-f]{32}$/);
   assert.equal(await page.locator("details b.picked").count(), Number(rounds));
   await inspect(page, "game");
 }

@@ -120,6 +120,14 @@ const CASES = {
     await see(page, "#trouble", "The mirror is catching up, with 9,000 entries to go");
   },
 
+  async "an answer that was contradicted once final is not green, though its audit passed"(page) {
+    const audit = { status: "passed", price: 1 };
+    await alter(page, "answers/0?*", (answer) => ({ ...answer, audit, is_contradicted: true }));
+    await page.goto(`${explorer}/answers/0`);
+    await see(page, ".banner.overturned", "the server signed other tokens than it claimed");
+    await see(page, ".title .pill.overturned", "final, refunded");
+  },
+
   async "an answer whose games were pruned in a gap has a banner"(page) {
     await alter(page, "answers/0?*", (answer) => ({ ...answer, has_gap: true, was_pruned: true }));
     await page.goto(`${explorer}/answers/0`);

@@ -1,0 +1,83 @@
+// One scene of a dispute, which the Rust test has set up: `node disputes.cjs SCENE FACTS_AS_JSON`.
+// With $SCREENSHOTS, it leaves a picture of each page in that directory.
+
+const assert = require("node:assert/strict");
+const { chromium } = require("playwright-core");
+
+const { CHROMIUM, CLUSTER_DIR, SCREENSHOTS } = process.env;
+const { explorer } = require(`${CLUSTER_DIR}/cluster.json`);
+
+const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+async function picture(page, name) {
+  const path = `${SCREENSHOTS}/${name}.png`;
+  if (SCREENSHOTS) await page.screenshot({ path, fullPage: true, animations: "disabled" });
+}
+
+const SCENES = {
+  async disputes(page, { server, ownTurn, challengersTurn }) {
+    await page.goto(`${explorer}/parties/${server}`);
+    const row = (id) => `.card:has-text('Open disputes') tr:has(a[href='/answers/${id}'])`;
+    await see(page, row(ownTurn), /this server.*\d\d:\d\d:\d\d \(in \d+ min/);
+    await see(page, row(challengersTurn), /challenger .*\d\d:\d\d:\d\d \(in \d+ min/);
+    assert.equal(await page.locator(".card:has-text('Open disputes') tbody tr").count(), 2);
+    await picture(page, "seller");
+    await page.goto(`${explorer}/answers/${ownTurn}`);
+    await see(page, ".banner", /In dispute now, in 1 game\. server-0\w+ must move by/);
+  },
+
+  async earnings(page, { server, ...sums }) {
+    await page.goto(`${explorer}/parties/${server}`);
+    for (const [name, sum] of Object.entries(sums)) {
+      await see(page, `.tile:has-text('Credits ${name}') [title='${sum.toLocaleString("en")}']`);
+    }
+  },
+
+  async volunteer(page, { id }) {
+    await page.goto(`${explorer}/answers/${id}`);
+    const row = page.locator("tr", { hasText: /watcher-0.*volunteer.*defence won by step/ });
+    await row.waitFor();
+    await picture(page, "defended");
+    await row.getByRole("link", { name: "See the game" }).click();
+    await see(page, ".eyebrow", /watcher-0\w+ volunteers to defend server-0/);
+    await see(page, "h1", "Challenger refuted: ");
+    await see(page, ".banner", "The last challenger lost at a step");
+    const movers = await page.locator(".caption b").allTextContents();
+    assert.deepEqual(movers.slice(0, 3), ["Volunteer", "Challenger", "Volunteer"]);
+    const [claim, result] = await page.locator(".roots .hash").allTextContents();
+    await see(page, ".roots", `The ${claim === result ? "volunteer" : "challenger"}'s claim`);
+    const download = page.waitForEvent("download");
+    await page.getByText("Save the step proof").click();
+    await (await download).saveAs(`${CLUSTER_DIR}/proof.json`);
+    await picture(page, "volunteer");
+  },
+
+  async "awaits the watchers"(page, { id }) {
+    await page.goto(`${explorer}/answers/${id}`);
+    await see(page, ".banner", /its window has closed, and it waits for .*the watchers/);
+    await see(page, ".title .pill", "awaits watchers");
+    assert.equal(await page.locator("main .final").count(), 0);
+    await picture(page, "waiting");
+  },
+
+  async "forced audit"(page, { id }) {
+    await page.goto(`${explorer}/answers/${id}`);
+    await see(page, ".facts", "the timeout of the challenger");
+    await see(page, ".title .pill", "audit passed");
+    await page.getByRole("link", { name: "See the game" }).click();
+    await see(page, ".banner", "The challenger ran out of time");
+    assert.equal(await page.locator("main .final").count(), 0);
+  },
+};
+
+(async () => {
+  const browser = await chromium.launch({ executablePath: CHROMIUM });
+  const [scene, facts] = process.argv.slice(2);
+  const [page, faults] = [await browser.newPage(), []];
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", (error) => faults.push(error.stack));
+  await SCENES[scene](page, JSON.parse(facts)).finally(async () => {
+    await browser.close();
+    assert.deepEqual(faults, []);
+  });
+})();
