@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    AnswerId, GameHistory, HistoryRound, Interval, Manifest, Root, Side, Span,
+    AnswerId, Fingerprint, GameHistory, HistoryRound, Interval, Manifest, NodeIndex, Root, Side,
+    Span, StepIndex,
 };
 use tollgate_vm::{BadProof, Image, Register, Stepped, describe_step, step_instruction};
 
@@ -34,8 +35,11 @@ enum Ends {
     #[serde(rename = "tollgate step proof 2")]
     Fingerprints {
         start_root: Hex<Root>,
-        span: Hex<Span>,
-        /// The most steps that the step's node may take.
+        agreed: Hex<Fingerprint>,
+        disputed: Hex<Fingerprint>,
+        node: u32,
+        step: u32,
+        /// The most steps that the node may take.
         node_steps: u32,
         #[serde(with = "SideName")]
         end_asserted_by: Side,
@@ -115,13 +119,16 @@ impl SavedStep {
         last: HistoryRound,
         proof: Arc<[u8]>,
     ) -> Option<Self> {
-        let (node, _) = last.span.interval.lone_step()?;
+        let (node, step) = last.span.interval.lone_step()?;
         if let Some(roots) = last.roots {
             return Some(Self::between_roots(answer, manifest, last.span.interval, roots, proof));
         }
         let ends = Ends::Fingerprints {
             start_root: Hex(start_root),
-            span: Hex(last.span),
+            agreed: Hex(last.span.start),
+            disputed: Hex(last.span.end),
+            node: node.0,
+            step: step.0,
             node_steps: manifest.graph.steps(node),
             end_asserted_by: last.end_asserted_by,
         };
@@ -170,18 +177,22 @@ impl SavedStep {
             }
             Ends::Fingerprints {
                 start_root: Hex(start_root),
-                span: Hex(span),
+                agreed: Hex(start),
+                disputed: Hex(end),
+                node,
+                step,
                 node_steps,
                 end_asserted_by,
             } => {
                 // The judge makes its own spans, but a file's may have any numbers.
-                let step = span.interval.lone_step();
-                if !step.is_some_and(|(node, step)| node.0 < u32::MAX && step.0 < node_steps) {
+                if node == u32::MAX || step >= node_steps {
                     return Err(BadStep::Place);
                 }
+                let interval = Interval::of_step(NodeIndex(node), StepIndex(step));
+                let span = Span { interval, start, end };
                 let (stepped, reached) = span.run_step(image, |_| node_steps, start_root, proof)?;
                 let result = reached.map_or("not halted".into(), |reached| reached.to_string());
-                (stepped, [span.start.to_string(), span.end.to_string(), result], end_asserted_by)
+                (stepped, [start.to_string(), end.to_string(), result], end_asserted_by)
             }
         };
         let server_wins = (result == claimed) == (claimed_by == Side::Server);

@@ -15,7 +15,7 @@ use tollgate_judge_state::host::StateDisk;
 use tollgate_judge_state::store::{FileState, claim_directory};
 use tollgate_protocol::{AnswerRef, AnswerView, Credits, Query, Reply};
 use tollgate_rules::{MemoryStore, Rules};
-use tollgate_upgrade::{Conversion, Replica, Report, Upgrade};
+use tollgate_upgrade::{Replica, Report, Upgrade};
 use tollgate_wire::{Cluster, Founding};
 
 use self::converted::{converted_rules, genesis};

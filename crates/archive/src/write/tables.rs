@@ -195,7 +195,7 @@ impl<'a> Tables<'a> {
     fn write_turn(&mut self, answer: AnswerNo, next: Option<NextMove>) -> Result<()> {
         let answer = integer(answer.0);
         match next {
-            Some(NextMove { party, side, deadline }) => {
+            Some(NextMove { party, side, deadline, .. }) => {
                 let turn = (answer, self.party(party)?, side == Side::Server, integer(deadline.0));
                 self.run("REPLACE INTO turns VALUES (?, ?, ?, ?)", turn)
             }

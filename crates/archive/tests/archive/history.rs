@@ -1,32 +1,33 @@
 //! What the archive keeps of a log that it has read from the start.
 
-use tollgate_archive::{Answers, Archive, Deviation, Error, Recorder, Tokens};
+use tollgate_archive::{Answers, Archive, Deviation, Earnings, Error, Recorder, Tokens};
 use tollgate_protocol::{
     AnswerNo, AnswerRef, Bisection, By, ClusterId, Genesis, LogTime, Side, Status, Transaction,
 };
 
-use crate::harness::{SERVER, WATCHER};
+use crate::harness::{PRICE, SERVER, WATCHER};
 use crate::script::{CAUGHT, Entry, Mirror, QUIET, Script, catch, contents};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
-#[test]
-fn after_every_entry_it_says_what_the_rules_say() {
-    let script = Script::new();
-    let mut mirror = Mirror::new(&script);
+/// Runs the whole script, and holds the archive against the rules after each entry.
+fn follow(script: &Script) -> Mirror<'_> {
+    let mut mirror = Mirror::new(script);
     for end in 0..=script.entries.len() {
         mirror.run_to(end);
         mirror.assert_agrees();
     }
+    mirror
+}
+
+#[test]
+fn after_every_entry_it_says_what_the_rules_say() {
+    follow(&Script::new());
 }
 
 #[test]
 fn it_follows_each_audit_to_its_end() {
     let script = Script::with_audits();
-    let mut mirror = Mirror::new(&script);
-    for end in 0..=script.entries.len() {
-        mirror.run_to(end);
-        mirror.assert_agrees();
-    }
+    let mut mirror = follow(&script);
     let archive = mirror.archive();
     let numbers = |list| {
         let answers = archive.answers(list, AnswerNo(u64::MAX), 9).unwrap();
@@ -42,22 +43,21 @@ fn it_follows_each_audit_to_its_end() {
 #[test]
 fn it_follows_the_collateral_when_a_drawn_audit_is_paid_out_of_it() {
     let script = Script::with_a_drawn_audit();
-    let mut mirror = Mirror::new(&script);
-    for end in 0..=script.entries.len() {
-        mirror.run_to(end);
-        mirror.assert_agrees();
-    }
+    let mut mirror = follow(&script);
     assert_eq!(mirror.archive().head.counts.audits_passed, 1);
+}
+
+#[test]
+fn it_follows_a_forced_audit_and_takes_a_late_refund_off_the_earnings() {
+    let earnings =
+        follow(&Script::with_a_forced_audit_and_a_late_refund()).archive().earnings(SERVER.key());
+    assert_eq!(earnings.unwrap(), Earnings { refunded: PRICE, ..Earnings::default() });
 }
 
 #[test]
 fn it_follows_a_challenger_that_times_out_and_plays_again() {
     let script = Script::with_a_second_game();
-    let mut mirror = Mirror::new(&script);
-    for end in 0..=script.entries.len() {
-        mirror.run_to(end);
-        mirror.assert_agrees();
-    }
+    let mut mirror = follow(&script);
     assert_eq!(mirror.archive().head.counts.overturned, 1);
 }
 

@@ -5,13 +5,15 @@ use tollgate_archive::{
     Answer, Answers, Archive, Branch, Earnings, Game, GameId, Parties, Recorder, Result as Found,
 };
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, Credits, Entropy, GameParams,
-    GameView, Genesis, MILLION, Offer, Order, Query, Reply, Scope, Side, Status, Tariff,
-    Transaction,
+    AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, Credits, Entropy, Equivocation,
+    GameParams, GameView, Genesis, MILLION, Offer, Order, Query, Reply, Scope, Side, SignedTokens,
+    Status, Tariff, Transaction,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
-use crate::harness::{Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
+use crate::harness::{
+    CLUSTER, Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, USER, WATCHER, claim,
+};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
@@ -170,6 +172,33 @@ impl Script {
         script.transact(VOLUNTEER, Transaction::Volunteer { answer, contest: AssertionNo(0) });
         while script.round(answer, &lie, (RIVAL, &Run::honest())) {}
         assert!(script.room.answer(answer).games.items.iter().any(|game| game.is_excused));
+        script
+    }
+
+    /// One answer, whose challenger's timeout forces an audit. Once it is final, its server is shown to have
+    /// signed a token more.
+    pub fn with_a_forced_audit_and_a_late_refund() -> Self {
+        let settings = GameParams { retention_ms: 1_000_000, ..SETTINGS };
+        let (mut script, answer) = (Self::empty(Harness::with(settings, 5)), AnswerNo(0));
+        let honest = Run::honest();
+        script.transact(
+            WATCHER,
+            Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true },
+        );
+        script.sell_and_draw(&honest, false);
+        script.transact(RIVAL, Transaction::Challenge { answer, refunds: false });
+        script.make_move(SERVER, answer, &honest);
+        script.time_out(RIVAL, answer);
+        script.transact(WATCHER, Transaction::Pass { answer, children: honest.cache_children() });
+        script.wait(2 * SETTINGS.challenge_window_ms);
+        let id = script.room.answer(answer).receipt.id;
+        let tokens = SignedTokens { id, start: OUTPUT.len() as u32, tokens: vec![1] };
+        let evidence =
+            Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, tokens), &OUTPUT);
+        script.transact(USER, Transaction::Contradict(evidence.unwrap().into()));
+        let view = script.room.answer(answer);
+        assert_eq!((view.status, view.refunded_by), (Status::Final, Some(SERVER.key())));
+        assert_eq!(view.audit.unwrap().forced_by, Some(RIVAL.key()));
         script
     }
 

@@ -264,7 +264,12 @@ impl State for Market {
     }
 
     fn next_move(&self, answer: AnswerNo) -> Option<NextMove> {
-        let next = NextMove { party: key(SERVERS), side: Side::Challenger, deadline: self.now };
+        let next = NextMove {
+            party: key(SERVERS),
+            side: Side::Challenger,
+            deadline: self.now,
+            is_provisional: false,
+        };
         (!self.overturned.contains(&answer.0)).then_some(next)
     }
 

@@ -69,6 +69,11 @@ fn saved_evidence_holds_offline_and_fails_once_tampered_with() {
     assert!(complaint(&proof, "/proof", &last_digit_changed).contains("not in the agreed memory"));
     assert!(complaint(&proof, "/agreed", &last_digit_changed).contains("another root"));
     assert!(complaint(&proof, "/image", &|_| "ff".repeat(36).into()).contains("address space"));
-    assert!(complaint(&proof, "/format", &|_| "tollgate step proof 2".into()).contains("unknown"));
+    assert!(complaint(&proof, "/format", &|_| "tollgate step proof 3".into()).contains("unknown"));
+    assert!(complaint(&proof, "/format", &|_| "tollgate step proof 1".into()).contains("no valid"));
+    assert!(complaint(&proof, "/start_root", &last_digit_changed).contains("another root"));
+    for number in ["/node", "/step"] {
+        assert!(complaint(&proof, number, &|_| u32::MAX.into()).contains("no run has such a step"));
+    }
     assert!(verify(dir, &dir.join("plan.json")).unwrap_err().contains("--save-receipt"));
 }

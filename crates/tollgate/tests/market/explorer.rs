@@ -112,9 +112,8 @@ fn a_browser_follows_a_volunteer_from_the_top_to_a_proof_that_verifies() {
 #[test]
 fn a_browser_is_told_of_an_audit_that_a_timeout_forced_and_of_a_wait_for_the_watchers() {
     let dir = tempfile::tempdir().unwrap();
-    let clocks = "--challenge-window 10s --response-window 3s --allowance 40s";
+    let clocks = "--audit-share 0 --challenge-window 10s --response-window 3s --allowance 40s";
     let mut local = Local::up(dir.path(), clocks);
-    local.json("operator amend --audit-share 0");
     let (challenger, id) = (Hand::join(&local), local.buy("server-0"));
     drop(challenger.challenge(&id));
     look(&local, "forced audit", json!({"id": id}));
