@@ -16,7 +16,7 @@ use rusqlite::Connection;
 use tollgate_protocol::encode;
 
 use crate::columns::single;
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 
 /// The write-ahead log is moved into the file when it has this many pages.
 const CHECKPOINT_PAGES: i64 = 16_384;

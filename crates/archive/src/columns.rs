@@ -5,7 +5,7 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OptionalExtension};
 
 use crate::checksums::checked;
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 
 /// The value that the table `singles` keeps under `name`.
 pub fn single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<T> {

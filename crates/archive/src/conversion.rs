@@ -7,9 +7,10 @@ use rusqlite::{Connection, OpenFlags, params_from_iter};
 use tollgate_protocol::{By, Genesis, encode};
 
 use crate::checksums::check;
+use crate::error::{Error, Result};
 use crate::records::Head;
 use crate::schema::{by_code, maybe_number};
-use crate::{Error, Result, checkpoints, schema};
+use crate::{checkpoints, schema};
 
 /// It had no checksums, no count of resumptions, and no tokenizer in a model's manifest.
 const FORMAT_3: u32 = 3;

@@ -10,7 +10,9 @@ use tollgate_protocol::{AuditStatus, By, Genesis, Status, Token, encode};
 use crate::checkpoints::{self, Mark};
 use crate::checksums::{self, SCHEMA};
 pub use crate::columns::{decoded, maybe_decoded, single};
-use crate::{Error, Head, Result, pages};
+use crate::error::{Error, Result};
+use crate::pages;
+use crate::records::Head;
 
 pub const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.

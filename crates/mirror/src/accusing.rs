@@ -11,13 +11,13 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tollgate_protocol::{Head, REPLICAS, Refusal, Signable, Signed, Snapshot};
 
-use crate::QUORUM;
 use crate::base::Base;
 use crate::evidence::{Charge, is_fork, is_same_log, write_header};
 use crate::folder::Folder;
 use crate::frames;
 use crate::log::{Log, Signatures};
 use crate::parts::Parts;
+use crate::quorum::QUORUM;
 use crate::status::{Deviation, Status};
 
 /// How long other replicas are given to sign the same, so that one file names them all.

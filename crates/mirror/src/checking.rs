@@ -10,9 +10,9 @@ use tollgate_judge_state::CheckedEntry;
 use tollgate_judge_state::host::Pool;
 use tollgate_protocol::{Genesis, Refusal};
 
-use crate::QUORUM;
 use crate::log::{Signatures, Stored};
 use crate::parts::Parts;
+use crate::quorum::QUORUM;
 use crate::{accusing, base};
 
 /// How many groups of entries have their signatures checked while an earlier one is applied.

@@ -17,9 +17,10 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
 use crate::parts::Parts;
+use crate::quorum::QUORUM;
 use crate::sources::{Patience, SILENCE, Source, Sources, Word, ask_for_epoch};
 use crate::stretch::Stretch;
-use crate::{QUORUM, accusing, snapshots};
+use crate::{accusing, snapshots};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// How far a source may fall behind twice the pace of log time.

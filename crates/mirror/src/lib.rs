@@ -27,6 +27,7 @@ mod frames;
 mod history;
 mod log;
 mod parts;
+mod quorum;
 mod relay;
 mod snapshots;
 mod sources;
@@ -41,7 +42,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tollgate_judge_state::LocalHost;
-use tollgate_protocol::{Genesis, REPLICAS};
+use tollgate_protocol::Genesis;
 use tollgate_wire::{Dial, Judge};
 
 pub use crate::base::install_upgrade;
@@ -51,9 +52,6 @@ pub use crate::history::History;
 use crate::parts::Parts;
 use crate::sources::Sources;
 pub use crate::status::{Deviation, Status};
-
-/// How many replicas must sign something before a mirror acts on it.
-const QUORUM: usize = REPLICAS / 2 + 1;
 
 /// What a mirror is started with.
 pub struct Config {

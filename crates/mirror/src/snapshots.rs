@@ -12,12 +12,12 @@ use tollgate_judge_state::host::Export;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
 use tollgate_wire::{LogPart, LogRequest};
 
-use crate::QUORUM;
 use crate::base::Base;
 use crate::evidence::is_fork;
 use crate::folder::Draft;
 use crate::frames;
 use crate::parts::Parts;
+use crate::quorum::QUORUM;
 use crate::sources::{Patience, Source, Sources, ask_for_epoch};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.

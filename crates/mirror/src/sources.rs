@@ -17,8 +17,8 @@ use tollgate_wire::{
     Backoff, Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId,
 };
 
-use crate::QUORUM;
 use crate::parts::Parts;
+use crate::quorum::QUORUM;
 use crate::tally::Vote;
 
 /// Heads come once a second, unless log time stands still.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tollgate_protocol::{Head, Signed, Snapshot};
 
-use crate::QUORUM;
 use crate::evidence::{is_fork, is_same_log};
 use crate::log::Signatures;
+use crate::quorum::QUORUM;
 
 /// Twice the heads that a replica keeps, so that three replicas' must overlap.
 pub const HEADS_PER_SOURCE: usize = 16_384;

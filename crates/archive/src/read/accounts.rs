@@ -4,8 +4,9 @@ use rusqlite::Row;
 use tollgate_protocol::{Credits, PartyKey};
 
 use super::{Archive, party};
+use crate::error::Result;
+use crate::records::{Account, Earnings, Party};
 use crate::schema::{decoded, number};
-use crate::{Account, Earnings, Party, Result};
 
 /// A list of accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,8 +6,9 @@ use tollgate_protocol::{
 };
 
 use super::{Archive, party};
+use crate::error::Result;
+use crate::records::{Answer, Audit, Party, Tokens};
 use crate::schema::{AUDIT_STATUSES, decoded, integer, maybe_by, maybe_number, number, unpack};
-use crate::{Answer, Audit, Party, Result, Tokens};
 
 pub(super) const SELECT: &str = "
     SELECT number, answers.id, root, output_root, prompt_tokens, output_tokens, price, collateral,

@@ -5,8 +5,9 @@ use tollgate_protocol::{AnswerNo, Bisection, Interval, LogTime, Manifest, PartyK
 use tollgate_vm::{entry_root, halted_root};
 
 use super::Archive;
+use crate::error::Result;
+use crate::records::{Answer, EarlierGame, Game, Pick, Round};
 use crate::schema::{integer, maybe_decoded, maybe_number, number};
-use crate::{Answer, EarlierGame, Game, Pick, Result, Round};
 
 impl Archive {
     /// Every interval that a challenger's game reached under an earlier release. `manifest` is that of

@@ -4,7 +4,7 @@ use rusqlite::Row;
 use tollgate_protocol::{AnswerNo, AssertionNo, HistoryRound, LogTime, PartyKey, Side};
 
 use super::{Archive, party};
-use crate::Result;
+use crate::error::Result;
 use crate::records::{Assertion, Branch, Ending, Game, GameId, Proof, Turn};
 use crate::schema::{decoded, integer, maybe_by, maybe_number, number};
 

@@ -1,23 +1,21 @@
 //! Reading the archive. Every list is paged by its last key, through an index, so a page costs the
 //! same wherever it lies and however much there is.
 
-mod accounts;
-mod answers;
+pub mod accounts;
+pub mod answers;
 mod earlier_games;
 mod games;
-mod search;
+pub mod search;
 
 use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, Params, Row};
 use tollgate_protocol::{Counts, Genesis, LogTime, Manifest};
 
-pub use self::accounts::Parties;
-pub use self::answers::Answers;
-pub use self::search::Found;
 use crate::checksums::checked;
+use crate::error::Result;
+use crate::records::{Gap, Head, Party};
 use crate::schema::{self, decoded, integer, number};
-use crate::{Gap, Head, Party, Result};
 
 /// The archive as it was at one moment. Keep it only for a moment: the mirror's write-ahead log cannot
 /// be reused while it is open.

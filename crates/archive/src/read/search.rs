@@ -4,8 +4,9 @@ use tollgate_protocol::{AnswerNo, AnswerRef};
 
 use super::answers::{SELECT, answer};
 use super::{Archive, party};
+use crate::error::Result;
+use crate::records::{Answer, Party};
 use crate::schema::fold;
-use crate::{Answer, Party, Result};
 
 /// Fewer digits of an id or a key would match whatever happens to come first.
 const LEAST_DIGITS: usize = 4;

@@ -18,7 +18,10 @@ use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
 use self::writer::Writer;
-use crate::{Account, Archive, Deviation, Gap, Head, Result, Seats, Signature, schema};
+use crate::error::Result;
+use crate::read::Archive;
+use crate::records::{Account, Deviation, Gap, Head, Seats, Signature};
+use crate::schema;
 
 /// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
 /// and should still have a shape on a chart.

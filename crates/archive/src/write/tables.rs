@@ -12,8 +12,9 @@ use tollgate_rules::{AssertionCopy, NextMove};
 
 use super::changes::{Changes, Fact, GameFact};
 use crate::checksums::checked;
+use crate::error::Result;
+use crate::records::{Account, Deviation, Ending, GameId, Head};
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
-use crate::{Account, Deviation, Ending, GameId, Head, Result};
 
 pub struct Tables<'a> {
     db: &'a Connection,

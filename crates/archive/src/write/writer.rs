@@ -10,7 +10,8 @@ use rusqlite::Connection;
 use super::changes::Changes;
 use super::tables::Tables;
 use crate::checkpoints::{Mark, checkpoint_if_due};
-use crate::{Deviation, Error, Result};
+use crate::error::{Error, Result};
+use crate::records::Deviation;
 
 /// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
 const QUEUED: usize = 32;

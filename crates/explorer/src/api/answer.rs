@@ -8,7 +8,8 @@ use tollgate_archive::{Answer, Audit, Game, GameId};
 use tollgate_evidence::{Legend, settlement};
 use tollgate_protocol::{LogTime, Side, Status};
 
-use super::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, game_name, read};
+use super::game_name;
+use super::view::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, read};
 
 #[derive(Deserialize)]
 pub struct Place {

@@ -10,7 +10,8 @@ use tollgate_archive::{Answer, Branch, EarlierGame, Game, Party, Pick};
 use tollgate_evidence::{Legend, SavedStep, Scale};
 use tollgate_protocol::{AssertionNo, Bisection, Interval, LogTime, Manifest, Side};
 
-use super::{Failure, PAGE_ROWS, Reply, Result, State, View, game_name, read};
+use super::game_name;
+use super::view::{Failure, PAGE_ROWS, Reply, Result, State, View, read};
 
 type Names = Path<(String, String)>;
 

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use tollgate_archive::{Answer, Answers, Game, Party};
 use tollgate_protocol::{AnswerNo, AnswerRef, PartyKey, Side};
 
-use super::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, game_name, read};
+use super::game_name;
+use super::view::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, read};
 
 /// The most matches of each kind that a search gives.
 const MATCHES: u32 = 10;

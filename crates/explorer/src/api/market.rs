@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tollgate_archive::{Gap, Signature};
 use tollgate_protocol::Counts;
 
-use super::{Reply, Result, State, View, read};
+use super::view::{Reply, Result, State, View, read};
 
 /// The most points on a chart.
 const SAMPLES: u64 = 120;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tollgate_archive::{Account, Earnings, Parties, Party};
 use tollgate_protocol::{Offer, PartyKey, Root};
 
-use super::{Failure, PAGE_ROWS, Reply, State, View, cut_page, read};
+use super::view::{Failure, PAGE_ROWS, Reply, State, View, cut_page, read};
 
 #[derive(Deserialize)]
 pub struct Place {

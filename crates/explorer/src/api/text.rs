@@ -7,7 +7,7 @@ use tollgate_archive::{Answer, Tokens};
 use tollgate_model_import::{Decoder, Tokenizer};
 use tollgate_protocol::{Status, Token};
 
-use super::{Failure, Reply, Result, State, View, read};
+use super::view::{Failure, Reply, Result, State, View, read};
 
 /// They never change, so a page asks once.
 pub async fn claimed(explorer: State, Path(name): Path<String>) -> Reply {

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, Head, Root, Signable, Signed, Snapshot};
 
-use super::Rejection;
-use crate::QUORUM;
+use super::rejection::Rejection;
+use crate::quorum::QUORUM;
 
 /// Whether two heads name the same point of the same log, whatever their results.
 pub fn is_same_log(a: &Head, b: &Head) -> bool {

@@ -9,7 +9,9 @@ use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 use tollgate_rules::FORMAT;
 
-use super::{Charge, Finding, Rejection, read_header};
+use super::charge::{Charge, Finding};
+use super::header::read_header;
+use super::rejection::Rejection;
 use crate::{base, frames};
 
 /// What the file that `open` opens proves about the judge of `genesis`. The log is run on `scratch`,

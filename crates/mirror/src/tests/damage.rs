@@ -18,9 +18,10 @@ use tollgate_wire::{Dial, History, Judge, LogPart, Position};
 use super::judge::{Script, Scripted, filler, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
 use crate::fetching::MAX_STRETCH_BYTES;
+use crate::quorum::QUORUM;
 use crate::sources::SILENCE;
 use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
-use crate::{Kind, QUORUM, Status};
+use crate::{Kind, Status};
 
 /// A mirror that has a base, and entries after it.
 async fn based() -> (Scripted, Running) {
