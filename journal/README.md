@@ -36,6 +36,7 @@ and [rejoining](rejoining.md).
 |---|---|
 | [arity](arity.md) | Why a new cluster dissects into up to 64 segments |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
+| [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |

@@ -189,6 +189,7 @@ impl Script {
         script.transact(RIVAL, Transaction::Challenge { answer, refunds: false });
         script.make_move(SERVER, answer, &honest);
         script.time_out(RIVAL, answer);
+        script.draw();
         script.transact(WATCHER, Transaction::Pass { answer, children: honest.cache_children() });
         script.wait(2 * SETTINGS.challenge_window_ms);
         let id = script.room.answer(answer).receipt.id;
@@ -229,6 +230,10 @@ impl Script {
     fn sell_and_draw(&mut self, run: &Run, audit: bool) {
         let order = Order { audit, ..self.room.order(task()) };
         self.transact(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
+        self.draw();
+    }
+
+    fn draw(&mut self) {
         apply(&mut self.room.rules, &Entry::Draw);
         self.entries.push(Entry::Draw);
     }

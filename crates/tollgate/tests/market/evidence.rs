@@ -65,7 +65,9 @@ fn saved_evidence_holds_offline_and_fails_once_tampered_with() {
     assert_eq!(found["winner"], "challenger");
     assert_eq!(found["instruction"], answer["games"][0]["instruction"]);
     let honest = tampered(dir, &proof, "/disputed", |_| found["result"].clone());
-    assert_eq!(honest.unwrap()["winner"], "server");
+    assert_eq!(honest.unwrap()["winner"], found["claimed_by"]);
+    let wrong = tampered(dir, &proof, "/disputed", |_| last_digit_changed(&found["result"]));
+    assert_ne!(wrong.unwrap()["winner"], found["claimed_by"]);
     assert!(complaint(&proof, "/proof", &last_digit_changed).contains("not in the agreed memory"));
     assert!(complaint(&proof, "/agreed", &last_digit_changed).contains("another root"));
     assert!(complaint(&proof, "/image", &|_| "ff".repeat(36).into()).contains("address space"));

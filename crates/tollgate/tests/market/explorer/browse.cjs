@@ -83,7 +83,8 @@ async function aCheatIsOverturnedAtOneInstruction(page) {
   await see(page, ".instruction", /^0x[0-9a-f]+[a-z]+|halted/);
   await see(page, ".tokens", MARKUP);
   const [claim, result] = await page.locator(".roots .hash").allTextContents();
-  assert.ok(claim.length === 32 && result.length === 32 && claim !== result);
+  assert.ok(claim.length === 32 && result.length === 32);
+  await see(page, ".roots", `The ${claim === result ? "challenger" : "server"}'s claim`);
   const rounds = await page.locator(".tile", { hasText: "rounds" }).locator("strong").textContent();
   assert.equal(await page.locator(".bar .picked").count(), Number(rounds));
   await save(page, "Save the step proof", "proof.json");
