@@ -29,7 +29,7 @@ Format 2 of a step proof first held the span as one Borsh value. That dropped th
 
 ## A seller's page
 
-Sums over a server's answers would scan millions of rows for the largest. Counters in the judge's accounts would start from 0 at the upgrade, and change a stored format. Two SQL triggers keep the sums instead, and fill them during the conversion for nothing.
+Sums over a server's answers would scan millions of rows for the largest. Counters in the judge's accounts would start from 0 at the upgrade, and change a stored format. Two SQL triggers keep the sums instead, and the conversion fills them as it copies.
 
 Whose turn it is could be kept from `Demanded`, but nothing tells that a move was waived. So each flush reads one owed move for each dispute that has changed: the server's if it owes any. It looks at 16 at most, however large the crowd.
 

@@ -76,7 +76,7 @@ fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
     let path = format!("answers/{id}/games/{challenger}");
     let history = shown(local, &path, |it| it["ruling"]["winner"] == "challenger");
     // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
-    let first_round = &history["story"][0];
+    let first_round = history["earlier_story"].get(0).unwrap_or(&history["story"][0]);
     assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
 }
 
