@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use crate::line::{
-    Audit, Batch, By, Contest, Deed, EventBatch, Game, Interval, Name, News, Outcome, Receipt,
+    Audit, Batch, By, Contest, Demand, EventBatch, Game, GameId, Name, News, Outcome, Receipt,
     Refusal, Status, Transaction, View,
 };
-use crate::time::{LogTime, Micros, Span};
+use crate::time::{Micros, Span};
 
 #[derive(Default)]
 pub struct Dossier<'h> {
@@ -45,23 +45,13 @@ impl Attempt<'_> {
         self.transaction.outcome.is_some_and(|outcome| outcome != Outcome::Refused)
     }
 
-    /// It is a standby's dissection that was held for the deadline.
-    pub fn is_lodged(&self) -> bool {
-        self.transaction.outcome == Some(Outcome::Lodged)
-    }
-
     /// Its sender was told that it has taken effect, now or before.
     pub fn is_acknowledged(&self) -> bool {
         self.is_accepted() || self.refusal() == Some(Refusal::Repeated)
     }
 
-    /// Whose game it moves, and how many rounds that game has had once it has.
-    pub fn progress(&self) -> Option<(Name, u32)> {
-        match self.transaction.deed {
-            Deed::Challenge { .. } => Some((self.batch.signer?, 0)),
-            Deed::Pick { round, .. } => Some((self.batch.signer?, u32::from(round) + 1)),
-            _ => None,
-        }
+    pub fn may_have_taken_effect(&self) -> bool {
+        self.refusal().is_none_or(|refusal| refusal == Refusal::Repeated)
     }
 }
 
@@ -74,11 +64,14 @@ impl<'h> Dossier<'h> {
         self.views.first().map(|(_, view)| view.server)
     }
 
-    /// The attempts to resume a game that may have taken effect.
-    pub fn resumptions(&self) -> impl Iterator<Item = &Attempt<'h>> {
-        let resumptions =
-            self.attempts.iter().filter(|it| matches!(it.transaction.deed, Deed::Resume { .. }));
-        resumptions.filter(|it| it.refusal().is_none())
+    /// The games that anyone was told were lost, and how.
+    pub fn losses(&self) -> BTreeMap<GameId, Option<By>> {
+        let read = self.games().filter(|game| game.is_lost()).map(|game| (game.id, game.by));
+        let heard = self.news.iter().filter_map(|(_, news)| match news {
+            News::Dismissed { game, by } => Some((*game, Some(*by))),
+            _ => None,
+        });
+        read.chain(heard).collect()
     }
 
     pub fn is_wrong(&self) -> bool {
@@ -110,21 +103,12 @@ impl<'h> Dossier<'h> {
         self.audit_news().map(|(told_us, _)| told_us).min()
     }
 
-    /// The dissections that its server was heard to owe, with their deadlines.
-    pub fn demands(&self) -> impl Iterator<Item = (&'h Interval, LogTime)> {
+    /// The moves that its players were heard to owe.
+    pub fn demands(&self) -> impl Iterator<Item = &'h Demand> {
         self.news.iter().filter_map(|(_, news)| match news {
-            News::Demanded { interval, deadline_ms, .. } => Some((interval, *deadline_ms)),
+            News::Demanded(demand) => Some(demand),
             _ => None,
         })
-    }
-
-    /// What is added to the deadline at `at`, if the server has a standby.
-    pub fn grace_ms(&self, at: &Interval) -> LogTime {
-        let graces = self.news.iter().filter_map(|(_, news)| match news {
-            News::Demanded { interval, grace_ms, .. } if interval == at => Some(*grace_ms),
-            _ => None,
-        });
-        graces.max().unwrap_or(0)
     }
 
     /// When anyone first knew that it exists.
@@ -158,9 +142,9 @@ impl<'h> Dossier<'h> {
     }
 
     /// The games on all the pages of those reads, if they went on to the last.
-    pub fn last_games(&self, end_us: Micros) -> Option<BTreeMap<Name, Game>> {
+    pub fn last_games(&self, end_us: Micros) -> Option<BTreeMap<GameId, Game>> {
         self.last_views(end_us).find(|view| view.games_next.is_none())?;
         let games = self.last_views(end_us).flat_map(|view| &view.games);
-        Some(games.map(|game| (game.challenger, *game)).collect())
+        Some(games.map(|game| (game.id, *game)).collect())
     }
 }

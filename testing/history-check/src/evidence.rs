@@ -76,7 +76,11 @@ impl<'h> Evidence<'h> {
 
     /// And at most this.
     pub fn latest(&self, span: Span) -> LogTime {
-        self.not_passed.before(Reverse(span.returned_us)).map_or(LogTime::MAX, |time| time.0)
+        self.latest_at(span.returned_us)
+    }
+
+    pub fn latest_at(&self, at_us: Micros) -> LogTime {
+        self.not_passed.before(Reverse(at_us)).map_or(LogTime::MAX, |time| time.0)
     }
 
     /// The highest log time that any event batch gave, by cursor.
@@ -101,18 +105,24 @@ impl<'h> Evidence<'h> {
         self.absences.iter().filter(move |absence| absence.process == process)
     }
 
-    fn absences_of_party(&self, party: &Name) -> impl Iterator<Item = &Absence<'h>> {
+    pub fn watchers(&self) -> impl Iterator<Item = &'h Name> {
+        let watchers = self.log.parties.iter().filter(|(_, (role, _))| *role == Role::Watcher);
+        watchers.map(|(key, _)| key)
+    }
+
+    pub fn absences_of_party(&self, party: &Name) -> impl Iterator<Item = &Absence<'h>> {
         self.absences_of(self.log.parties.get(party).map_or("", |(_, client)| client))
     }
 
     /// It was away for no longer than it is promised to survive. With a standby that is any time at all.
     pub fn is_protected(&self, party: &Name) -> bool {
         let is_up = |standby| self.absences_of_party(standby).next().is_none();
-        if self.log.standbys.get(party).is_some_and(is_up) {
-            return true;
-        }
+        self.log.standbys.get(party).is_some_and(is_up) || !self.was_away_too_long(party)
+    }
+
+    pub fn was_away_too_long(&self, party: &Name) -> bool {
         let away = self.absences_of_party(party).map(|it| it.until_us as f64 - it.from_us as f64);
-        away.sum::<f64>() <= self.history.run.workload.max_cutoff_s * 1e6 + HEALING_LAG_US
+        away.sum::<f64>() > self.history.run.workload.max_cutoff_s * 1e6 + HEALING_LAG_US
     }
 
     /// The history holds every batch that it sent.
@@ -156,10 +166,9 @@ fn dossiers(log: &Log) -> BTreeMap<AnswerNo, Dossier<'_>> {
     }
     for attempt in attempts(log) {
         if let Deed::Challenge { answer, .. }
-        | Deed::Dissect { answer, .. }
-        | Deed::Pick { answer, .. }
-        | Deed::Resume { answer, .. }
-        | Deed::Prove { answer }
+        | Deed::Volunteer { answer, .. }
+        | Deed::Move { answer, .. }
+        | Deed::Prove { answer, .. }
         | Deed::Pass { answer }
         | Deed::Contradict { answer } = attempt.transaction.deed
         {

@@ -9,7 +9,7 @@ use crate::line::{
     Account, Batch, Contest, EventBatch, Fault, Line, Name, Overview, Probe, Purchase, Read,
     Receipt, Role, Run, Sale,
 };
-use crate::time::{Micros, Span};
+use crate::time::{LogTime, Micros, Span};
 
 /// Lines are parsed in parallel, this many at a time.
 const CHUNK_LINES: usize = 4096;
@@ -24,7 +24,7 @@ pub enum Unreadable {
     #[error("line {0} is not as testing/history-check/README.md has it: {1}")]
     Line(u64, serde_json::Error),
     /// It does not say what was run.
-    #[error("it has no `run` line of version 1; make one with `tollgate load --history`")]
+    #[error("it has no `run` line of version 2; make one with `tollgate load --history`")]
     NoRun,
     /// Without the final reads, what was lost cannot be told from what was not looked for.
     #[error("it has no `end` line; the run was cut short, so run it again")]
@@ -45,6 +45,8 @@ pub struct Log {
     pub parties: BTreeMap<Name, (Role, String)>,
     /// By the server that names each.
     pub standbys: BTreeMap<Name, Name>,
+    /// The watchers that the driver gave a seat, each with a log time by which it had done so.
+    pub seated: BTreeMap<Name, LogTime>,
     pub contests: BTreeMap<Name, Contest>,
     /// The root of the right output, for some answers that were meant to be misdelivered.
     pub truths: BTreeMap<Name, Name>,
@@ -83,7 +85,7 @@ impl History {
         log.widen();
         log.sort();
         log.forgive_undelivered_lies();
-        let run = log.run.take().filter(|run| run.version == 1).ok_or(Unreadable::NoRun)?;
+        let run = log.run.take().filter(|run| run.version == 2).ok_or(Unreadable::NoRun)?;
         Ok(Self { run, end_us: log.end_us.ok_or(Unreadable::NoEnd)?, lines, log })
     }
 }
@@ -108,6 +110,7 @@ impl Log {
                 self.parties.insert(key, (role, client));
                 self.standbys.extend(standby.map(|standby| (key, standby)));
             }
+            Line::Seat { key, taken_by_ms } => drop(self.seated.insert(key, taken_by_ms)),
             Line::Contest(contest) => drop(self.contests.insert(contest.id, contest)),
             Line::Truth { id, output_root } => drop(self.truths.insert(id, output_root)),
             Line::Client { client, clock_error_us } => {

@@ -11,7 +11,9 @@ mod finding;
 mod history;
 mod line;
 mod report;
+mod seats;
 mod time;
+mod tree;
 
 use std::io::BufRead;
 

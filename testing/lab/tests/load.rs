@@ -315,11 +315,17 @@ fn every_promise_holds_through_every_kind_of_fault() {
 #[test]
 fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final() {
     let bench = Bench::new();
-    let report = bench.pass(&workload("lost-server.json"));
+    // Watchers would otherwise cover for a standby that fails.
+    bench.succeed(bench.load(&workload("lost-server.json")).arg("--no-volunteers"));
+    let report = bench.report();
     let count = |name: &str| report["answers"][name].as_u64().unwrap();
+    assert_eq!(count("overturned"), count("wrong"));
     assert_eq!(count("final") + count("wrong"), count("acknowledged"));
     let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
-    assert!(history.contains(r#""outcome":"lodged""#));
+    let is_standbys_move = |line: &str| {
+        line.contains(r#""client":"standby-0""#) && line.contains(r#""outcome":"backed""#)
+    };
+    assert!(history.lines().any(is_standbys_move));
     let checked = bench.tollgate().args(["check", "history.jsonl"]).output().unwrap();
     let violations = report["violations"].to_string();
     let is_broken =
@@ -330,6 +336,44 @@ fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final()
         "{}",
         String::from_utf8_lossy(&checked.stdout)
     );
+}
+
+/// `orphaned.json` with a tenth of its answers, and a shorter window.
+fn few_orphans() -> Value {
+    let mut orphaned = workload("orphaned.json");
+    orphaned["rate"] = json!([[1, 20], [1, 0]]);
+    orphaned["challenge_window_s"] = 12.into();
+    for (storm, answers) in [30, 6].into_iter().enumerate() {
+        orphaned["storms"][storm]["answers"] = answers.into();
+        orphaned["storms"][storm]["buy_s"] = json!([0, 0.5]);
+        orphaned["storms"][storm]["challenge_s"] = json!([3, 6]);
+        orphaned["faults"][storm]["at_s"] = 4.into();
+    }
+    orphaned
+}
+
+#[test]
+fn watchers_save_every_right_answer_of_a_lost_server_that_has_no_standby() {
+    for flags in [&[][..], &["--shipped"]] {
+        let bench = Bench::new();
+        bench.succeed(bench.load(&few_orphans()).args(flags));
+        let report = bench.report();
+        let count = |name: &str| report["answers"][name].as_u64().unwrap();
+        assert_eq!((count("overturned"), count("final")), (3, count("acknowledged") - 3));
+    }
+}
+
+#[test]
+fn both_the_driver_and_the_history_check_fail_a_run_whose_watchers_let_right_answers_fall() {
+    let bench = Bench::new();
+    let output = bench.load(&few_orphans()).arg("--no-volunteers").output().unwrap();
+    assert!(!output.status.success());
+    let violations: Vec<String> =
+        serde_json::from_value(bench.report()["violations"].take()).unwrap();
+    for finder in ["wrong verdict:", "right-stands:"] {
+        let is_found = |it: &String| it.starts_with(finder) && it.ends_with("a watcher was up");
+        assert!(violations.iter().any(is_found), "{violations:?}");
+    }
 }
 
 #[test]

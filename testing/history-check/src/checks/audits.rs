@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
 use crate::line::{AuditStatus, By, Deed, Name, News, Role, Side, Status};
+use crate::seats::Seats;
 
 /// A fair draw is further from its mean than this less than once in a hundred million runs.
 const MOST_DEVIATIONS: f64 = 6.0;
@@ -18,7 +19,10 @@ pub fn share(evidence: &Evidence, finding: &mut Finding) {
     let mut counts = BTreeMap::<_, (f64, f64)>::new();
     for (answer, dossier) in &evidence.answers {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
-        let is_drawn = view.audit.is_some_and(|audit| audit.is_drawn() && !audit.ordered);
+        // A forced audit takes the place of a draw that has yet to be made, or follows one that drew none.
+        let is_drawn = view
+            .audit
+            .is_some_and(|audit| audit.is_drawn() && !audit.ordered && audit.forced_by.is_none());
         if backlog.contains(answer) || share == 0.0 {
             require!(finding, !is_drawn, "answer {answer} was drawn with no share in force");
         // A user's evidence can overturn an answer before its draw.
@@ -45,8 +49,7 @@ pub fn share(evidence: &Evidence, finding: &mut Finding) {
 /// long, it is overturned. A server that claims the right tokens and delivers others does pass, since an
 /// auditor sees only the claim. Its user must then have contradicted it.
 pub fn drawn_falls(evidence: &Evidence, finding: &mut Finding) {
-    let mut watchers = evidence.log.parties.iter().filter(|(_, (role, _))| *role == Role::Watcher);
-    let is_staffed = watchers.any(|(watcher, _)| evidence.is_protected(watcher));
+    let is_staffed = evidence.watchers().any(|watcher| evidence.is_protected(watcher));
     for (answer, dossier) in evidence.answers.iter().filter(|(_, it)| it.is_wrong()) {
         let told: Vec<_> = dossier.audits().map(|audit| audit.status).collect();
         if told.is_empty() {
@@ -145,9 +148,9 @@ pub fn pay(evidence: &Evidence, finding: &mut Finding) {
         let was_drawn_first = |(_, news): &(_, &News)| matches!(news, News::Audit(audit) if audit.status == AuditStatus::Owed && audit.auditor == auditor);
         for game in dossier.games() {
             let is_free =
-                Some(game.challenger) == auditor && dossier.news.iter().any(was_drawn_first);
-            if !is_free || game.winner == Some(Side::Server) {
-                others.insert(game.challenger);
+                Some(game.id.party) == auditor && dossier.news.iter().any(was_drawn_first);
+            if !is_free || game.is_lost() || game.id.side == Side::Server {
+                others.insert(game.id.party);
             }
         }
     }
@@ -158,5 +161,34 @@ pub fn pay(evidence: &Evidence, finding: &mut Finding) {
         let gained = account.gain();
         let holds = gained == earned || (gained > earned && finders.contains(&key));
         require!(finding, holds, "watcher {key} gained {gained}, and its passes come to {earned}");
+    }
+}
+
+/// A challenger's timeout forces an audit, if the model has seats. Nothing else forces one.
+pub fn forced(evidence: &Evidence, finding: &mut Finding) {
+    let seats = Seats::of(evidence);
+    let end_us = evidence.history.end_us;
+    for (answer, dossier) in &evidence.answers {
+        let Some(view) = dossier.last_views(end_us).last() else { continue };
+        let Some(games) = dossier.last_games(end_us) else { continue };
+        let timeouts = games.values().filter(|game| {
+            game.id.side == Side::Challenger && game.is_lost() && game.by == Some(By::Timeout)
+        });
+        let timed_out = BTreeSet::from_iter(timeouts.map(|game| game.id.party));
+        if let Some(party) = view.audit.and_then(|audit| audit.forced_by) {
+            let holds = timed_out.contains(&party);
+            require!(
+                finding,
+                holds,
+                "{party} pays for answer {answer}'s audit, and did not time out"
+            );
+        } else if !timed_out.is_empty() && seats.were_taken_before(view.receipt.claimed_at_ms) {
+            let holds = view.audit.is_some_and(|audit| audit.is_drawn());
+            require!(
+                finding,
+                holds,
+                "a challenger timed out on answer {answer}, and forced no audit"
+            );
+        }
     }
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
-use crate::line::{AnswerNo, By, Deed, Game, Name, News, Refusal, Reply, Side};
-use crate::time::{Micros, Span};
+use crate::line::{AssertionNo, Deed, Demand, Game, GameId, News, Refusal, Reply, Side, Verdict};
+use crate::time::Micros;
+use crate::tree::{Tree, sightings};
 
 /// One number has one receipt, one id has one number, and a receipt is for what was claimed.
 pub fn receipts_agree(evidence: &Evidence, finding: &mut Finding) {
@@ -74,118 +75,145 @@ fn is_known(dossier: &Dossier, at_us: Micros) -> bool {
 #[derive(Clone, Copy)]
 struct Fact {
     told_us: Micros,
-    rounds: u32,
-    verdict: Option<(Side, Option<By>)>,
+    /// The fewest moves that a read may show from then on.
+    moves: u32,
+    verdict: Option<Verdict>,
 }
 
-/// No read shows a game as less far on than anyone had been told before the read was sent.
+/// No read shows a game as less far on than anyone had been told before the read was sent, or with
+/// another verdict.
 pub fn moves_survive(evidence: &Evidence, finding: &mut Finding) {
     let end_us = evidence.history.end_us;
-    for (&answer, dossier) in &evidence.answers {
-        let facts = facts(dossier);
-        let mut hold = |games: &BTreeMap<Name, Game>, is_all: bool, read: Span| {
+    for (answer, dossier) in &evidence.answers {
+        let facts = facts(evidence, dossier);
+        let mut hold = |games: &BTreeMap<GameId, Game>, is_all: bool, read_us| {
             let due = if is_all { Vec::from_iter(facts.keys()) } else { games.keys().collect() };
-            for challenger in due {
-                let (game, facts) = (games.get(challenger), &facts[challenger]);
-                let resumes = dossier.resumptions().any(|it| {
-                    it.batch.signer == Some(*challenger)
-                        && it.batch.span.sent_us <= read.returned_us
-                });
-                hold_game(finding, (answer, challenger), (game, resumes), facts, read.sent_us);
+            for id in due {
+                let seen = games.get(id).map(|game| (game.moves, game.verdict()));
+                let earlier = facts[id].iter().filter(|fact| fact.told_us < read_us);
+                for Fact { told_us, moves, verdict } in earlier {
+                    require!(
+                        finding,
+                        seen.is_some_and(
+                            |it| it.0 >= *moves && (verdict.is_none() || it.1 == *verdict)
+                        ),
+                        "{id} on answer {answer} had {moves} moves and verdict {verdict:?} at \
+                         {told_us} us, and was read as {seen:?} at {read_us} us"
+                    );
+                }
             }
         };
         for (span, view) in &dossier.views {
-            let games = view.games.iter().map(|game| (game.challenger, *game)).collect();
-            hold(&games, view.lists_every_game(), *span);
+            let games = view.games.iter().map(|game| (game.id, *game)).collect();
+            hold(&games, view.lists_every_game(), span.sent_us);
         }
         if let Some(games) = dossier.last_games(end_us) {
-            hold(&games, true, Span { sent_us: end_us, returned_us: Micros::MAX });
+            hold(&games, true, end_us);
         }
     }
 }
 
-fn facts(dossier: &Dossier) -> BTreeMap<Name, Vec<Fact>> {
+fn facts(evidence: &Evidence, dossier: &Dossier) -> BTreeMap<GameId, Vec<Fact>> {
+    let tree = Tree::of(evidence.log, dossier);
+    let is_recorded = dossier.games().all(|game| {
+        Some(game.id.party) == dossier.server() || evidence.is_fully_recorded(&game.id.party)
+    });
+    // A read counts the moves to a game's newest assertion. Against the server alone, that only goes deeper.
+    // With volunteers a game has several branches, and a newer assertion may be on a shorter one.
+    let least_from = |moves: u32, after: Option<AssertionNo>| match after {
+        _ if !tree.has_volunteers => moves,
+        Some(after) if is_recorded => {
+            tree.least_depth_after(after).map_or(moves, |depth| moves.min(depth.max(1)))
+        }
+        _ => moves.min(1),
+    };
     let mut facts = BTreeMap::<_, Vec<_>>::new();
-    let mut add = |challenger, told_us, rounds, verdict| {
-        facts.entry(challenger).or_default().push(Fact { told_us, rounds, verdict });
+    let mut add = |game, told_us, moves, verdict| {
+        facts.entry(game).or_default().push(Fact { told_us, moves, verdict });
     };
     for attempt in dossier.attempts.iter().filter(|attempt| attempt.is_acknowledged()) {
-        if let Some((challenger, rounds)) = attempt.progress() {
-            add(challenger, attempt.batch.span.returned_us, rounds, None);
+        if let Some(game) = tree.game_of(attempt).filter(|game| !tree.may_be_the_servers(game)) {
+            let moves = match attempt.transaction.deed {
+                Deed::Move { reply_to, .. } => least_from(
+                    tree.depth(reply_to).map_or(1, |depth| depth + 1),
+                    attempt.transaction.backs.or(Some(reply_to)),
+                ),
+                _ => 0,
+            };
+            add(game, attempt.batch.span.returned_us, moves, None);
         }
     }
     for (event_batch, news) in &dossier.news {
-        if let News::Dismissed { challenger, by } = news {
-            add(*challenger, event_batch.returned_us, 0, Some((Side::Server, Some(*by))));
+        if let News::Dismissed { game, by } = news
+            && !tree.may_be_the_servers(game)
+        {
+            let verdict = Verdict::WonBy(game.side.opponent(), Some(*by));
+            add(*game, event_batch.returned_us, 0, Some(verdict));
         }
     }
     for (span, view) in &dossier.views {
         for game in &view.games {
-            add(game.challenger, span.returned_us, game.rounds, verdict(game));
+            add(game.id, span.returned_us, least_from(game.moves, None), game.verdict());
         }
     }
     // An answer can be read thousands of times; only the first telling of each fact matters.
     for facts in facts.values_mut() {
         facts.sort_by_key(|fact| fact.told_us);
-        facts.dedup_by(|later, kept| (later.rounds, later.verdict) == (kept.rounds, kept.verdict));
+        facts.dedup_by(|later, kept| (later.moves, later.verdict) == (kept.moves, kept.verdict));
     }
     facts
 }
 
-fn verdict(game: &Game) -> Option<(Side, Option<By>)> {
-    game.winner.map(|winner| (winner, game.by))
-}
-
-fn hold_game(
-    finding: &mut Finding,
-    (answer, challenger): (AnswerNo, &Name),
-    (game, resumes): (Option<&Game>, bool),
-    facts: &[Fact],
-    read_us: Micros,
-) {
-    for Fact { told_us, rounds, verdict: told } in facts.iter().filter(|it| it.told_us < read_us) {
-        let seen = game.map(|game| (game.rounds, verdict(game)));
-        // Only its own challenger can have a lost game go on, if it timed out. That loss must still show.
-        let resumes = resumes && game.is_some_and(|game| game.resumptions > 0);
-        let told = &told.filter(|&it| !(resumes && it == (Side::Server, Some(By::Timeout))));
-        require!(
-            finding,
-            seen.is_some_and(|seen| seen.0 >= *rounds && (told.is_none() || seen.1 == *told)),
-            "{challenger}'s game on answer {answer} had {rounds} rounds and verdict {told:?} at \
-             {told_us} us, and was read as {seen:?} at {read_us} us"
-        );
-    }
-}
-
-/// A move that takes effect a second time had been forgotten in between. Reads do not show
-/// dissections, so this is how the loss of one comes to light.
+/// A move that takes effect a second time had been forgotten in between, and so had an assertion whose
+/// number goes to another. Reads do not show the server's moves, so this is how the loss of one comes to light.
 pub fn once_only(evidence: &Evidence, finding: &mut Finding) {
     for (answer, dossier) in &evidence.answers {
+        let tree = Tree::of(evidence.log, dossier);
         let mut accepted = BTreeMap::new();
         for attempt in dossier.attempts.iter().filter(|attempt| attempt.is_accepted()) {
-            let (deed, span) = (&attempt.transaction.deed, attempt.batch.span);
-            let turn = match deed {
-                Deed::Dissect { interval, .. } if attempt.is_lodged() => {
-                    (attempt.batch.signer.map(|standby| (standby, 0)), Some(*interval))
+            let Some(signer) = attempt.batch.signer else { continue };
+            let deed = &attempt.transaction.deed;
+            let span = attempt.batch.span;
+            let turn = match *deed {
+                Deed::Challenge { serial, .. } => Turn::Enter(Side::Challenger, serial),
+                Deed::Volunteer { contest, .. } => Turn::Enter(Side::Server, contest),
+                Deed::Move { reply_to, .. } if !tree.has_played_again(&signer) => {
+                    Turn::Reply(reply_to, 0)
                 }
-                Deed::Dissect { interval, .. } => (None, Some(*interval)),
-                Deed::Challenge { .. } | Deed::Pick { .. } => (attempt.progress(), None),
+                Deed::Move { reply_to, .. } => {
+                    let Some(game) = tree.game_of(attempt) else { continue };
+                    Turn::Reply(reply_to, game.serial)
+                }
                 _ => continue,
             };
             // Two copies that are in flight together may be told the same.
-            let (first, first_span) = *accepted.entry(turn).or_insert((deed, span));
+            let (first, first_span) = *accepted.entry((signer, turn)).or_insert((deed, span));
             let is_same = first == deed && first_span.overlaps(span);
-            require!(
-                finding,
-                is_same,
-                "{deed:?} took effect at {} us after {first:?}",
-                span.sent_us
-            );
+            let at = span.sent_us;
+            require!(finding, is_same, "{deed:?} took effect at {at} us after {first:?}");
+        }
+        let mut assertions = BTreeMap::new();
+        for sighting in sightings(dossier) {
+            let number = sighting.assertion;
+            let is_same = *assertions.entry(number).or_insert(sighting.reply) == sighting.reply;
+            require!(finding, is_same, "answer {answer} has had two assertions numbered {number}");
         }
         let mut deadlines = BTreeMap::new();
-        for (interval, deadline_ms) in dossier.demands() {
-            let is_same = *deadlines.entry(interval).or_insert(deadline_ms) == deadline_ms;
-            require!(finding, is_same, "{interval:?} of answer {answer} was demanded twice");
+        for demand in dossier.demands().filter(|it| !tree.has_played_again(&it.party)) {
+            let Demand { party, standbys, assertion, deadline_ms, .. } = *demand;
+            let first_ms = *deadlines.entry((party, standbys, assertion)).or_insert(deadline_ms);
+            require!(
+                finding,
+                first_ms == deadline_ms,
+                "{party}'s move at assertion {assertion} of answer {answer} was demanded twice"
+            );
         }
     }
+}
+
+/// What a party can do only once on an answer. The last number is its game's serial.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Enter(Side, u32),
+    Reply(AssertionNo, u32),
 }

@@ -2,6 +2,7 @@
 
 mod audits;
 mod clock;
+mod deadlines;
 mod durability;
 mod feed;
 mod games;
@@ -17,7 +18,7 @@ use crate::finding::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 33] = [
+pub const ALL: [(&str, Check); 34] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -27,7 +28,7 @@ pub const ALL: [(&str, Check); 33] = [
     ("challenge-window", status::challenge_window),
     ("right-stands", games::right_stands),
     ("wrong-falls", games::wrong_falls),
-    ("deadlines", games::deadlines),
+    ("deadlines", deadlines::deadlines),
     ("rounds", games::rounds),
     ("client-clocks", clock::client_clocks),
     ("log-order", clock::log_order),
@@ -51,4 +52,5 @@ pub const ALL: [(&str, Check); 33] = [
     ("audit-finality", audits::finality_waits),
     ("audit-seats", audits::seats),
     ("audit-pay", audits::pay),
+    ("forced-audit", audits::forced),
 ];

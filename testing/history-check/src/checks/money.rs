@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
-use crate::line::{Account, AuditStatus, By, Deed, Overview, Role, Sale, Side, Status, View};
+use crate::line::{Account, AuditStatus, By, Deed, Game, Overview, Role, Sale, Side, Status, View};
 
 /// The tokens that were delivered are the ones that can be challenged.
 pub fn delivery(evidence: &Evidence, finding: &mut Finding) {
@@ -47,22 +47,28 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// What the judge shows as an answer's collateral is at least the terms' multiple of its price. It is
-/// what the server has locked while the answer is pending, and what it has lost if the answer fell. Only a
-/// pass takes anything out of it: a drawn audit's at once, and an ordered one's if the answer falls.
+/// what the server has locked while the answer is pending, and what it has lost if the answer fell. A
+/// pass takes its price out of it: a drawn audit's at once, and an ordered one's if the answer falls. So
+/// does a volunteer that has saved it, once it is final.
 pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     let (multiple, end_us) =
         (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
+    let mut volunteers_pay = BTreeMap::<_, i128>::new();
     let mut sales = BTreeMap::<_, Vec<_>>::new();
     for (answer, dossier) in &evidence.answers {
         let Some(view) = dossier.last_views(end_us).last() else { continue };
-        let Some(collateral) = view.collateral else { return };
         let least = u128::from(view.receipt.price) * u128::from(multiple);
-        let whole = |it: &View| it.collateral.map(|left| left.saturating_add(it.paid_for_audit()));
-        let is_steady = dossier.views.iter().all(|(_, it)| whole(it) == whole(view));
-        let holds = is_steady && u128::from(collateral) >= least;
+        let wholes = dossier.views.iter().map(|(_, it)| {
+            (it.status, u128::from(it.collateral) + u128::from(it.paid_for_audit()))
+        });
+        let whole = wholes.clone().map(|(_, whole)| whole).fold(least, u128::max);
+        let pay = most_volunteers_pay(dossier, view);
+        let holds = wholes.into_iter().all(|(status, left)| {
+            whole - left <= if status == Status::Final { pay.into() } else { 0 }
+        });
         require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
-        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server))
-            || dossier.resumptions().next().is_some();
+        *volunteers_pay.entry(view.server).or_default() += i128::from(pay);
+        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
         sales.entry(view.server).or_default().push((view, has_won));
     }
     // Accounts can be held only against all their answers, with no window closing meanwhile.
@@ -84,15 +90,18 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
                 .map(|(it, _)| i128::from(part(it)))
                 .sum()
         };
-        let held = sum(Status::Final, |it| it.receipt.price).min(account.held_for_refunds.into());
-        let at_risk = sum(Status::Pending, |it| it.collateral.unwrap_or(0)) + held;
+        let paid =
+            sum(Status::Final, |it| if it.is_refunded_late() { 0 } else { it.receipt.price });
+        let held = paid.min(account.held_for_refunds.into());
+        let at_risk = sum(Status::Pending, |it| it.collateral) + held;
         require!(
             finding,
             i128::from(*locked) == at_risk,
             "{key} has {locked} locked, and not {at_risk}"
         );
-        let earned = sum(Status::Final, |it| it.receipt.price)
-            - sum(Status::Overturned, |it| it.collateral.unwrap_or(0))
+        let earned = paid
+            - volunteers_pay[key]
+            - sum(Status::Overturned, |it| it.collateral)
             - sales.iter().map(|(it, _)| i128::from(it.paid_for_audit())).sum::<i128>();
         let gained = account.gain();
         // A challenger that loses pays the server too.
@@ -102,6 +111,15 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
+/// A bonded volunteer that has beaten a challenger gets the price of a replay, once the answer is final.
+fn most_volunteers_pay(dossier: &Dossier, last: &View) -> u64 {
+    let is_saviour = |game: &Game| {
+        game.id.side == Side::Server && game.id.party != last.server && game.moves > 0
+    };
+    let is_due = last.status == Status::Final && dossier.games().any(is_saviour);
+    dossier.contest.filter(|_| is_due).map_or(0, |contest| contest.replay_price)
+}
+
 /// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
 /// other. One who contradicts an answer with no game or audit in play gets what is not burned of its collateral.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
@@ -109,7 +127,7 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
     for dossier in evidence.answers.values() {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
-        let collateral = i128::from(view.collateral.unwrap_or(0));
+        let collateral = i128::from(view.collateral);
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
         let games =
             || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();
@@ -164,15 +182,24 @@ pub fn pays_once(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// Only a challenger that offered to refund the user has done so. A watcher always can, so once its
-/// offer is in, somebody has.
+/// offer is in, somebody has. After finality, the server refunds the user if it is contradicted.
 fn early_refund(evidence: &Evidence, dossier: &Dossier, last: &View, finding: &mut Finding) {
     let id = last.receipt.id;
     let offers = dossier.attempts.iter();
     let mut offers =
         offers.filter(|it| matches!(it.transaction.deed, Deed::Challenge { refunds: true, .. }));
-    if let Some(payer) = last.refunded_by {
+    if last.is_refunded_late() {
+        let is_misdelivered = dossier.contest.is_some_and(|it| it.lie.as_deref() == Some("output"));
+        require!(
+            finding,
+            is_misdelivered,
+            "{id} was delivered as claimed, and its server paid for it"
+        );
+    } else if let Some(payer) = last.refunded_by {
         let games = dossier.last_games(evidence.history.end_us);
-        let has_game = games.is_none_or(|games| games.contains_key(&payer));
+        let has_game = games.is_none_or(|games| {
+            games.keys().any(|game| game.party == payer && game.side == Side::Challenger)
+        });
         // A party that was killed may have left no word of its challenge.
         let withheld = dossier.attempts.iter().any(|it| {
             it.batch.signer == Some(payer)
@@ -184,5 +211,10 @@ fn early_refund(evidence: &Evidence, dossier: &Dossier, last: &View, finding: &m
         let is_watcher = |key| evidence.role(&key) == Some(Role::Watcher);
         let is_due = offers.any(|it| it.is_accepted() && it.batch.signer.is_some_and(is_watcher));
         require!(finding, !is_due, "a watcher offered to refund {id}, and nobody has");
+        let mut accepted = dossier.attempts.iter().filter(|it| it.is_accepted());
+        if accepted.any(|it| matches!(it.transaction.deed, Deed::Contradict { .. })) {
+            let holds = last.status == Status::Overturned;
+            require!(finding, holds, "{id} was contradicted, and its user has had no refund");
+        }
     }
 }

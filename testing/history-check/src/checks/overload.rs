@@ -7,7 +7,7 @@ use crate::dossier::Attempt;
 use crate::evidence::{Absence, Evidence};
 use crate::finding::{Finding, require};
 use crate::line::{
-    AnswerNo, Batch, Deed, GameParams, Name, Outcome, Refusal, Response, Role, Status,
+    AnswerNo, Batch, Deed, GameId, GameParams, Name, Outcome, Refusal, Response, Role, Side, Status,
 };
 use crate::time::{LogTime, Micros, Span};
 
@@ -50,7 +50,9 @@ pub fn answered(evidence: &Evidence, finding: &mut Finding) {
         // A party may stop asking once it has learnt in some other way.
         let is_moot = || match deed {
             Deed::Claim { id, .. } => evidence.numbers.contains_key(id),
-            Deed::Challenge { answer, .. } => has_game_or_fell(evidence, *answer, &signer),
+            Deed::Challenge { answer, serial, .. } => {
+                has_game_or_fell(evidence, *answer, challenge(signer, *serial))
+            }
             _ => false,
         };
         if evidence.is_fully_recorded(&signer) && is_old(attempts[0].batch) {
@@ -63,10 +65,13 @@ pub fn answered(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-fn has_game_or_fell(evidence: &Evidence, answer: AnswerNo, challenger: &Name) -> bool {
+fn challenge(party: Name, serial: u32) -> GameId {
+    GameId { party, side: Side::Challenger, serial }
+}
+
+fn has_game_or_fell(evidence: &Evidence, answer: AnswerNo, game: GameId) -> bool {
     evidence.answers[&answer].views.iter().any(|(_, view)| {
-        view.status == Status::Overturned
-            || view.games.iter().any(|it| it.challenger == *challenger)
+        view.status == Status::Overturned || view.games.iter().any(|it| it.id == game)
     })
 }
 
@@ -91,8 +96,8 @@ fn requests<'h>(evidence: &Evidence<'h>) -> BTreeMap<(Name, &'h Deed), Vec<Attem
     let mut challenges = BTreeMap::new();
     for attempt in evidence.attempts() {
         let mut deed = &attempt.transaction.deed;
-        if let Deed::Challenge { answer, .. } = deed {
-            deed = *challenges.entry((attempt.batch.signer, *answer)).or_insert(deed);
+        if let Deed::Challenge { answer, serial, .. } = deed {
+            deed = *challenges.entry((attempt.batch.signer, *answer, *serial)).or_insert(deed);
         }
         if let (Some(signer), Deed::Claim { .. } | Deed::Challenge { .. }) =
             (attempt.batch.signer, deed)
@@ -115,8 +120,8 @@ pub fn refusals_hold(evidence: &Evidence, finding: &mut Finding) {
                 .dossier_of(id)
                 .and_then(|it| it.receipt())
                 .is_some_and(|it| it.root == **root),
-            Deed::Challenge { answer, .. } => {
-                evidence.answers[answer].games().any(|game| game.challenger == signer)
+            Deed::Challenge { answer, serial, .. } => {
+                evidence.answers[answer].games().any(|game| game.id == challenge(signer, *serial))
             }
             _ => false,
         };
@@ -131,7 +136,7 @@ pub fn guaranteed_batch(evidence: &Evidence, finding: &mut Finding) {
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
     for batch in evidence.log.batches.iter().filter(|batch| is_urgent(batch)) {
         let Some(first) = batch.transactions.first() else { continue };
-        let is_challenge = matches!(first.deed, Deed::Challenge { .. } | Deed::Resume { .. });
+        let is_challenge = matches!(first.deed, Deed::Challenge { .. });
         lanes.entry((&batch.client, is_challenge)).or_default().push(batch);
     }
     let waits = Vec::from_iter(lanes.values().flat_map(|batches| waits(evidence, batches)));
@@ -244,8 +249,7 @@ fn lone_batches_are_taken(evidence: &Evidence, finding: &mut Finding) {
 }
 
 fn is_urgent(batch: &Batch) -> bool {
-    batch
-        .transactions
-        .iter()
-        .all(|transaction| !matches!(transaction.deed, Deed::Claim { .. } | Deed::Other))
+    batch.transactions.iter().all(|transaction| {
+        !matches!(transaction.deed, Deed::Claim { .. } | Deed::Seat { .. } | Deed::Other)
+    })
 }

@@ -2,7 +2,8 @@
 
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
-use crate::line::{Deed, News, Refusal, Side, Status};
+use crate::line::{By, Deed, News, Refusal, Side, Status};
+use crate::seats::Seats;
 
 /// Everyone is told the same settlement, and after it nobody finds the answer pending.
 pub fn forward(evidence: &Evidence, finding: &mut Finding) {
@@ -23,35 +24,49 @@ pub fn forward(evidence: &Evidence, finding: &mut Finding) {
         }
         for attempt in dossier.attempts.iter().filter(|it| it.batch.span.sent_us > told_us) {
             let deed = &attempt.transaction.deed;
-            require!(finding, !attempt.is_accepted(), "{deed:?} was accepted after it was {was:?}");
+            let is_late_refund = matches!(deed, Deed::Contradict { .. }) && was.0 == Status::Final;
+            let holds = !attempt.is_accepted() || is_late_refund;
+            require!(finding, holds, "{deed:?} was accepted after it was {was:?}");
         }
     }
 }
 
-/// An answer is final when, and only when, its window has closed, every game on it is lost and no
-/// audit of it is open.
+/// An answer is final when, and only when, its window has closed, half of the seats have reported past it,
+/// every challenger has lost and no audit of it is open.
 pub fn finality(evidence: &Evidence, finding: &mut Finding) {
+    let seats = Seats::of(evidence);
     for (answer, dossier) in &evidence.answers {
-        let Some(closes) = dossier.receipt().map(|it| it.window_closes_at_ms) else { continue };
-        for (_, view) in &dossier.views {
+        let Some(receipt) = dossier.receipt() else { continue };
+        let claimed = receipt.claimed_at_ms;
+        let closes = receipt.window_closes_at_ms;
+        for (span, view) in &dossier.views {
             let (now, status) = (view.log_time_ms, view.status);
-            let has = |winner| view.games.iter().any(|game| game.winner == winner);
-            let (has_open, has_won) = (has(None), has(Some(Side::Challenger)));
+            let has_open = view
+                .games
+                .iter()
+                .any(|it| it.id.side == Side::Challenger && it.verdict().is_none());
+            let has_won = view.games.iter().any(|it| it.id.side == Side::Challenger && it.is_won());
+            let is_reported = seats.may_have_passed(claimed, now, span.returned_us);
             let is_consistent = match status {
-                Status::Final => now >= closes && !has_open && !has_won,
+                Status::Final => now >= closes && is_reported && !has_open && !has_won,
+                // It falls by timeout only when every defender has lost.
+                Status::Overturned if view.by == Some(By::Timeout) => {
+                    let mut defences = view.games.iter().filter(|it| it.id.side == Side::Server);
+                    !has_open && defences.all(|it| it.winner.is_some())
+                }
                 Status::Overturned => !has_open,
                 Status::Pending => {
                     let is_in_audit =
                         view.audit.is_some_and(|it| it.is_drawn() && it.status.is_open());
-                    !has_won
-                        && (now < closes || has_open || is_in_audit || !view.lists_every_game())
+                    let waits = now < closes || !seats.must_have_passed(claimed, now);
+                    !has_won && (waits || has_open || is_in_audit || !view.lists_every_game())
                 }
             };
             require!(
                 finding,
                 is_consistent,
                 "answer {answer}, whose window closes at {closes} ms, was {status:?} at {now} ms \
-                 (a game open: {has_open}; a game won: {has_won})"
+                 (a game open: {has_open}; a game won: {has_won}; reported: {is_reported})"
             );
         }
         for (event_batch, news) in &dossier.news {
@@ -62,28 +77,39 @@ pub fn finality(evidence: &Evidence, finding: &mut Finding) {
                     now >= closes,
                     "answer {answer} was paid at {now} ms, not {closes}"
                 );
+                let is_reported = seats.may_have_passed(claimed, now, event_batch.returned_us);
+                require!(
+                    finding,
+                    is_reported,
+                    "answer {answer} was paid before its seats reported"
+                );
             }
         }
     }
 }
 
 /// The window is as long as was set, and a challenge is late when, and only when, it has closed.
-/// Its auditor is not bound by that.
+/// Its auditor is not bound by that, and nor is a seat while the answer waits for reports.
 pub fn challenge_window(evidence: &Evidence, finding: &mut Finding) {
+    let seats = Seats::of(evidence);
     for (answer, dossier) in &evidence.answers {
         let Some(receipt) = dossier.receipt() else { continue };
         let closes = receipt.window_closes_at_ms;
         let window = closes.saturating_sub(receipt.claimed_at_ms);
         let is_whole = window == evidence.settings.challenge_window_ms;
         require!(finding, is_whole, "answer {answer} has a window of {window} ms");
-        for attempt in dossier.attempts.iter().filter(|it| {
-            matches!(it.transaction.deed, Deed::Challenge { .. } | Deed::Resume { .. })
-        }) {
+        for attempt in dossier
+            .attempts
+            .iter()
+            .filter(|it| matches!(it.transaction.deed, Deed::Challenge { .. }))
+        {
             let span = attempt.batch.span;
             if attempt.is_accepted() {
                 let now = evidence.earliest(span);
                 let is_auditor = dossier.audits().any(|it| it.auditor == attempt.batch.signer);
-                let holds = now < closes || is_auditor;
+                let is_awaited = attempt.batch.signer.is_some_and(|it| seats.may_include(&it))
+                    && !seats.must_have_passed(receipt.claimed_at_ms, now);
+                let holds = now < closes || is_auditor || is_awaited;
                 require!(finding, holds, "answer {answer} was challenged after {now} ms");
             } else if attempt.refusal() == Some(Refusal::Late)
                 || attempt.transaction.status == Some(Status::Final)

@@ -40,7 +40,6 @@ pub struct GameParams {
     pub arity: u8,
     pub challenge_window_ms: LogTime,
     pub response_window_ms: LogTime,
-    pub allowance_ms: LogTime,
     pub max_tick_ms: LogTime,
 }
 
@@ -59,6 +58,8 @@ pub struct Contest {
     pub id: Name,
     pub lie: Option<String>,
     pub watchers: Vec<Name>,
+    /// The most that a volunteer earns by saving it.
+    pub replay_price: u64,
     pub positions: u32,
     pub most_steps: u32,
 }

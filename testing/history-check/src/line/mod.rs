@@ -16,6 +16,9 @@ use crate::time::{LogTime, Micros};
 /// An answer's place in the log.
 pub type AnswerNo = u64;
 
+/// An assertion's place among those on its answer.
+pub type AssertionNo = u32;
+
 /// A key, an id or a root.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(try_from = "String")]
@@ -54,6 +57,10 @@ pub enum Line {
         role: Role,
         client: String,
         standby: Option<Name>,
+    },
+    Seat {
+        key: Name,
+        taken_by_ms: LogTime,
     },
     Contest(Contest),
     Truth {
@@ -115,9 +122,33 @@ pub enum By {
     Contradiction,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Server,
     Challenger,
+}
+
+impl Side {
+    pub fn opponent(self) -> Self {
+        match self {
+            Self::Server => Self::Challenger,
+            Self::Challenger => Self::Server,
+        }
+    }
+}
+
+/// Names one game on an answer. A verdict belongs to it for good.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct GameId {
+    pub party: Name,
+    pub side: Side,
+    pub serial: u32,
+}
+
+impl fmt::Display for GameId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.side == Side::Server { "defence" } else { "challenge" };
+        write!(f, "{}'s {kind} {}", self.party, self.serial)
+    }
 }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use super::{AnswerNo, By, Interval, Name, Receipt, Side, Status};
+use super::{AnswerNo, AssertionNo, By, GameId, Interval, Name, Receipt, Side, Status};
 use crate::time::{LogTime, Micros, Span};
 
 #[derive(Deserialize)]
@@ -32,8 +32,7 @@ pub struct View {
     pub server: Name,
     pub status: Status,
     pub by: Option<By>,
-    /// Older histories lack it.
-    pub collateral: Option<u64>,
+    pub collateral: u64,
     pub refunded_by: Option<Name>,
     pub audit: Option<Audit>,
     pub log_time_ms: LogTime,
@@ -47,9 +46,16 @@ impl View {
         self.games_from == 0 && self.games_next.is_none()
     }
 
+    /// It was contradicted after it had become final, and its server has paid the price back.
+    pub fn is_refunded_late(&self) -> bool {
+        self.status == Status::Final && self.refunded_by == Some(self.server)
+    }
+
     /// What has gone out of its collateral to an auditor.
     pub fn paid_for_audit(&self) -> u64 {
-        let is_servers = |it: &Audit| !it.ordered || self.status == Status::Overturned;
+        let is_servers = |it: &Audit| {
+            it.forced_by.is_none() && (!it.ordered || self.status == Status::Overturned)
+        };
         let paid = self.audit.filter(|it| it.status == AuditStatus::Passed && is_servers(it));
         paid.map_or(0, |audit| audit.price)
     }
@@ -60,6 +66,8 @@ pub struct Audit {
     pub status: AuditStatus,
     pub auditor: Option<Name>,
     pub ordered: bool,
+    /// The challenger whose timeout brought it about.
+    pub forced_by: Option<Name>,
     pub price: u64,
     pub deadline_ms: Option<LogTime>,
 }
@@ -90,12 +98,36 @@ impl AuditStatus {
 
 #[derive(Clone, Copy, Deserialize)]
 pub struct Game {
-    pub challenger: Name,
-    pub rounds: u32,
+    #[serde(flatten)]
+    pub id: GameId,
+    /// How many lead to the newest assertion that it has come to.
+    pub moves: u32,
     pub winner: Option<Side>,
     pub by: Option<By>,
-    #[serde(default)]
-    pub resumptions: u32,
+    pub excused: bool,
+}
+
+/// How a game ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    WonBy(Side, Option<By>),
+    /// It is a volunteer's, and the server itself brought the answer down.
+    Excused,
+}
+
+impl Game {
+    pub fn verdict(&self) -> Option<Verdict> {
+        let won = self.winner.map(|winner| Verdict::WonBy(winner, self.by));
+        won.or(self.excused.then_some(Verdict::Excused))
+    }
+
+    pub fn is_won(&self) -> bool {
+        self.winner == Some(self.id.side)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.winner == Some(self.id.side.opponent())
+    }
 }
 
 #[derive(Deserialize)]
@@ -123,17 +155,18 @@ pub enum News {
     Claimed {
         id: Name,
     },
-    Demanded {
+    Asserted {
+        assertion: AssertionNo,
+        parent: AssertionNo,
+        segment: u8,
+        dissection: u32,
         interval: Interval,
-        deadline_ms: LogTime,
-        #[serde(default)]
-        grace_ms: LogTime,
+        cuts: u32,
     },
-    Dissected {
-        interval: Interval,
-    },
+    Demanded(Demand),
     Dismissed {
-        challenger: Name,
+        #[serde(flatten)]
+        game: GameId,
         by: By,
     },
     Audit(Audit),
@@ -143,4 +176,14 @@ pub enum News {
     },
     #[serde(other)]
     Other,
+}
+
+/// A clock has started for a reply to `assertion`, or for the proof of its step.
+#[derive(Deserialize)]
+pub struct Demand {
+    pub party: Name,
+    /// It is owed in the game of `party`'s standby.
+    pub standbys: bool,
+    pub assertion: AssertionNo,
+    pub deadline_ms: LogTime,
 }

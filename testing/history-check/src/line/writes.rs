@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 
-use super::{AnswerNo, By, Interval, Name, Receipt, Status};
-use crate::time::Span;
+use super::{AnswerNo, AssertionNo, By, Name, Receipt, Status};
+use crate::time::{LogTime, Span};
 
 #[derive(Deserialize)]
 pub struct Purchase {
@@ -55,6 +55,8 @@ pub struct Transaction {
     #[serde(flatten)]
     pub deed: Deed,
     pub outcome: Option<Outcome>,
+    /// The assertion that a challenge or a move has made its player back.
+    pub backs: Option<AssertionNo>,
     pub receipt: Option<Box<Receipt>>,
     pub refusal: Option<Refusal>,
     pub status: Option<Status>,
@@ -70,24 +72,28 @@ pub enum Deed {
     },
     Challenge {
         answer: AnswerNo,
-        #[serde(default)]
         refunds: bool,
+        serial: u32,
     },
-    Resume {
+    Volunteer {
         answer: AnswerNo,
-        at_ms: u64,
+        contest: AssertionNo,
     },
-    Dissect {
+    Move {
         answer: AnswerNo,
-        interval: Interval,
-    },
-    Pick {
-        answer: AnswerNo,
-        round: u8,
+        reply_to: AssertionNo,
         segment: u8,
+        dissection: u32,
     },
     Prove {
         answer: AnswerNo,
+        assertion: AssertionNo,
+    },
+    Seat {
+        taken: bool,
+    },
+    Report {
+        checked_before_ms: LogTime,
     },
     Pass {
         answer: AnswerNo,
@@ -105,8 +111,8 @@ pub enum Outcome {
     Accepted,
     Partial,
     Claimed,
-    Arrived,
-    Lodged,
+    Backed,
+    Following,
     Refused,
 }
 

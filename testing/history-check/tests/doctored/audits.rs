@@ -65,8 +65,9 @@ fn an_answer_that_is_settled_ahead_of_its_audit_is_caught() {
 }
 
 #[test]
-fn only_an_audit_that_has_been_drawn_keeps_an_answer_pending_past_its_window() {
-    let pending = |audit| json!({ "status": "pending", "audit": { "status": audit } });
+fn only_an_audit_that_has_been_drawn_keeps_an_answer_pending_past_its_window_and_the_frontier() {
+    let pending =
+        |audit| json!({ "status": "pending", "log_time_ms": 60_000, "audit": { "status": audit } });
     assert!(audited().change(passed_and_final(), pending("owed")).keeps("finality"));
     audited().change(passed_and_final(), pending("undrawn")).breaks("finality");
 }

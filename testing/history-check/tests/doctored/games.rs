@@ -14,7 +14,14 @@ fn an_honest_server_or_watcher_that_loses_is_caught() {
 
 #[test]
 fn a_watcher_that_has_timed_out_unheard_and_then_won_is_caught_as_a_loser() {
-    repeat(won_by_step(), json!({ "games": { "resumptions": 1 } })).breaks("right-stands");
+    let game = |serial, winner, by| {
+        json!({
+            "party": field(json!({ "role": "watcher" }), "/key"), "side": "challenger",
+            "serial": serial, "moves": 1, "winner": winner, "by": by, "excused": false,
+        })
+    };
+    let games = [game(0, "server", "timeout"), game(1, "challenger", "step")];
+    repeat(won_by_step(), json!({ "games": games })).breaks("right-stands");
 }
 
 #[test]
@@ -31,7 +38,7 @@ fn a_forfeit_is_excused_only_by_an_absence_longer_than_was_promised() {
         history
     };
     away_for(1).breaks("right-stands");
-    assert_eq!(away_for(2).report().violations, [""; 0]);
+    assert!(away_for(2).keeps("right-stands"));
 }
 
 #[test]
@@ -44,61 +51,66 @@ fn a_wrong_answer_that_becomes_final_is_caught() {
 #[test]
 fn a_deadline_that_is_short_or_not_kept_to_is_caught() {
     change(event("demanded"), json!({ "events": { "deadline_ms": 1200 } })).breaks("deadlines");
-    change(event("dismissed"), json!({ "log_time_ms": 1200 })).breaks("deadlines");
-    change(transaction("dissect", "accepted"), refusing("late")).breaks("deadlines");
+    change(
+        json!({ "events": { "event": "dismissed", "side": "challenger", "by": "timeout" } }),
+        json!({ "log_time_ms": 1200 }),
+    )
+    .breaks("deadlines");
+    let servers_move = json!({ "client": "storm-0", "acts": { "act": "move" } });
+    change(servers_move, refusing("late")).breaks("deadlines");
     let proven = json!({ "events": { "event": "settled", "by": "step" } });
     change(proven, json!({ "events": { "by": "timeout" } })).breaks("deadlines");
 }
 
 #[test]
-fn a_dissection_may_be_accepted_after_its_deadline_only_in_a_standbys_grace() {
-    let dissect = json!({ "acts": { "act": "dissect", "answer": 3, "outcome": "accepted" } });
-    let demand = json!({ "events": { "event": "demanded", "answer": 3 } });
-    let server = json!({ "kind": "party", "key": field(dissect.clone(), "/signer") });
-    let late = |grace_ms: u64, standby| {
-        change(dissect.clone(), json!({ "sent_us": 9_000_000, "returned_us": 9_001_000 }))
-            .change(kind("run"), json!({ "genesis": { "settings": { "allowance_ms": 20_000 } } }))
-            .change(demand.clone(), json!({ "events": { "grace_ms": grace_ms } }))
-            .change(server.clone(), json!({ "standby": standby }))
-    };
-    let standby = field(json!({ "role": "watcher" }), "/key");
-    assert!(late(10_000, standby.clone()).keeps("deadlines"));
-    late(1, standby.clone()).breaks("deadlines");
-    late(10_001, standby.clone()).breaks("deadlines");
-    let lodged = json!({ "acts": { "outcome": "lodged" } });
-    late(10_000, standby).change(dissect.clone(), lodged).breaks("deadlines");
-    late(10_000, json!(null)).breaks("deadlines");
+fn a_move_that_is_accepted_after_its_deadline_is_caught() {
+    let mut history = History::real();
+    let moves = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "move");
+    for late in moves.filter(|line| line["client"] == "storm-0") {
+        late["sent_us"] = 60_000_000.into();
+        late["returned_us"] = 60_001_000.into();
+    }
+    let violations = history.report().violations.join("\n");
+    assert!(violations.contains("ms, was accepted after"), "{violations}");
+    let violations = history.without(event("demanded")).report().violations.join("\n");
+    assert!(!violations.contains("ms, was accepted after"), "{violations}");
 }
 
 #[test]
 fn a_game_that_goes_on_too_long_is_caught() {
-    change(won_by_step(), json!({ "games": { "rounds": 9 } })).breaks("rounds");
+    change(won_by_step(), json!({ "games": { "moves": 9 } })).breaks("rounds");
     change(kind("overview"), json!({ "open_games": 1 })).breaks("rounds");
 }
 
 #[test]
-fn no_absence_excuses_the_forfeit_of_a_server_that_has_a_standby() {
+fn a_lost_servers_right_answer_may_fall_only_with_no_standby_and_no_watcher_up() {
     let timeout = json!({ "kind": "read", "by": "timeout" });
     let server = json!({ "kind": "party", "key": field(timeout.clone(), "/server") });
-    let lost_with = |standby| {
+    let lost_with = |standby, others: &str| {
         let contest = json!({ "kind": "contest", "id": field(timeout.clone(), "/id") });
         let mut history = change(contest, json!({ "lie": null }))
             .change(server.clone(), json!({ "standby": standby }));
-        let on = [field(server.clone(), "/client")];
+        let on = [field(server.clone(), "/client"), others.into()];
         history
             .0
             .push(json!({ "kind": "fault", "do": "lose", "on": on, "at_us": 0, "done_us": 0 }));
         history
     };
-    assert!(lost_with(json!(null)).keeps("right-stands"));
-    lost_with(field(json!({ "role": "watcher" }), "/key")).breaks("right-stands");
+    assert!(lost_with(json!(null), "watchers-0").keeps("right-stands"));
+    lost_with(json!(null), "users-0").breaks("right-stands");
+    let standby = field(json!({ "role": "false_challenger" }), "/key");
+    lost_with(standby, "watchers-0").breaks("right-stands");
 }
 
 #[test]
-fn a_standbys_dissection_that_counts_before_any_deadline_is_caught() {
-    let signer = field(transaction("dissect", "accepted"), "/signer");
-    change(json!({ "kind": "party", "key": signer }), json!({ "role": "standby" }))
-        .breaks("deadlines");
+fn a_standbys_or_a_volunteers_move_that_counts_before_any_deadline_is_caught() {
+    let defence = json!({ "client": "storm-0", "acts": { "act": "move", "reply_to": 1 } });
+    for role in ["standby", "watcher"] {
+        let mut history = change(defence.clone(), json!({ "signer": OTHER }));
+        history.0.push(json!({ "kind": "party", "key": OTHER, "role": role, "client": "other" }));
+        let violations = history.report().violations.join("\n");
+        assert!(violations.contains("deadlines: a volunteer's"), "{violations}");
+    }
 }
 
 #[test]

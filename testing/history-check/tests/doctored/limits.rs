@@ -17,35 +17,39 @@ fn a_request_that_is_dropped_is_caught() {
 
 #[test]
 fn a_refusal_that_takes_effect_is_caught() {
-    change(transaction("challenge", "arrived"), refusing("unfunded")).breaks("refusals-hold");
+    change(transaction("challenge", "backed"), refusing("unfunded")).breaks("refusals-hold");
 }
 
 #[test]
 fn refusing_a_partys_only_batch_is_caught() {
-    let mut history = repeat(transaction("pick", "arrived"), refusing("busy"));
+    let mut history = repeat(transaction("move", "backed"), refusing("busy"));
     history.0.retain(|line| line["response"].is_null() || line["response"] == "outcomes");
     history.breaks("guaranteed-batch");
+}
+
+fn is_honest_move(line: &&mut Value) -> bool {
+    line["acts"][0]["act"] == "move" && line["client"] != "challengers-0"
 }
 
 #[test]
 fn a_move_that_waits_for_seconds_of_log_time_is_caught() {
     let mut history = History::real();
-    let picks = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "pick");
-    picks.max_by_key(|line| line["sent_us"].as_i64()).unwrap()["sent_us"] = 0.into();
+    let moves = history.0.iter_mut().filter(is_honest_move);
+    moves.max_by_key(|line| line["sent_us"].as_i64()).unwrap()["sent_us"] = 0.into();
     let checks = history.report().checks;
     let finding = checks.iter().find(|finding| finding.name == "guaranteed-batch").unwrap();
     assert!(finding.broken > 0, "nothing holds a history to the guaranteed rate");
 }
 
-/// The last pick is sent at the start, and so many full batches of its client are served meanwhile.
-fn with_a_late_pick(batches_ahead: usize) -> History {
+/// The last move is sent at the start, and so many full batches of its client are served meanwhile.
+fn with_a_late_move(batches_ahead: usize) -> History {
     let mut history = History::real();
-    let picks = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "pick");
-    let pick = picks.max_by_key(|line| line["sent_us"].as_i64()).unwrap();
-    let prompt = pick.clone();
-    pick["sent_us"] = 0.into();
+    let moves = history.0.iter_mut().filter(is_honest_move);
+    let last = moves.max_by_key(|line| line["sent_us"].as_i64()).unwrap();
+    let prompt = last.clone();
+    last["sent_us"] = 0.into();
     let mut full = prompt.clone();
-    full["acts"][0]["round"] = 99.into();
+    full["acts"][0]["reply_to"] = 99.into();
     full["acts"] = vec![full["acts"][0].clone(); 250].into();
     full["returned_us"] = (prompt["returned_us"].as_i64().unwrap() - 1).into();
     history.0.extend(vec![full; batches_ahead]);
@@ -54,14 +58,14 @@ fn with_a_late_pick(batches_ahead: usize) -> History {
 
 #[test]
 fn a_move_may_wait_behind_its_partys_own_at_the_guaranteed_rate_and_no_longer() {
-    with_a_late_pick(1).breaks("guaranteed-batch");
-    assert!(with_a_late_pick(60).keeps("guaranteed-batch"));
+    with_a_late_move(1).breaks("guaranteed-batch");
+    assert!(with_a_late_move(60).keeps("guaranteed-batch"));
 }
 
 #[test]
 fn late_moves_are_put_in_doubt_only_if_a_brief_stop_of_one_process_would_explain_them() {
     let with_allowance = |seconds: u64| {
-        with_a_late_pick(0).change(kind("run"), json!({ "workload": { "max_cutoff_s": seconds } }))
+        with_a_late_move(0).change(kind("run"), json!({ "workload": { "max_cutoff_s": seconds } }))
     };
     let is_sure = |history: History| {
         let violations = history.report().violations;
@@ -112,7 +116,7 @@ fn with_processes(processes: impl IntoIterator<Item = Value>) -> History {
 /// So many slow checks and slow controls, in so many milliseconds of each.
 fn counts((checks, controls): (u64, u64), (check_ms, control_ms): (u64, u64)) -> Value {
     json!({
-        "checks_slow": checks, "controls_slow": controls, "slow_checks": [],
+        "checks_timed": 300, "checks_slow": checks, "controls_slow": controls, "slow_checks": [],
         "check_time_us": 1000 * check_ms, "control_time_us": 1000 * control_ms,
     })
 }

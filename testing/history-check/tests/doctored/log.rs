@@ -1,6 +1,6 @@
 //! There is one log, which keeps all that it has acknowledged and keeps time.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::doctor::*;
 
@@ -19,44 +19,49 @@ fn a_claim_that_is_denied_or_gone_is_caught() {
 }
 
 #[test]
-fn a_lost_challenge_pick_or_verdict_is_caught() {
+fn a_lost_challenge_move_or_verdict_is_caught() {
     change(won_by_step(), json!({ "games": [] })).breaks("moves-survive");
-    change(won_by_step(), json!({ "games": { "rounds": 0 } })).breaks("moves-survive");
+    change(won_by_step(), json!({ "games": { "moves": 0 } })).breaks("moves-survive");
     repeat(won_by_step(), json!({ "games": { "winner": "server" } })).breaks("moves-survive");
 }
 
 #[test]
-fn a_timeout_is_undone_only_if_its_challenger_has_resumed() {
-    let timed_out = json!({ "kind": "read", "games": { "by": "timeout", "winner": "server" } });
-    let undone = |resumptions| {
-        let games = json!({ "winner": null, "by": null, "resumptions": resumptions });
-        repeat(timed_out.clone(), json!({ "games": games }))
+fn a_timeout_stands_even_if_its_challenger_plays_again() {
+    let timed_out = json!({ "kind": "read", "status": "final", "games": { "by": "timeout" } });
+    let lost = field(timed_out.clone(), "/games/0");
+    let open = |serial: u32| {
+        let mut game = lost.clone();
+        game["serial"] = serial.into();
+        game["winner"].take();
+        game["by"].take();
+        game
     };
-    undone(1).breaks("moves-survive");
-    let challenger = field(timed_out.clone(), "/games/0/challenger");
-    let answer = field(timed_out.clone(), "/receipt/answer");
-    let resumed = |count, signer, outcome, refusal| {
-        let transactions = json!({
-            "act": "resume", "answer": answer, "at_ms": 1, "outcome": outcome, "refusal": refusal,
-        });
-        undone(count).repeat(
-            transaction("challenge", "arrived"),
-            json!({ "signer": signer, "acts": transactions }),
-        )
+    let again = json!({
+        "signer": lost["party"], "sent_us": 0,
+        "acts": { "answer": field(timed_out.clone(), "/receipt/answer"), "serial": 1 },
+    });
+    let read_as = |games: Value| {
+        repeat(transaction("challenge", "backed"), again.clone())
+            .repeat(timed_out.clone(), json!({ "games": games }))
     };
-    assert!(resumed(1, challenger.clone(), "accepted", None).keeps("moves-survive"));
-    resumed(0, challenger.clone(), "accepted", None).breaks("moves-survive");
-    let after_the_read = json!({ "sent_us": 1_000_000_000, "returned_us": 1_000_000_001 });
-    let history = resumed(1, challenger.clone(), "accepted", None);
-    history.change(transaction("resume", "accepted"), after_the_read).breaks("moves-survive");
-    resumed(1, challenger, "refused", Some("late")).breaks("moves-survive");
-    resumed(1, OTHER.into(), "accepted", None).breaks("moves-survive");
+    assert!(read_as(json!([lost, open(1)])).keeps("moves-survive"));
+    read_as(json!([open(0)])).breaks("moves-survive");
+    read_as(json!([open(1)])).breaks("moves-survive");
 }
 
 #[test]
 fn a_move_that_takes_effect_twice_is_caught() {
-    repeat(transaction("dissect", "accepted"), json!({})).breaks("once-only");
-    repeat(transaction("pick", "arrived"), json!({})).breaks("once-only");
+    for client in ["storm-0", "watchers-0"] {
+        let made = json!({ "client": client, "acts": { "act": "move", "outcome": "backed" } });
+        repeat(made, json!({})).breaks("once-only");
+    }
+}
+
+#[test]
+fn an_assertion_or_a_deadline_that_is_replaced_is_caught() {
+    let dissection = json!({ "events": { "event": "asserted", "side": "server" } });
+    repeat(dissection, json!({ "events": { "dissection": 1 } })).breaks("once-only");
+    repeat(event("demanded"), json!({ "events": { "deadline_ms": 99_999 } })).breaks("once-only");
 }
 
 #[test]
@@ -68,14 +73,14 @@ fn a_stale_read_or_a_reversed_verdict_is_caught() {
 #[test]
 fn finality_before_the_window_closes_or_over_an_open_game_is_caught() {
     change(read("final"), json!({ "log_time_ms": 1 })).breaks("finality");
-    let open = json!([{ "challenger": OTHER, "rounds": 0, "winner": null, "by": null }]);
+    let open = json!([{ "party": OTHER, "side": "challenger", "serial": 0, "moves": 0, "excused": false }]);
     change(read("final"), json!({ "games": open })).breaks("finality");
 }
 
 #[test]
 fn a_window_that_shuts_early_or_late_is_caught() {
-    change(transaction("challenge", "arrived"), refusing("late")).breaks("challenge-window");
-    repeat(transaction("challenge", "arrived"), json!({})).breaks("challenge-window");
+    change(transaction("challenge", "backed"), refusing("late")).breaks("challenge-window");
+    repeat(transaction("challenge", "backed"), json!({})).breaks("challenge-window");
 }
 
 #[test]

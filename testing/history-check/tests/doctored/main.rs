@@ -1,8 +1,7 @@
 //! A real history passes, and each check fails on one that has been doctored to break its promise.
 //!
 //! The history is of 21 answers, five of them wrong, with silent parties on both sides and a pause of
-//! all five replicas. Most of the driver's routine reads have been thinned out of it. It is from before
-//! reads showed collateral.
+//! all five replicas. Most of the driver's routine reads have been thinned out of it.
 
 mod audits;
 mod doctor;
@@ -10,6 +9,7 @@ mod games;
 mod limits;
 mod log;
 mod money;
+mod orphans;
 
 use serde_json::json;
 use tollgate_history_check::check;
@@ -28,11 +28,11 @@ fn a_real_history_passes_in_any_order_and_puts_the_checks_to_the_test() {
         Vec::from_iter(idle),
         [
             "refusals-hold",
-            "collateral",
             "drawn-falls",
             "audit-finality",
             "audit-seats",
-            "audit-pay"
+            "audit-pay",
+            "forced-audit"
         ]
     );
 }

@@ -20,7 +20,8 @@ fn a_missing_credit_or_refund_is_caught() {
 #[test]
 fn an_answer_that_no_purchase_asked_for_is_caught_unless_one_was_under_way() {
     let (id, user) = (field(kind("purchase"), "/id"), field(kind("purchase"), "/user"));
-    let unasked = || History::real().without(json!({ "kind": "purchase", "id": id }));
+    let unasked =
+        || History::real().without(kind("wish")).without(json!({ "kind": "purchase", "id": id }));
     unasked().breaks("pays-once");
     let is_theirs = |line: &&Value| line["kind"] == "purchase" && line["user"] == user;
     let begun = History::real().0.iter().filter(is_theirs).count();
@@ -42,11 +43,11 @@ fn collateral_that_is_too_small_or_was_never_at_risk_is_caught() {
         }
         history
     };
-    assert!(with_collateral(110).keeps("collateral"));
+    assert!(History::real().keeps("collateral"));
     with_collateral(99).breaks("collateral");
     let server = json!({ "kind": "account", "key": field(read("overturned"), "/server") });
-    with_collateral(110).change(server.clone(), json!({ "locked": 1 })).breaks("collateral");
-    with_collateral(110).change(server, json!({ "stake": 0 })).breaks("collateral");
+    change(server.clone(), json!({ "locked": 1 })).breaks("collateral");
+    change(server, json!({ "stake": 0 })).breaks("collateral");
 }
 
 #[test]
@@ -93,23 +94,42 @@ fn a_contradiction_that_cuts_a_game_short_earns_the_user_nothing() {
 
 #[test]
 fn a_refund_that_a_watcher_offered_and_nobody_paid_is_caught() {
-    let answer = field(won_by_step(), "/receipt/answer");
-    let mut history = History::real();
-    let transactions = history.0.iter_mut().filter_map(|line| line.get_mut("acts")?.as_array_mut());
-    for transaction in transactions
-        .flatten()
-        .filter(|transaction| transaction["act"] == "challenge" && transaction["answer"] == answer)
-    {
-        transaction["refunds"] = json!(true);
-    }
-    let paid = json!({ "refunded_by": field(won_by_step(), "/games/0/challenger") });
-    assert!(History(history.0.clone()).change(won_by_step(), paid).keeps("refunds"));
-    history.breaks("refunds");
+    change(won_by_step(), json!({ "refunded_by": null })).breaks("refunds");
 }
 
 #[test]
 fn a_refund_by_anyone_who_did_not_offer_it_is_caught() {
-    for payer in [json!(OTHER), field(won_by_step(), "/games/0/challenger")] {
-        change(won_by_step(), json!({ "refunded_by": payer })).breaks("refunds");
-    }
+    change(won_by_step(), json!({ "refunded_by": OTHER })).breaks("refunds");
+    let offer = json!({
+        "signer": field(won_by_step(), "/refunded_by"),
+        "acts": { "act": "challenge", "answer": field(won_by_step(), "/receipt/answer") },
+    });
+    change(offer, json!({ "acts": { "refunds": false } })).breaks("refunds");
+}
+
+#[test]
+fn a_final_answer_is_refunded_by_its_server_only_if_it_was_misdelivered() {
+    let right = json!({ "kind": "contest", "lie": null });
+    let answer = json!({ "kind": "read", "id": field(right.clone(), "/id") });
+    let user = json!({ "kind": "account", "key": field(answer.clone(), "/user") });
+    let price = field(answer.clone(), "/receipt/price").as_u64().unwrap();
+    let balance = field(user.clone(), "/balance").as_u64().unwrap();
+    let contradiction = json!({ "acts": [{
+        "act": "contradict", "answer": field(answer.clone(), "/receipt/answer"),
+        "bytes": 1, "outcome": "accepted",
+    }] });
+    let contradicted = |lie: Value| {
+        repeat(kind("batch"), contradiction.clone()).change(right.clone(), json!({ "lie": lie }))
+    };
+    let refunded = |lie, credits: u64| {
+        contradicted(lie)
+            .change(answer.clone(), json!({ "refunded_by": field(answer.clone(), "/server") }))
+            .change(user.clone(), json!({ "balance": balance + credits }))
+    };
+    assert!(refunded(json!("output"), price).keeps("refunds"));
+    assert!(refunded(json!("output"), price).keeps("status-forward"));
+    refunded(json!("output"), 0).breaks("refunds");
+    refunded(json!("output"), 2 * price).breaks("refunds");
+    refunded(json!(null), price).breaks("refunds");
+    contradicted(json!("output")).breaks("refunds");
 }

@@ -39,11 +39,14 @@ impl Run {
         operator.amend(amend).await.context("cannot set the audit share")?;
         let sit = async |watcher| {
             let watcher = operator.client().party(self.cast.identity(watcher));
-            let key = watcher.key();
-            self.recorder.record(move || json!({ "kind": "seat", "key": key }));
             watcher.seat(self.manifest.root(), true).await
         };
-        try_join_all(self.watchers().map(sit)).await.context("cannot seat the watchers").map(drop)
+        try_join_all(self.watchers().map(sit)).await.context("cannot seat the watchers")?;
+        let now = operator.client().overview().await.now;
+        for key in self.watchers().map(|watcher| self.cast.identity(watcher).key()) {
+            self.recorder.record(move || json!({ "kind": "seat", "key": key, "taken_by_ms": now }));
+        }
+        Ok(())
     }
 
     pub(super) async fn follow_audits(self: Arc<Self>) {

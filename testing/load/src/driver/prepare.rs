@@ -9,7 +9,7 @@ use tollgate_client::Client;
 use tollgate_protocol::{
     Bisection, Credits, Economics, Identity, Lengths, PartyKey, Speed, Tariff,
 };
-use tollgate_rules::default_tariff;
+use tollgate_rules::{audit_price, default_tariff};
 
 use super::Run;
 use super::backlog::Backlog;
@@ -128,6 +128,7 @@ impl Run {
                 "watchers": Vec::from_iter(contest.watchers.iter().map(|&it| watchers[it as usize])),
                 "honest_due_s": contest.honest_challenges_at.as_secs_f64(),
                 "false_due_s": contest.false_challenges_at.as_secs_f64(),
+                "replay_price": audit_price(genesis.terms, &self.manifest, lengths),
                 "positions": lengths.positions(),
                 "most_steps": Bisection::new(graph, genesis.settings.arity).most_steps(lengths),
             });

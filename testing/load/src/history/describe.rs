@@ -283,6 +283,7 @@ fn event(event: &Event) -> Value {
         Event::Asserted { answer, assertion: it, .. } => json!({
             "event": "asserted", "answer": answer, "assertion": it.no.0, "parent": it.parent.0,
             "segment": it.segment, "side": it.side.to_string(), "interval": interval(it.interval),
+            "cuts": it.dissection.len(),
             "dissection": short_hash(&Dissection::Stated(it.dissection.clone())),
         }),
         Event::Demanded { answer, party, side, is_standbys, assertion, deadline, .. } => json!({

@@ -157,6 +157,10 @@ impl Judge for Tapped {
         self.judge.is_unheard()
     }
 
+    fn introduce(&self, process: u64) -> BoxFuture<'static, ()> {
+        self.judge.introduce(process)
+    }
+
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         self.judge.heartbeats(pace)
     }

@@ -1,0 +1,107 @@
+//! What a history shows of the frontier: how far half of the seats have reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::evidence::Evidence;
+use crate::line::{Deed, Name};
+use crate::time::{HighWater, LogTime, Micros};
+
+pub struct Seats {
+    /// Every party that may have had a seat.
+    all: BTreeMap<Name, Seat>,
+    /// The frontier follows the reports within a few ticks. It is given a whole response window.
+    slack_ms: LogTime,
+}
+
+struct Seat {
+    /// It certainly had its seat from the first log time to the second.
+    tenure: Option<(LogTime, LogTime)>,
+    /// The furthest that it may have reported, by when the report was sent.
+    sent: HighWater<Micros, LogTime>,
+    /// The furthest that it had certainly reported, by log time.
+    acknowledged: HighWater<LogTime, LogTime>,
+}
+
+impl Seats {
+    pub fn of(evidence: &Evidence) -> Self {
+        let mut attempts = BTreeMap::<_, Vec<_>>::new();
+        for attempt in evidence.attempts().filter(|it| it.may_have_taken_effect()) {
+            if let Deed::Seat { .. } | Deed::Report { .. } = attempt.transaction.deed
+                && let Some(signer) = attempt.batch.signer
+            {
+                attempts.entry(signer).or_default().push(attempt);
+            }
+        }
+        let keys = BTreeSet::from_iter(attempts.keys().chain(evidence.log.seated.keys()));
+        let kept = evidence.log.accounts.iter().filter(|account| account.seat_bonds > 0);
+        let kept = BTreeSet::from_iter(kept.map(|account| account.key));
+        let seat = |key: &Name| {
+            let mut taken_ms = evidence.log.seated.get(key).copied();
+            let mut left_ms = LogTime::MAX;
+            let mut sent = vec![];
+            let mut acknowledged = vec![];
+            for attempt in attempts.get(key).into_iter().flatten() {
+                let span = attempt.batch.span;
+                match attempt.transaction.deed {
+                    Deed::Seat { taken: true } if attempt.is_acknowledged() => {
+                        taken_ms.get_or_insert(evidence.latest(span));
+                    }
+                    Deed::Seat { taken: false } => left_ms = left_ms.min(evidence.earliest(span)),
+                    Deed::Report { checked_before_ms } => {
+                        sent.push((span.sent_us, checked_before_ms));
+                        if attempt.is_acknowledged() {
+                            acknowledged.push((evidence.latest(span), checked_before_ms));
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            // A process that was killed may have reported up to that moment, and left no line of it.
+            let deaths = evidence.absences_of_party(key).filter(|it| it.is_death);
+            sent.extend(deaths.map(|it| (Micros::MIN, evidence.latest_at(it.from_us))));
+            // The parties stop at the end of a run, so their seats may lapse during the final reads.
+            if !kept.contains(key) {
+                let end_ms = evidence.reached.before(evidence.history.end_us).unwrap_or(0);
+                left_ms = left_ms.min(end_ms);
+            }
+            let taken_ms = taken_ms.filter(|_| evidence.is_protected(key));
+            Seat {
+                tenure: taken_ms.map(|taken_ms| (taken_ms, left_ms)),
+                sent: HighWater::new(sent),
+                acknowledged: HighWater::new(acknowledged),
+            }
+        };
+        Self {
+            all: keys.into_iter().map(|key| (*key, seat(key))).collect(),
+            slack_ms: evidence.settings.response_window_ms,
+        }
+    }
+
+    pub fn may_include(&self, party: &Name) -> bool {
+        self.all.contains_key(party)
+    }
+
+    /// Whether some seat was certainly taken before this log time.
+    pub fn were_taken_before(&self, at_ms: LogTime) -> bool {
+        self.all.values().any(|seat| seat.tenure.is_some_and(|(from_ms, _)| from_ms < at_ms))
+    }
+
+    /// Whether the frontier may have passed a claim of `claimed_ms` by `now_ms`, of which a client was told
+    /// at `told_us`.
+    pub fn may_have_passed(&self, claimed_ms: LogTime, now_ms: LogTime, told_us: Micros) -> bool {
+        let reported = self.all.values().filter(|it| it.sent.before(told_us) > Some(claimed_ms));
+        reported.count() >= self.held(claimed_ms, now_ms).count().div_ceil(2)
+    }
+
+    pub fn must_have_passed(&self, claimed_ms: LogTime, now_ms: LogTime) -> bool {
+        let by_ms = now_ms.saturating_sub(self.slack_ms);
+        let has_reported = |it: &&Seat| it.acknowledged.before(by_ms) > Some(claimed_ms);
+        self.held(claimed_ms, now_ms).filter(has_reported).count() >= self.all.len().div_ceil(2)
+    }
+
+    /// The seats that were certainly taken throughout.
+    fn held(&self, from_ms: LogTime, until_ms: LogTime) -> impl Iterator<Item = &Seat> {
+        let covers = move |(taken_ms, left_ms)| taken_ms < from_ms && until_ms <= left_ms;
+        self.all.values().filter(move |seat| seat.tenure.is_some_and(covers))
+    }
+}
