@@ -30,6 +30,8 @@ pub struct Assertion {
     pub(crate) backers: u32,
     /// Each backer's stance names the one before, so a crowd makes no row larger.
     pub(crate) last_backer: PlayerId,
+    /// The same for the backers that wait for a new child.
+    pub(crate) last_idle: Option<PlayerId>,
     pub(crate) last_child: Option<AssertionNo>,
     pub(crate) previous_sibling: Option<AssertionNo>,
 }
@@ -73,6 +75,7 @@ impl Assertion {
             is_refuted: false,
             backers: 0,
             last_backer: poster,
+            last_idle: None,
             last_child: None,
             previous_sibling: None,
         }

@@ -13,7 +13,9 @@ impl Tree {
     pub fn perform<H: Host>(&mut self, host: &mut H, task: Task) -> Result<(), H::Error> {
         match task {
             Task::EachBacker { of, next, errand } => self.visit_backer(host, of, next, errand),
-            Task::CatchUp { player, next } => self.catch_up(host, player, next),
+            Task::Wake { player, child } => self.wake(host, player, child),
+            Task::Walk { player, walk } => self.visit_child(host, player, walk),
+            Task::Settled { player, parent } => Self::count_settled(host, player, parent),
             Task::CallBackups { contest } => self.call_next_backup(host, contest),
             Task::Withdraw { player, from } => Self::withdraw(host, player, from),
         }
@@ -33,51 +35,24 @@ impl Tree {
         let player = host.player(id)?.ok_or(Foul::OutOfTurn)?;
         let next = host.stance(id, of)?.and_then(|stance| stance.previous_backer);
         match errand {
-            Errand::Demand(child) => _ = self.demand_if_due(host, id, child)?,
+            Errand::Demand(challenge) if self.is_in_play(&player) => {
+                let challenge = host.assertion(challenge)?;
+                if host.stance(id, challenge.no)?.is_none() {
+                    demand(host, &player, &challenge);
+                }
+            }
             Errand::Refute(winner) if self.is_in_play(&player) => {
                 self.lose(host, player, By::Step, winner);
             }
             Errand::Release(ending) if player.standing == Standing::Playing => {
                 end_game(host, player, ending, None);
             }
-            Errand::Refute(_) | Errand::Release(_) => {}
+            Errand::Demand(_) | Errand::Refute(_) | Errand::Release(_) => {}
         }
         if next.is_some() {
             host.defer(Task::EachBacker { of, next, errand });
         }
         Ok(())
-    }
-
-    fn catch_up<H: Host>(
-        &self,
-        host: &mut H,
-        player: PlayerId,
-        child: AssertionNo,
-    ) -> Result<(), H::Error> {
-        let previous_sibling = host.assertion(child)?.previous_sibling;
-        let is_in_play = self.demand_if_due(host, player, child)?;
-        if let Some(next) = previous_sibling.filter(|_| is_in_play) {
-            host.defer(Task::CatchUp { player, next });
-        }
-        Ok(())
-    }
-
-    /// Has a backer of its parent owe a move at `child`, unless it has replied or owes one already.
-    /// Says whether the backer is in play.
-    fn demand_if_due<H: Host>(
-        &self,
-        host: &mut H,
-        id: PlayerId,
-        child: AssertionNo,
-    ) -> Result<bool, H::Error> {
-        let Some(player) = host.player(id)?.filter(|player| self.is_in_play(player)) else {
-            return Ok(false);
-        };
-        let child = host.assertion(child)?;
-        if host.stance(id, child.no)?.is_none() && child.demands_a_move() {
-            demand(host, &player, &child);
-        }
-        Ok(true)
     }
 
     fn call_next_backup<H: Host>(&self, host: &mut H, claim: AssertionNo) -> Result<(), H::Error> {

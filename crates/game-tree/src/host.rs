@@ -64,6 +64,10 @@ pub trait Host {
     /// The geometry of the answer's model.
     fn bisection(&self) -> Bisection<'_>;
 
+    /// Once the volunteers are called, each backer of an assertion owes moves at its children only up to an
+    /// equal share of this, rounded up. It is at least 1.
+    fn most_pairs(&self) -> u32;
+
     /// An assertion that the tree has stored.
     fn assertion(&self, no: AssertionNo) -> Result<Assertion, Self::Error>;
     /// Gets ready for [`add_assertion`](Self::add_assertion), from this number on. It counts as a read.

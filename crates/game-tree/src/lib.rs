@@ -39,6 +39,7 @@
 
 mod allowance;
 mod assertion;
+mod demands;
 mod fan_out;
 mod frontier;
 mod host;
@@ -53,6 +54,6 @@ pub use assertion::{Assertion, Reply};
 pub use frontier::{BadReport, Frontier, Reporter};
 pub use host::{Foul, Host, Settlement};
 pub use moves::Backed;
-pub use player::{Ending, Player, PlayerId, Stance, Standing};
+pub use player::{Ending, Player, PlayerId, Stance, Standing, Walk};
 pub use task::{Errand, Task};
 pub use tree::{Contest, Entrant, Tree};

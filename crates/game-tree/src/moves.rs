@@ -7,7 +7,7 @@ use tollgate_protocol::{AssertionNo, Dissection, Fingerprint, Move, Side, Span};
 use crate::assertion::{Assertion, Reply};
 use crate::host::{Foul, Host, Settlement};
 use crate::player::{Player, PlayerId, Stance, Standing};
-use crate::task::{Errand, Task};
+use crate::task::Task;
 use crate::tree::{Contest, Tree, back, demand};
 
 /// What a move has led to.
@@ -66,6 +66,7 @@ impl Tree {
 
         if let Some(debt) = stance.debt.take() {
             host.settle(&mut player, debt, Settlement::Met);
+            self.note_settled(host, id, &target);
         }
         host.put_stance(Stance { reply: Some(no), ..stance });
         if let Some(challenge) = challenge {
@@ -115,16 +116,21 @@ impl Tree {
             is_refuted: false,
             backers: 1,
             last_backer: player.id,
+            last_idle: Some(player.id),
             last_child: None,
             previous_sibling: target.last_child.replace(no),
         };
+        // Backers that stay idle never visit this child.
+        let woken = target.last_idle.take_if(|_| !assertion.is_proven_by_its_backers());
         host.put_assertion(target);
         host.add_assertion(assertion, fingerprints);
         if assertion.is_proven_by_its_backers() {
             return demand(host, player, &assertion);
         }
         host.put_stance(Stance::new(player.id, no));
-        host.defer(Task::each_backer(target.no, Errand::Demand(no)));
+        if let Some(player) = woken {
+            host.defer(Task::Wake { player, child: no });
+        }
         if player.fees_left > 0 {
             player.fees_left -= 1;
             host.burn_fee(player);

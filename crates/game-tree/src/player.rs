@@ -67,11 +67,46 @@ pub struct Stance<T> {
     /// The assertion that the player has backed in reply.
     pub reply: Option<AssertionNo>,
     pub(crate) previous_backer: Option<PlayerId>,
+    /// For a backer, how far it has come among the assertion's children, and at how many it owes a move.
+    pub(crate) visit: Visit,
+    pub(crate) owed: u32,
+}
+
+/// See [`demands`](crate::demands).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Visit {
+    /// Each idle backer names the one that became idle before it.
+    Idle {
+        previous: Option<PlayerId>,
+    },
+    Walking,
+    Paused(Walk),
+}
+
+/// A backer's way through some children of its assertion, from the newest to the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Walk {
+    pub(crate) newest: AssertionNo,
+    /// The child of the last step, or `next` at the start.
+    pub(crate) visited: AssertionNo,
+    pub(crate) next: AssertionNo,
+    pub(crate) oldest: AssertionNo,
+}
+
+impl Walk {
+    pub(crate) fn over(oldest: AssertionNo, newest: AssertionNo) -> Self {
+        Self { newest, visited: newest, next: newest, oldest }
+    }
 }
 
 impl<T> Stance<T> {
-    /// One that owes nothing and has no reply.
-    pub fn new(player: PlayerId, assertion: AssertionNo) -> Self {
-        Self { player, assertion, debt: None, reply: None, previous_backer: None }
+    /// Whether further moves will be demanded only when the player has settled one that it owes.
+    pub fn is_paused(&self) -> bool {
+        matches!(self.visit, Visit::Paused(_))
+    }
+
+    pub(crate) fn new(player: PlayerId, assertion: AssertionNo) -> Self {
+        let visit = Visit::Idle { previous: None };
+        Self { player, assertion, debt: None, reply: None, previous_backer: None, visit, owed: 0 }
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::AssertionNo;
 
-use crate::player::{Ending, PlayerId};
+use crate::player::{Ending, PlayerId, Walk};
 
 /// A walk along one list, with the place that it has reached. [`Tree::perform`](crate::Tree::perform)
 /// takes one step of it. Tasks may be performed in any order, and moves may come between them.
@@ -18,12 +18,26 @@ pub enum Task {
         /// What to do.
         errand: Errand,
     },
-    /// Has a new backer of an assertion owe a move at each child that was there before it.
-    CatchUp {
+    /// Has each idle backer of an assertion visit its new child.
+    Wake {
+        /// The next backer.
+        player: PlayerId,
+        /// The child.
+        child: AssertionNo,
+    },
+    /// Has a backer owe a move at each child that it has not visited.
+    Walk {
         /// The backer.
         player: PlayerId,
-        /// The next child.
-        next: AssertionNo,
+        /// The children that are left.
+        walk: Walk,
+    },
+    /// Notes that a backer owes one move fewer, so that it may come to owe another.
+    Settled {
+        /// The backer.
+        player: PlayerId,
+        /// The assertion that it backs.
+        parent: AssertionNo,
     },
     /// Starts each backup challenger.
     CallBackups {
@@ -42,7 +56,7 @@ pub enum Task {
 /// What is done for one backer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Errand {
-    /// It comes to owe a move at this child.
+    /// It is a volunteer, and comes to owe a move at this challenge.
     Demand(AssertionNo),
     /// It loses by a step, to this player.
     Refute(PlayerId),

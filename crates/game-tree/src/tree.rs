@@ -7,7 +7,7 @@ use tollgate_protocol::{AssertionNo, Side, Span};
 
 use crate::assertion::{Assertion, Reply};
 use crate::host::{Foul, Host};
-use crate::player::{Player, PlayerId, Stance, Standing};
+use crate::player::{Player, PlayerId, Stance, Standing, Visit, Walk};
 use crate::task::Task;
 
 /// All of one answer's game that is not in its [`Host`]'s rows. Its size is fixed.
@@ -119,6 +119,7 @@ impl Tree {
             is_refuted: false,
             backers: 1,
             last_backer: server.id,
+            last_idle: None,
             last_child: Some(contest.challenge()),
             previous_sibling: None,
         };
@@ -128,6 +129,7 @@ impl Tree {
             depth: Assertion::CHALLENGE_DEPTH,
             poster: challenger.id,
             last_backer: challenger.id,
+            last_idle: Some(challenger.id),
             last_child: None,
             ..claim
         };
@@ -219,11 +221,23 @@ pub(crate) fn start_challenger<H: Host>(
 pub(crate) fn back<H: Host>(host: &mut H, player: &Player<H::Deposit>, mut assertion: Assertion) {
     let mut stance = add_backer(&mut assertion, player.id);
     stance.debt = assertion.is_proven_by_its_backers().then(|| host.owe(player, &assertion));
+    stance.visit = walk_or_idle(host, player.id, &mut assertion, AssertionNo(0));
     host.put_stance(stance);
     host.put_assertion(assertion);
-    if let Some(next) = assertion.last_child {
-        host.defer(Task::CatchUp { player: player.id, next });
-    }
+}
+
+/// Has a backer visit the children from `oldest` on, or wait if there is none yet.
+pub(crate) fn walk_or_idle(
+    host: &mut impl Host,
+    player: PlayerId,
+    backed: &mut Assertion,
+    oldest: AssertionNo,
+) -> Visit {
+    let Some(newest) = backed.last_child.filter(|&newest| newest >= oldest) else {
+        return Visit::Idle { previous: backed.last_idle.replace(player) };
+    };
+    host.defer(Task::Walk { player, walk: Walk::over(oldest, newest) });
+    Visit::Walking
 }
 
 /// Has `player`, which has no stance on `assertion`, owe a move there.

@@ -60,11 +60,13 @@ impl Tree {
         let mut stance = host.stance(id, no)?.ok_or(Foul::OutOfTurn)?;
         let debt = stance.debt.take().filter(|&debt| host.is_late(debt)).ok_or(Foul::OutOfTurn)?;
         let mut player = host.player(id)?.ok_or(Foul::OutOfTurn)?;
-        let opponent = self.opponent_at(host, &player, no)?;
+        let at = host.assertion(no)?;
+        let opponent = self.opponent_at(host, &player, &at)?;
 
         host.put_stance(stance);
         let Some(winner) = opponent else {
             host.settle(&mut player, debt, Settlement::Waived);
+            self.note_settled(host, id, &at);
             return Ok(());
         };
         host.settle(&mut player, debt, Settlement::Missed);
@@ -72,15 +74,14 @@ impl Tree {
         Ok(())
     }
 
-    /// Who wins if `player` misses its move at assertion `no`. With nobody, the move is not needed,
+    /// Who wins if `player` misses its move `at` an assertion. With nobody, the move is not needed,
     /// and never will be.
     fn opponent_at<H: Host>(
         &self,
         host: &H,
         player: &Player<H::Deposit>,
-        no: AssertionNo,
+        at: &Assertion,
     ) -> Result<Option<PlayerId>, H::Error> {
-        let at = host.assertion(no)?;
         let parent = host.assertion(at.parent().ok_or(Foul::OutOfTurn)?)?;
         let opponent = if at.side() == player.id.side { parent.poster } else { at.poster };
         let is_needed = self.is_in_play(player) && at.is_live() && parent.is_live();

@@ -108,6 +108,11 @@ impl Host for TreeHost<'_> {
         self.state.bisection(self.dispute.answer.model)
     }
 
+    /// It takes over a thousand bonded keys on one answer to reach this.
+    fn most_pairs(&self) -> u32 {
+        1 << 18
+    }
+
     fn assertion(&self, no: AssertionNo) -> Result<Assertion, Refused> {
         Ok(*self.dispute.assertion(no)?)
     }

@@ -1,12 +1,12 @@
 //! What each action does, by way of the tree.
 
-use tollgate_game_tree::{Entrant, Foul, PlayerId, Standing, Task};
+use tollgate_game_tree::{Entrant, Foul, PlayerId, Stance, Standing, Task};
 use tollgate_protocol::{AnswerNo, AssertionNo, Dissection, Move, Side};
 
 use crate::actions::Action;
 use crate::promises::Promise;
 use crate::scene::{FALSE, Role, SERVER, Scene, TRUE};
-use crate::world::{Costs, World};
+use crate::world::{Costs, Spare, World};
 
 impl World {
     /// The state after `action`, unless the tree has refused it and was right to.
@@ -166,13 +166,15 @@ impl World {
 
     /// Performs every task, and lets the debts that are no longer needed expire.
     fn finish_deferred_work(&mut self, scene: &Scene) {
-        while let Some(&task) = self.rows.tasks.last() {
-            self.perform(scene, task);
-        }
-        while let Some(&moot) =
-            self.rows.stances.iter().find(|it| it.debt.is_some() && !self.is_needed(it))
-        {
-            self.time_out(scene, moot.player, moot.assertion).expect("the debt is there");
+        loop {
+            let is_moot = |it: &&Stance<Spare>| it.debt.is_some() && !self.is_needed(it);
+            if let Some(&task) = self.rows.tasks.last() {
+                self.perform(scene, task);
+            } else if let Some(&moot) = self.rows.stances.iter().find(is_moot) {
+                self.time_out(scene, moot.player, moot.assertion).expect("the debt is there");
+            } else {
+                return;
+            }
         }
     }
 

@@ -15,8 +15,8 @@ use promises::Promise;
 use scene::Role::{Honest, Hostile, Lapsing};
 use scene::{Clocks, Role, Scene};
 use search::Sight::{
-    ChallengerLosesByStep, FallByStep, FallByTimeout, SecondContest, VolunteerLosesByStep,
-    VolunteerWins,
+    BackerIsPaused, ChallengerLosesByStep, FallByStep, FallByTimeout, SecondContest,
+    VolunteerLosesByStep, VolunteerWins,
 };
 use search::{explore, verify, walk};
 
@@ -95,6 +95,20 @@ fn an_answer_stands_with_moves_between_any_two_steps_of_a_task() {
 }
 
 #[test]
+fn a_lie_falls_to_a_challenger_that_may_owe_only_one_volunteer_at_a_time() {
+    let scene = lie(&[Hostile; 3], &[Honest]).with_run(3, 2, 3).with_most_pairs(1);
+    verify(scene, &[BackerIsPaused, VolunteerLosesByStep]);
+    let scene = lie(&[Hostile; 2], &[Honest, Hostile]).with_most_pairs(2);
+    verify(scene, &[BackerIsPaused, VolunteerLosesByStep]);
+}
+
+#[test]
+fn an_answer_stands_by_a_volunteer_that_may_owe_only_one_challenger_at_a_time() {
+    let scene = truth(Lapsing, &[Honest], &[Hostile; 3]).with_most_pairs(1);
+    verify(scene, &[BackerIsPaused, VolunteerWins]);
+}
+
+#[test]
 fn moves_out_of_turn_are_refused() {
     verify(lie(&[Hostile], &[Honest, Hostile]).with_fouls().with_games(2), &[SecondContest]);
     verify(truth(Lapsing, &[Honest, Hostile], &[Hostile]).with_fouls(), &[VolunteerWins]);
@@ -152,6 +166,7 @@ fn crowds_keep_every_promise_in_long_games() {
             let scene =
                 scene.clone().with_run(nodes, steps, arity).with_games(2).with_races(usize::MAX);
             walk(scene.clone().with_clocks(1, 4), 50, &[]);
+            walk(scene.clone().with_most_pairs(1), 200, &[BackerIsPaused, sight]);
             walk(scene, 200, &[sight]);
         }
     }

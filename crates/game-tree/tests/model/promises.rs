@@ -1,10 +1,10 @@
 //! What must hold. The host checks some as the tree calls it, and the rest are checked on each state.
 
-use tollgate_game_tree::{Assertion, Player, Standing};
+use tollgate_game_tree::{Assertion, Player, Stance, Standing};
 use tollgate_protocol::Side;
 
 use crate::scene::{Role, SERVER, Scene};
-use crate::world::{Costs, World};
+use crate::world::{Costs, Spare, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
@@ -28,9 +28,11 @@ pub enum Promise {
     DemandIsPaidFor,
     /// An honest party makes at most one game's moves for each opponent.
     MovesAreBounded,
+    /// A backer owes no more moves at once than the limit on pairs allows, besides one against the server.
+    PairsAreBounded,
     RoundsAreBounded,
     DelayIsBounded,
-    /// Every move that is due has a clock, and an open contest always has one. So it ends.
+    /// Every move that is due has a clock or waits behind one, and an open contest always has one. So it ends.
     ClockIsRunning,
     MoveIsOwedOnce,
     DefendersNeverProve,
@@ -56,6 +58,7 @@ impl World {
             (Promise::RoundsAreBounded, self.rows.assertions.iter().all(is_shallow)),
             (Promise::DelayIsBounded, self.waited <= scene.delay_bound()),
             (Promise::MovesAreBounded, self.in_play().all(|it| self.has_few_moves(scene, it))),
+            (Promise::PairsAreBounded, self.pairs_are_bounded(scene)),
             (Promise::VolunteersWait, self.volunteers_wait()),
             (Promise::ClockIsRunning, !is_settled || !is_open || self.clocks_are_running()),
             (Promise::AllAreReleased, !is_settled || self.all_are_released()),
@@ -71,6 +74,21 @@ impl World {
         let opponents = self.rows.players.iter().filter(is_opponent).count() as u8;
         scene.role(player.id.party) != Role::Honest
             || player.deposit.moves <= opponents * scene.reserve()
+    }
+
+    fn pairs_are_bounded(&self, scene: &Scene) -> bool {
+        self.rows.stances.iter().filter(|it| it.player.party != SERVER).all(|backing| {
+            let debts = self.debts_under(backing).filter(|at| at.poster.party != SERVER);
+            debts.count() <= scene.most_pairs as usize
+        })
+    }
+
+    /// The children of a backer's assertion at which it owes a move.
+    fn debts_under(&self, backing: &Stance<Spare>) -> impl Iterator<Item = &Assertion> {
+        let stances = self.rows.stances.iter();
+        let debts = stances.filter(|it| it.player == backing.player && it.debt.is_some());
+        let owed_at = debts.map(|it| self.rows.assertion(it.assertion));
+        owed_at.filter(|at| at.parent() == Some(backing.assertion))
     }
 
     fn volunteers_wait(&self) -> bool {
@@ -103,7 +121,9 @@ impl World {
                 false => self.rows.backs(id, parent),
             };
             let stance = self.rows.stance(id, assertion.no);
-            !is_due || stance.is_some_and(|it| it.debt.is_some() || it.reply.is_some())
+            let backing = self.rows.stance(id, parent).filter(|it| it.is_paused());
+            let waits = backing.is_some_and(|it| self.debts_under(it).next().is_some());
+            !is_due || waits || stance.is_some_and(|it| it.debt.is_some() || it.reply.is_some())
         })
     }
 

@@ -47,6 +47,8 @@ pub struct Scene {
     pub racing_tasks: usize,
     /// Whether hostile parties also try the moves that are not theirs to make.
     pub has_fouls: bool,
+    /// See [`Host::most_pairs`](tollgate_game_tree::Host::most_pairs).
+    pub most_pairs: u32,
 }
 
 impl Scene {
@@ -64,6 +66,7 @@ impl Scene {
             clocks: None,
             racing_tasks: 0,
             has_fouls: false,
+            most_pairs: 1000,
         }
     }
 
@@ -81,6 +84,10 @@ impl Scene {
 
     pub fn with_races(self, racing_tasks: usize) -> Self {
         Self { racing_tasks, ..self }
+    }
+
+    pub fn with_most_pairs(self, most_pairs: u32) -> Self {
+        Self { most_pairs, ..self }
     }
 
     pub fn with_fouls(self) -> Self {

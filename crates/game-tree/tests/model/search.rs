@@ -25,16 +25,18 @@ pub enum Sight {
     VolunteerLosesByStep,
     ChallengerLosesByStep,
     SecondContest,
+    BackerIsPaused,
 }
 
 impl Sight {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::FallByStep,
         Self::FallByTimeout,
         Self::VolunteerWins,
         Self::VolunteerLosesByStep,
         Self::ChallengerLosesByStep,
         Self::SecondContest,
+        Self::BackerIsPaused,
     ];
 
     fn is_in(self, world: &World) -> bool {
@@ -55,6 +57,7 @@ impl Sight {
             Self::ChallengerLosesByStep => {
                 has_ended(false, Side::Challenger, Ending::Lost(By::Step))
             }
+            Self::BackerIsPaused => world.rows.stances.iter().any(|stance| stance.is_paused()),
             Self::SecondContest => world.tree.contest().is_some_and(|it| it.claim.0 > 0),
         }
     }

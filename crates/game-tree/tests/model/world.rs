@@ -168,9 +168,17 @@ impl World {
                     .map(|parent| hash((parent, segment, dissection))),
             });
         }
+        // The order of siblings decides which of them a paused backer owes next.
+        let is_paused = self.rows.stances.iter().any(Stance::is_paused);
+        let order = Vec::from_iter(names.iter().flatten().filter(|_| is_paused));
         let stances = self.rows.stances.iter().filter_map(|stance| {
             let party = self.in_play().find(|player| player.id == stance.player)?.id.party;
-            Some(hash((party, names[stance.assertion.0 as usize]?, stance.debt)))
+            Some(hash((
+                party,
+                names[stance.assertion.0 as usize]?,
+                stance.debt,
+                stance.is_paused(),
+            )))
         });
         let players = self.in_play().map(|player| {
             let fees_left =
@@ -196,7 +204,7 @@ impl World {
         });
         let parties: Vec<_> = parties.collect();
         let Rows { fell_by, broken, .. } = &self.rows;
-        hash((parts, contest, parties, fell_by, broken, self.lead_spare, self.waited))
+        hash((parts, order, contest, parties, fell_by, broken, self.lead_spare, self.waited))
     }
 }
 
@@ -244,6 +252,10 @@ impl Host for Call<'_> {
 
     fn bisection(&self) -> Bisection<'_> {
         self.scene.bisection()
+    }
+
+    fn most_pairs(&self) -> u32 {
+        self.scene.most_pairs
     }
 
     fn assertion(&self, no: AssertionNo) -> Result<Assertion, Foul> {
