@@ -1,7 +1,7 @@
 //! The nodes of the tree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AssertionNo, DissectionHash, Side, Span};
+use tollgate_protocol::{AssertionNo, Dissection, DissectionHash, Move, Side, Span};
 
 use crate::player::PlayerId;
 
@@ -50,6 +50,14 @@ pub struct Reply {
     pub segment: u8,
     /// Names the dissection of that segment. A challenge and a single step have none.
     pub dissection: Option<DissectionHash>,
+}
+
+impl Reply {
+    pub(crate) fn of(made: &Move) -> Self {
+        let is_empty = matches!(&made.dissection, Dissection::Stated(cuts) if cuts.is_empty());
+        let dissection = (!is_empty).then(|| made.dissection.hash());
+        Self { to: made.reply_to, segment: made.segment, dissection }
+    }
 }
 
 impl Assertion {

@@ -40,10 +40,14 @@ impl Tree {
         let contest = self.contest.filter(|_| self.is_in_play(&player)).ok_or(Foul::GameOver)?;
         let target = self.current(host, made.reply_to)?;
         check_turn(host, contest, &player, &target)?;
-        let resolved = resolve(host, &target, made)?;
+        let reply = Reply::of(made);
+        let twin = target.last_child.map(|_| host.made_by(reply)).transpose()?;
+        let twin = twin.flatten().filter(Assertion::is_live);
+        // The twin's move was checked, so one that is the same needs no dissection to be read.
+        let resolved = twin.is_none().then(|| resolve(host, &target, made, reply)).transpose()?;
         let mut stance = host.stance(id, target.no)?.unwrap_or(Stance::new(id, target.no));
         if let Some(earlier) = stance.reply {
-            let is_same = host.assertion(earlier)?.reply == Some(resolved.reply);
+            let is_same = host.assertion(earlier)?.reply == Some(reply);
             return Err(if is_same { Foul::Repeated } else { Foul::OutOfTurn }.into());
         }
         if !target.is_live() {
@@ -52,8 +56,6 @@ impl Tree {
         if stance.debt.is_some_and(|debt| host.is_late(debt)) {
             return Err(Foul::Late.into());
         }
-        let twin = target.last_child.map(|_| host.made_by(resolved.reply)).transpose()?;
-        let twin = twin.flatten().filter(Assertion::is_live);
         let no = twin.map_or(self.next_assertion(), |twin| twin.no);
         if twin.is_none() {
             host.make_room(no)?;
@@ -73,9 +75,10 @@ impl Tree {
             player.standing = Standing::Playing;
             back(host, &player, challenge);
         }
-        match twin {
-            Some(twin) => back(host, &player, twin),
-            None => self.post(host, &mut player, target, resolved),
+        if let Some(resolved) = resolved {
+            self.post(host, &mut player, target, resolved);
+        } else if let Some(twin) = twin {
+            back(host, &player, twin);
         }
         host.put_player(player);
         Ok(Backed { assertion: no, ahead: twin.map_or(0, |twin| twin.backers) })
@@ -159,7 +162,12 @@ fn check_turn<H: Host>(
     }
 }
 
-fn resolve<H: Host>(host: &H, target: &Assertion, made: &Move) -> Result<Resolved, H::Error> {
+fn resolve<H: Host>(
+    host: &H,
+    target: &Assertion,
+    made: &Move,
+    reply: Reply,
+) -> Result<Resolved, H::Error> {
     let bisection = host.bisection();
     let picked_from = match target.dissection() {
         Some(hash) => host.dissection(hash)?,
@@ -178,7 +186,5 @@ fn resolve<H: Host>(host: &H, target: &Assertion, made: &Move) -> Result<Resolve
     if fingerprints.len() != bisection.cuts(span.interval).count() {
         return Err(Foul::WrongLength.into());
     }
-    let dissection = (!fingerprints.is_empty()).then(|| made.dissection.hash());
-    let reply = Reply { to: target.no, segment: made.segment, dissection };
     Ok(Resolved { reply, span, end_asserted_by, fingerprints })
 }

@@ -105,7 +105,8 @@ impl<T> Stance<T> {
         matches!(self.visit, Visit::Paused(_))
     }
 
-    pub(crate) fn new(player: PlayerId, assertion: AssertionNo) -> Self {
+    /// A stance with no debt and no reply.
+    pub fn new(player: PlayerId, assertion: AssertionNo) -> Self {
         let visit = Visit::Idle { previous: None };
         Self { player, assertion, debt: None, reply: None, previous_backer: None, visit, owed: 0 }
     }

@@ -22,6 +22,7 @@ mod games;
 mod harness;
 mod hostile;
 mod instants;
+mod largest_disputes;
 mod least_stake;
 mod made_up;
 mod memory;

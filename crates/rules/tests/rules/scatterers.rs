@@ -2,9 +2,10 @@
 
 use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Claim, GameParams, Lengths, Root, Status, Task, Transaction, Work,
+    AnswerNo, Bisection, Claim, GameParams, Lengths, Manifest, Root, Status, Task, Transaction,
+    Work,
 };
-use tollgate_rules::{MemoryStore, Observer};
+use tollgate_rules::{MemoryStore, Observer, Store};
 use tollgate_vm::{Stage, StepBound, tokens_root};
 
 use crate::harness::*;
@@ -21,22 +22,36 @@ impl Observer for Dearest {
     }
 }
 
-/// So many challengers each head for a step of their own, on one typical answer of a model that has
-/// the graph of `7b-shape`. The server and they are all in league, and no root is true.
-fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
+pub const SEVEN_B_LENGTHS: Lengths = Lengths::plain(1020, 129);
+
+/// The toy's memory and program, with a graph as large as that of `7b-shape`.
+pub fn seven_b_shape() -> Manifest {
     let nodes = vec![StepBound { base: 1 << 22, per_position: 0 }];
     let mut manifest = TOY.manifest.clone();
     manifest.graph.stages = vec![Stage { repeat: 293, nodes }];
-    let (bisection, lengths) = (Bisection::new(&manifest.graph, arity), Lengths::plain(1020, 129));
-    let settings = GameParams { arity, ..SETTINGS };
-    let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 3 + crowd);
+    manifest
+}
+
+pub fn sell_a_long_answer(room: &mut Harness<impl Store>) -> Task {
     let (prompt, output) = ([5; 1020], [0; 129]);
     let prompt_root = tokens_root(&prompt);
-    let order = room.order(Task { prompt_len: 1020, prompt_root, max_tokens: 129, ..task() });
-    let (order, root) = (USER.identity().sign(CLUSTER, order), Root::from([1; 32]));
-    for piece in Claim::new(order, &manifest.image, &output, root).pieces(&prompt, &output) {
+    let task = Task { prompt_len: 1020, prompt_root, max_tokens: 129, ..task() };
+    let order = USER.identity().sign(CLUSTER, room.order(task.clone()));
+    let claim = Claim::new(order, &TOY.manifest.image, &output, Root::from([1; 32]));
+    for piece in claim.pieces(&prompt, &output) {
         room.must(SERVER, piece);
     }
+    task
+}
+
+/// So many challengers each head for a step of their own, on one typical answer of a model that has
+/// the graph of `7b-shape`. The server and they are all in league, and no root is true.
+fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
+    let manifest = seven_b_shape();
+    let bisection = Bisection::new(&manifest.graph, arity);
+    let settings = GameParams { arity, ..SETTINGS };
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 3 + crowd);
+    sell_a_long_answer(&mut room);
 
     let answer = AnswerNo(0);
     let mut charade = Charade::new(bisection, answer);
@@ -54,7 +69,12 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
             effect
         };
         make(party, Transaction::challenge(answer));
-        charade.stray(party, Place::of_challenge(bisection.whole(lengths)), party.0, &mut make);
+        charade.stray(
+            party,
+            Place::of_challenge(bisection.whole(SEVEN_B_LENGTHS)),
+            party.0,
+            &mut make,
+        );
     }
 
     // Nobody proves a step. So every game is found overdue and lost, and then all is undone.
