@@ -1,5 +1,6 @@
 //! One game tracker plays every role, against the real rules and on a real model.
 
+mod absences;
 mod liar;
 mod world;
 

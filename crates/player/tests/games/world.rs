@@ -115,7 +115,11 @@ impl World {
     pub fn take_seat(&mut self, party: u8) {
         self.must(
             party,
-            Transaction::Seat { version: 1, model: self.manifest.root(), is_taken: true },
+            Transaction::Seat {
+                version: 1 + self.rules.now().0,
+                model: self.manifest.root(),
+                is_taken: true,
+            },
         );
     }
 

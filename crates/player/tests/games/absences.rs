@@ -1,0 +1,93 @@
+//! A party that is away for longer than its allowance loses its game. That costs no right answer, and saves no lie.
+
+use tollgate_player::Role;
+use tollgate_protocol::{AnswerNo, By, Side, Status, Verdict};
+
+use crate::world::{HONEST, PARAMS, SERVER, World};
+use crate::{
+    CHALLENGERS, FALLS_BY_STEP, RIVAL, VOLUNTEERS, WATCHER, games, has_lost_nothing, liar, moves_of,
+};
+
+const DEADLINE_MS: u64 = PARAMS.response_window_ms + PARAMS.allowance_ms;
+
+/// A right answer that is falsely challenged beside an honest watcher, and its server's process.
+fn besieged() -> (World, AnswerNo, usize) {
+    let mut world = World::new(0);
+    let answer = world.sell(true, false);
+    let server = world.add(Role::Servers, &[SERVER], HONEST.clone());
+    world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    let rival = world.add(CHALLENGERS, &[RIVAL], liar(20, 9));
+    world.challenge(rival, answer);
+    (world, answer, server)
+}
+
+fn assert_saved_by_the_watcher(mut world: World, answer: AnswerNo) {
+    assert_eq!(world.settle(answer), Status::Final);
+    let game = games(&world, answer, WATCHER)[0];
+    assert_eq!(game.verdict, Some(Verdict { winner: Side::Server, by: By::Step }));
+    assert!(game.moves > 0, "the server was meant to miss a deadline");
+}
+
+#[test]
+fn a_right_answer_stands_though_its_server_is_cut_off_past_its_allowance_at_any_move() {
+    for moves in 0..4 {
+        let (mut world, answer, server) = besieged();
+        world.run_until(|world| moves_of(world, server).len() == moves);
+        world.kill(server);
+        world.run_until(|world| games(world, answer, WATCHER).iter().any(|game| game.moves > 0));
+        world.restart(server);
+        assert_saved_by_the_watcher(world, answer);
+    }
+}
+
+#[test]
+fn a_right_answer_stands_though_its_server_keeps_crashing_before_it_has_made_a_move() {
+    let (mut world, answer, server) = besieged();
+    while world.rules.now().0 < 2 * DEADLINE_MS {
+        world.run_for(2 * PARAMS.max_tick_ms);
+        world.restart(server);
+    }
+    assert_saved_by_the_watcher(world, answer);
+}
+
+/// Each move is in time by itself, as on the way through a slow follower. Together they use the allowance up.
+#[test]
+fn a_right_answer_stands_though_each_move_of_its_server_is_held_up() {
+    let (mut world, answer, server) = besieged();
+    for _ in 0..2 {
+        world.kill(server);
+        world.run_for(PARAMS.response_window_ms + PARAMS.allowance_ms * 3 / 4);
+        world.restart(server);
+        world.run_until(|world| !moves_of(world, server).is_empty());
+    }
+    assert_saved_by_the_watcher(world, answer);
+}
+
+#[test]
+fn a_lie_falls_though_the_only_watcher_times_out_and_is_back_only_after_the_window() {
+    let mut world = World::new(0);
+    world.take_seat(WATCHER);
+    let answer = world.sell(false, false);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    let watcher = world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    world.challenge(watcher, answer);
+    world.run_until(|world| moves_of(world, watcher).len() == 1);
+    world.kill(watcher);
+    world.run_for(PARAMS.challenge_window_ms + 2 * DEADLINE_MS);
+    assert!(!has_lost_nothing(&world, answer, WATCHER));
+    world.take_seat(WATCHER);
+    world.restart(watcher);
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
+}
+
+#[test]
+fn a_lie_falls_though_its_window_closes_while_the_only_watcher_is_starting() {
+    let mut world = World::new(0);
+    world.take_seat(WATCHER);
+    let answer = world.sell(false, false);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    world.run_for(PARAMS.challenge_window_ms + PARAMS.allowance_ms / 2);
+    let watcher = world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    world.challenge(watcher, answer);
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
+}
