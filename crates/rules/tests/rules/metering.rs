@@ -50,8 +50,8 @@ fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in
     let one_game = refused(&mut room);
     (RIVAL.0..104).for_each(|party| room.challenge(Party(party), answer));
     assert_eq!(refused(&mut room) - one_game, 800 * BYTE_NS + 800 / 2);
-    // Two assertions, two players, three stances and a deposit are some hundreds of bytes.
-    assert!((600 * BYTE_NS..900 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
+    // Two assertions, two players, three stances and a deposit are under a kilobyte.
+    assert!((700 * BYTE_NS..1000 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub struct Day {
 pub struct Reference {
     bisection: Bisection<'static>,
     response_window_ms: u64,
+    retention_ms: u64,
     whole: Span,
     window_closes_at: LogTime,
     collateral: Credits,
@@ -100,6 +101,7 @@ impl Reference {
         Self {
             bisection: Bisection::new(&TOY.manifest.graph, settings.arity),
             response_window_ms: settings.response_window_ms,
+            retention_ms: settings.retention_ms,
             whole: Span::of_run(NodeIndex(NODES), start_root(), claimed),
             window_closes_at: day.now.after(settings.challenge_window_ms),
             collateral: day.quote.collateral(PRICE),
@@ -145,6 +147,9 @@ impl Reference {
         let is_pending = status == Status::Pending
             || (self.settled == Status::Pending && *outcome != Err(Refusal::Settled(status)));
         let expected = match transaction {
+            Transaction::Contradict(_) if !is_pending && status == Status::Final => {
+                self.contradict_late(day.now, outcome.is_ok())
+            }
             _ if !is_pending => Err(Refusal::Settled(status)),
             &Transaction::Challenge { refunds, .. } => self.challenge(day, by, refunds),
             Transaction::Move(made) => self.reply(day, by, made, outcome),
@@ -157,6 +162,24 @@ impl Reference {
             }
         };
         assert_eq!(*outcome, expected, "{transaction:?}");
+    }
+
+    /// A game may have kept the tokens for longer than the window and the retention.
+    fn contradict_late(&mut self, now: LogTime, is_taken: bool) -> Result<Effect, Refusal> {
+        if self.settled == Status::Pending {
+            return Err(Refusal::Busy { retry_after_ms: 100 });
+        }
+        if self.payer != USER.key() {
+            return Err(Refusal::Repeated);
+        }
+        let is_spared = is_taken && !self.games.is_empty();
+        if now >= self.window_closes_at.after(self.retention_ms) && !is_spared {
+            return Err(Refusal::Settled(Status::Final));
+        }
+        self.payer = SERVER.key();
+        *self.gains.entry(USER.key()).or_default() += PRICE.0 as i64;
+        *self.gains.entry(SERVER.key()).or_default() -= PRICE.0 as i64;
+        Ok(Effect::Accepted)
     }
 
     /// Whoever offers a refund must be able to pay it.
