@@ -13,7 +13,7 @@ use std::path::Path;
 
 use tollgate_judge_state::host::StateDisk;
 use tollgate_judge_state::store::{FileState, claim_directory};
-use tollgate_protocol::{AnswerRef, AnswerView, Credits, Query, Reply};
+use tollgate_protocol::{AnswerRef, AnswerView, Credits, Query, Reply, ReportView};
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_upgrade::{Replica, Report, Upgrade};
 use tollgate_wire::{Cluster, Founding};
@@ -87,6 +87,28 @@ fn every_answer_game_audit_and_credit_of_a_release_is_in_its_converted_backup() 
         }
         assert_money_adds_up(&rules);
         assert_money_adds_up(&converted_rules(&fixture, "earlier.backup"));
+    }
+}
+
+#[test]
+fn a_seat_of_a_release_owes_reports_from_the_upgrade_on_with_its_whole_allowance() {
+    for fixture in RELEASES.map(Fixture::unpack) {
+        let rules = converted_rules(&fixture, "last.backup");
+        let seats = rules.account_holders().flat_map(|key| {
+            let Reply::Account(Some(account)) = rules.query(&Query::Account(key)) else { panic!() };
+            account.seats
+        });
+        let taken = Vec::from_iter(seats.filter(|seat| seat.is_taken));
+        assert!(!taken.is_empty());
+        let now = rules.now();
+        let settings = genesis(&fixture).settings;
+        let deadline = now.after(settings.challenge_window_ms + settings.allowance_ms);
+        for seat in taken {
+            assert_eq!(
+                seat.reports,
+                Some(ReportView { checked_before: now, deadline, frontier: now })
+            );
+        }
     }
 }
 

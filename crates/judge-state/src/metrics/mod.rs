@@ -96,6 +96,7 @@ meters! {
     seats_taken, false, "Connections that bonded parties have open";
     connection_bytes, false, "What parties' connections are charged for holding";
     models_without_auditor, false, "Models that have no seat for audits, though audits are drawn or wait";
+    finality_delay_ms, false, "How far the slowest model's frontier is behind its windows. Payments wait so long for seats' reports";
     audits_waiting, false, "Audits that have no auditor";
     audit_seats_lost, false, "Seats that auditors have ever forfeited, by a lost game or a missed audit";
     answers_unaudited, false, "Answers that have ever waited in vain for an auditor";

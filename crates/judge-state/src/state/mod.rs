@@ -348,6 +348,9 @@ impl Machine {
         let unstaffed = models.iter().filter(|it| it.seats == 0 && (is_drawing || it.waiting > 0));
         self.meters.models_without_auditor.set(unstaffed.count() as u64);
         self.meters.audits_waiting.set(models.iter().map(|model| model.waiting).sum());
+        let frontier = models.iter().map(|model| model.frontier).fold(overview.now, Ord::min);
+        let due_at = frontier.after(overview.settings.challenge_window_ms);
+        self.meters.finality_delay_ms.set(overview.now.since(due_at));
         self.meters.audit_seats_lost.set(overview.counts.seats_lost);
         self.meters.answers_unaudited.set(overview.counts.unaudited);
     }

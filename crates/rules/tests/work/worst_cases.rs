@@ -48,6 +48,10 @@ pub fn run(games: u32, meter: Meter) {
     worst_cases.audits(games / 50);
     worst_cases.batches();
     worst_cases.time_passes();
+
+    let settings = GameParams { max_tick_ms: 10_000, ..settings };
+    let room = Harness::over(Counting::default(), settings, WATCHERS.end);
+    WorstCases { room, meter: worst_cases.meter, entry_bytes: 0, mob: 0..0 }.forced_audit();
 }
 
 impl WorstCases<'_> {
@@ -276,6 +280,29 @@ impl WorstCases<'_> {
         }
     }
 
+    /// Its pass reads the row of the answer's tokens, so the answer is the longest.
+    fn forced_audit(&mut self) {
+        let plenty = STAKE.times(1000);
+        for party in [SERVER, WATCHER] {
+            self.room.must(OPERATOR, Transaction::Issue { to: party.key(), total: plenty });
+            self.room.must(party, Transaction::Stake { total: plenty });
+        }
+        let (answer, manifest) = self.longest_claim();
+        let seat = Transaction::Seat { version: 1, model: manifest.root(), is_taken: true };
+        self.room.must(WATCHER, seat);
+        self.room.challenge(WATCHER, answer);
+        let charade = Charade::new(Bisection::new(&manifest.graph, GameParams::MAX_ARITY), answer);
+        let top = Place::of_challenge(self.room.pending_moves(SERVER, answer)[0].interval);
+        self.room.must(SERVER, charade.reply(top, 0));
+        self.room.wait_until(self.room.deadline(WATCHER, answer));
+        let rules = &mut self.room.rules;
+        (self.meter)("forced audit's tick", &mut |inspector| rules.tick_observed(1, inspector));
+        self.draw();
+        self.restart();
+        let children = Run::honest().cache_children();
+        self.transact("forced audit's pass", WATCHER, Transaction::Pass { answer, children });
+    }
+
     fn draw(&mut self) {
         let rules = &mut self.room.rules;
         while let Some(before) = rules.awaits_draw() {
@@ -316,12 +343,12 @@ impl WorstCases<'_> {
             (tokens.len() as u32, tokens_root(&tokens), vec![9; MAX_STOP_TOKENS]);
         let task =
             Task { prompt_len: len, prompt_root: tokens_root, stop, max_tokens: len, ..task() };
-        let root = manifest.image.final_root(&task, len, tokens_root, made_up());
+        let cache_root = Run::honest().cache_root();
+        let root = manifest.image.final_root(&task, len, tokens_root, cache_root);
         let order = USER
             .identity()
             .sign(CLUSTER, Order { model: manifest.root(), ..self.room.order(task) });
-        let claim =
-            Claim { order, output_len: len, output_root: tokens_root, cache_root: made_up(), root };
+        let claim = Claim { order, output_len: len, output_root: tokens_root, cache_root, root };
         let mut pieces = claim.pieces(&tokens, &tokens);
         let (last, answer) = (pieces.remove(0), AnswerNo(self.room.overview().counts.claimed));
         pieces
