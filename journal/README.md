@@ -37,6 +37,7 @@ and [rejoining](rejoining.md).
 | [arity](arity.md) | Why a new cluster dissects into up to 64 segments |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
+| [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
@@ -222,7 +223,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W37](bug-W37-lost-with-their-replica.md) | The clock ran when parties were lost together with their replicas | No |
 | [W38](bug-W38-stop-with-a-control-token.md) | A stop string with a control token and other text was ignored | No |
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
-| [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | [Yes](known-issues.md) |
+| [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | No |
 | [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
 | [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](known-issues.md) |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |

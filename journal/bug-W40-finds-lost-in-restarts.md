@@ -74,6 +74,8 @@ Both of those lives had under half a second between their first line and the pau
 
 ## What has no cure
 
+This argument was too strong. The wait can be bounded by an allowance, and [finality now waits](finality.md).
+
 Only a replay tells a lie from a right answer. If a window's answers need more replays than the watchers have processor time for in that window, some answer goes unchecked under every order, and it may be a lie.
 The judge could hold the window open only on the watcher's word that it is behind. A watcher that never finishes says the same, and could then keep every server unpaid.
 Likewise, a find is lost if no life gets from its start to one read and one act while the judge is in reach. Finds of the last 200 ms before a kill are not saved.

@@ -145,13 +145,7 @@ A standby or false volunteers as fast as the server add the same moves again and
 
 ## Still to build
 
-**Finality.** `Report { model, checked_before }` gives a log time, so it needs no answer's row. Each seat holds a `Reporter` while it is taken, and its `Allowance` between tenures. Each model has a `Frontier`.
-An answer is final once its window has closed and the frontier has passed its `claimed_at`. Until then a seat may challenge it. A seat that misses its deadline is left, as a swamped one is, and keeps its bond: no answer waits longer than an allowance in any case.
-Payment needs a cursor for each model, or one model's absent seats would hold up the others. Tokens are kept for the retention after the frontier has passed.
-A watcher reports at least four times a window, and past a lie only once its challenge is acknowledged. If it is behind with a quarter of its allowance left, it reports anyway.
-
-**The forced audit.** A challenger's timeout opens an audit, if the answer has had none, and its price comes out of the part of the bond that would be burned. An answer's row lacks its cache root.
-So a pass must also carry the roots of the prompt and the header, from which the judge derives the claim's root.
+**Finality and the forced audit** are in [finality](finality.md).
 
 **Late contradictions.** `Contradict` is taken after finality while the tokens are kept. The server's price stays locked in its stake until then, refunds the buyer once, and the status stays final.
 

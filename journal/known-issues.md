@@ -23,8 +23,7 @@ These bugs are open, wholly or in part, and each breaks a promise. Each test ass
 - **[W25](bug-W25-away-past-the-allowance.md).** An honest party that is paused or cut off for longer than its allowance times out in its open games, so a right answer can fall. That has no fix: see the limits below. A watcher loses its bonds, and resumes those games when it is back. A lie stands only if its window has closed by then, and it has no audit that waits. Test: `a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game`.
 - **[W28](bug-W28-only-followers.md).** Any two followers may be sick, so they can slow log time only to a tenth. A party that reaches only a slower follower gets less than its guaranteed rate, and in a siege can spend its allowance, as in a cut. No design can remove this: the other four hear the same from a sick follower, which must not stop them. Test: `log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is`.
 - **[W33](bug-W33-dripped-past-the-window.md#what-is-left).** A server that streams other tokens than it claims goes unpunished if the gateway's link to the judge is so long or so full that seven round trips take most of the challenge window. The user has seen those tokens, is told `diverged`, and pays. Links of 2 s under a window of 28 s are now covered. A link of 1.5 Mbit/s at 200 purchases a second under one of 12 s is not. The default window is an hour, and an answer that is not streamed is safe. Test: `a_streamed_lie_falls_however_slow_the_link_to_the_judge_is`.
-- **[W40](bug-W40-finds-lost-in-restarts.md).** A lie can stand if the only watcher is paused, restarted or starved for so much of a window that it cannot replay that window's answers. This has no cure: only a replay tells a lie from a right answer, and a window that waited for a watcher would wait for ever. Lies that it had found and saved are now challenged after a restart with no replay. One of those can still stand if no life gets through its start with the judge in reach. A lie is replayed again in its turn if it was found in the last 200 ms before a kill, or while the watcher was short of stake, too slow or in doubt of itself, or if a game has been lost since. The outside check's `watchers` scenario still breaks on a busy machine, mostly on lies that were never checked. Test: `a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie`.
-- **[W55](bug-W55-doubt-on-a-slow-link.md).** On a link with a round trip of seconds, a restarted watcher makes its first move after about eight round trips, and its first new challenge after about eight too, or twelve if it must also change its speed and take a seat. A lie whose window closes meanwhile stands, and a short allowance can run out. At 2.5 s, a restart of the watcher and then of the replicas cost 19 to 31 s of it. A response window under two round trips also costs some allowance with no fault, whenever TCP holds a line back: about 2 s in 80 s, with a window of 3 s at 1.7 s. The default allowance is 4 h. Tests: `a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most`, `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move`.
+- **[W55](bug-W55-doubt-on-a-slow-link.md).** On a link with a round trip of seconds, a restarted watcher makes its first move after about eight round trips, and its first new challenge after about eight too, or twelve if it must also change its speed and take a seat. A lie whose window closes meanwhile stands unless [finality waits](finality.md) for that watcher, and a short allowance can run out. At 2.5 s, a restart of the watcher and then of the replicas cost 19 to 31 s of it. A response window under two round trips also costs some allowance with no fault, whenever TCP holds a line back: about 2 s in 80 s, with a window of 3 s at 1.7 s. The default allowance is 4 h. Tests: `a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most`, `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move`.
 
 ### Crashes, hangs and holes
 
