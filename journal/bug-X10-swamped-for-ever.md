@@ -20,7 +20,7 @@ An honest watcher in a flood of lies does the very same acts, so the judge canno
 Another design lets a swamped party sit for one audit at a time, and awaits nobody for over a week. It was not built. The same games would then stretch that audit's deadline instead, so it bounds nothing more.
 And a watcher whose stake is all in games could not afford the bond, so lies would lapse beside it.
 
-**Tests.** In rules, `a_former_seat_cannot_hold_audits_by_being_swamped_with_another_models` and `nor_by_sitting_and_leaving_between_two_draws` fail without the fix.
+**Tests.** In rules, `a_former_seat_cannot_hold_audits_by_being_swamped_with_another_models` and `a_former_seat_cannot_hold_audits_by_sitting_and_leaving_between_two_draws` fail without the fix.
 `a_former_seat_that_swamps_itself_with_games_burns` has the price of what is left, and `a_flood_on_one_model_buries_no_lie_on_another` keeps W26 fixed for a key with two seats.
 
 `whatever_seats_do_every_wait_ends_and_none_lapses_beside_an_honest_one` has four rogues come, go, be swamped and lose at random, on two models. They then stop paying, and stall for ever.

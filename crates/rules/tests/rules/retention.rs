@@ -51,7 +51,7 @@ fn an_answer_whose_audit_passes_late_keeps_its_tokens_for_the_retention_from_the
 }
 
 #[test]
-fn so_does_one_whose_audit_is_given_up() {
+fn an_answer_whose_audit_is_given_up_keeps_its_tokens_for_the_retention_from_then() {
     let mut room = audited_with(LONG_TICKS, &[]);
     let answer = room.sell_with_audit_ordered(&Run::honest());
     room.draw();
@@ -63,7 +63,7 @@ fn so_does_one_whose_audit_is_given_up() {
 }
 
 #[test]
-fn so_does_one_that_stands_or_falls_in_a_long_game() {
+fn an_answer_keeps_its_tokens_for_the_retention_after_a_long_game() {
     let (truth, lie) = (Run::honest(), Run::lying(4, 4));
     let endings = [(&truth, &lie, Status::Final), (&lie, &truth, Status::Overturned(By::Step))];
     for (server, challenger, status) in endings {
@@ -81,7 +81,7 @@ fn so_does_one_that_stands_or_falls_in_a_long_game() {
 }
 
 #[test]
-fn so_does_one_that_is_settled_before_the_payment_cursor_comes_to_it() {
+fn a_late_answer_keeps_its_tokens_though_it_is_settled_before_the_payment_cursor_comes() {
     let (mut room, truth) = (Harness::new(), Run::honest());
     let answer = (0..100).map(|_| room.sell(&truth)).max().unwrap();
     room.wait(WINDOW_MS - 1);

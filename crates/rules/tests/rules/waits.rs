@@ -197,7 +197,7 @@ fn a_former_seat_cannot_hold_audits_by_being_swamped_with_another_models() {
 
 /// One game of its own would then buy the time of six audits that cost it nothing.
 #[test]
-fn nor_by_sitting_and_leaving_between_two_draws() {
+fn a_former_seat_cannot_hold_audits_by_sitting_and_leaving_between_two_draws() {
     let (mut room, answer) = swamped_elsewhere();
     while room.rules.now().after(REPLAY_MS).0 < WEEK_MS {
         room.audit_one(RIVAL);
