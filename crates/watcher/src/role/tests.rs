@@ -133,6 +133,34 @@ async fn a_volunteer_that_loses_a_step_by_its_own_moves_stops_trusting_its_machi
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_that_is_stopped_keeps_its_seat_while_closed_windows_wait_for_its_report() {
+    let data = tempfile::tempdir().unwrap();
+    let settings = GameParams { challenge_window_ms: 1000, ..GameParams::default() };
+    let terms = Economics { seat_ration: 1, ..Economics::default() };
+    let judge = LocalJudge::start(data.path(), settings, terms).unwrap();
+    judge.ready().await;
+    let client = Client::connect(judge.cluster());
+    let model = Model::tiny();
+    let operator = client.party(judge.operator().clone());
+    operator.register(tollgate_player::manifest(&model, "tiny")).await.unwrap();
+    let watcher = client.party(new_identity());
+    operator.issue(watcher.key(), Credits(1 << 40)).await.unwrap();
+    watcher.stake(Credits(1 << 40)).await.unwrap();
+    watcher.seat(model.root(), true).await.unwrap();
+    let overdue_at = client.overview().await.now.after(settings.challenge_window_ms);
+    until(async || client.now() > overdue_at).await;
+
+    seat::leave_all(&watcher).await;
+    // The second was started with `--no-seat`.
+    for is_wanted in [true, false] {
+        let seat = Seat::new(watcher.clone(), model.root(), is_wanted);
+        seat.observe(&client.account(watcher.key()).await.unwrap());
+        seat.leave().await;
+        assert_eq!(client.account(watcher.key()).await.unwrap().seats[0].is_taken, is_wanted);
+    }
+}
+
 const TRIP: Duration = Duration::from_millis(2500);
 const FRONTIER: AnswerNo = AnswerNo(9);
 
