@@ -176,8 +176,8 @@ tests:
       - {series: 'tollgate_standby_uncovered_servers{instance="playing"}', values: 0+0x10}
       - {series: 'tollgate_standby_late_servers{instance="playing"}', values: 1+0x10}
       - {series: 'tollgate_disputed_answers{instance="playing"}', values: 3+0x10}
-      - {series: 'tollgate_standby_late_servers{instance="lodging"}', values: 0+0x10}
-      - {series: 'tollgate_disputed_answers{instance="lodging"}', values: 3+0x10}
+      - {series: 'tollgate_standby_late_servers{instance="defending"}', values: 0+0x10}
+      - {series: 'tollgate_disputed_answers{instance="defending"}', values: 3+0x10}
       - {series: 'tollgate_disputed_answers{instance="server"}', values: 3+0x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -3,9 +3,12 @@
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Processes, Refusal, Root, Speed,
+    Total,
 };
 
-use crate::ledger::{AccountNo, Sells};
+use crate::ledger::Sells;
+use crate::numbers::AccountNo;
+use crate::raises::Raise;
 use crate::state::State;
 use crate::tariff::least_tariff;
 
@@ -29,6 +32,38 @@ impl State {
         Ok(())
     }
 
+    pub fn raise(
+        &mut self,
+        signer: PartyKey,
+        total: Total,
+        from: Credits,
+        to: Credits,
+        id: u64,
+    ) -> Result<(), Refusal> {
+        if let Total::Issued(_) = total {
+            self.require_operator(signer)?;
+        }
+        let owner = total.owner(signer);
+        let account = self.ledger.find(owner);
+        let present = total.of(self.funds(account));
+        let raise = Raise { from, id };
+        // An honest sender saw such a total only in entries that a restore has undone.
+        if from > present {
+            return Err(Refusal::Forgotten);
+        }
+        if let Some(account) = account.filter(|_| from < present) {
+            return Err(self.ledger[account].raises.recall(total, &raise));
+        }
+        match total {
+            Total::Staked => self.stake(account, to),
+            Total::Unstaked => self.unstake(account, to),
+            Total::Issued(_) => self.issue(signer, owner, to),
+        }?;
+        let account = self.ledger.find(owner).expect("credits have just moved in this account");
+        self.ledger[account].raises.remember(total, raise);
+        Ok(())
+    }
+
     pub fn declare(
         &mut self,
         signer: Option<AccountNo>,
@@ -41,7 +76,7 @@ impl State {
         if version <= account.clock.speed_version {
             return Err(Refusal::Repeated);
         }
-        // Or a cheater would sell at one speed and defend at another.
+        // Otherwise a cheater would sell at one speed and defend at another.
         if speed < declared && !account.obligations.is_empty() {
             return Err(Refusal::SpeedInUse { declared });
         }

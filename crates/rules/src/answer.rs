@@ -4,13 +4,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Root, Side, Status, Task, Token,
-    Transcript, Work,
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Root, Side, Status, Task, Token, Work,
 };
 
-use crate::audit::Audit;
-use crate::ledger::AccountNo;
-use crate::state::{ModelNo, State};
+use crate::audit_stage::Audit;
+use crate::numbers::{AccountNo, ModelNo};
 
 /// All that a verdict or a payment needs to know of an answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -106,42 +104,6 @@ impl Answer {
             price: self.price,
             claimed_at: self.claimed_at,
             window_closes_at: self.window_closes_at,
-        }
-    }
-}
-
-impl State {
-    /// The status of an answer on which no game and no audit is open. Finality is a comparison, and no write.
-    pub fn undisputed_status(&self, answer: &Answer) -> Status {
-        let is_closed = self.head.now >= answer.window_closes_at;
-        match answer.settled {
-            Status::Pending if is_closed && !self.awaits_reports(answer) => Status::Final,
-            status @ (Status::Pending | Status::Final | Status::Overturned(_)) => status,
-        }
-    }
-
-    /// An answer as it is now, given its row.
-    pub fn up_to_date(&self, row: Answer) -> Answer {
-        let is_passed = row.no < self.payment_cursor(row.model);
-        match row.settled {
-            Status::Pending if is_passed && !row.is_overdue => {
-                Answer { settled: Status::Final, ..row }
-            }
-            Status::Pending | Status::Final | Status::Overturned(_) => row,
-        }
-    }
-
-    pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {
-        Transcript {
-            answer: answer.no,
-            id: answer.id,
-            server: self.ledger[answer.server].key,
-            model: self.manifest(answer.model).root(),
-            task: tokens.task,
-            prompt: tokens.prompt,
-            output: tokens.output,
-            root: answer.root,
-            window_closes_at: answer.window_closes_at,
         }
     }
 }

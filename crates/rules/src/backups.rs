@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::Standing;
 use tollgate_protocol::LogTime;
 
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::players::{Challenge, Player, Risk, account, challenger_id};
 
 /// Backups are part of their dispute's row, so only so many challengers can be one. Later ones play
@@ -24,7 +24,7 @@ pub(crate) struct Backups {
     list: Vec<Backup>,
     /// The lead as it entered. A backup has its contest and its deposit.
     lead: Option<Player>,
-    /// They are called unless the lead has moved by then.
+    /// The backups are called unless the lead has moved by then.
     called_after: Option<LogTime>,
 }
 
@@ -36,7 +36,7 @@ struct Backup {
 }
 
 impl Backups {
-    /// Those of a new contest.
+    /// An empty list, for a contest that `lead` has just opened.
     pub fn behind(lead: Player) -> Self {
         Self { lead: Some(lead), ..Self::default() }
     }
@@ -45,7 +45,7 @@ impl Backups {
         self.list.len() as u32
     }
 
-    /// For the processor to fetch ahead.
+    /// The list's memory, for prefetching.
     pub fn as_slice(&self) -> &[impl Sized] {
         &self.list
     }
@@ -74,17 +74,17 @@ impl Backups {
         self.iter_from(challenger).next().filter(|player| account(player.id) == challenger)
     }
 
-    /// The same for each from `challenger` on, in order.
+    /// The backups from `challenger` on, in order of account.
     pub fn iter_from(&self, challenger: AccountNo) -> impl Iterator<Item = Player> {
         self.list[self.place(challenger)..].iter().filter_map(|&backup| self.player(backup))
     }
 
-    /// The same for the last one.
+    /// The backup with the highest account number.
     pub fn last(&self) -> Option<Player> {
         self.player(*self.list.last()?)
     }
 
-    /// The same for the one at `place` in the list.
+    /// The backup at `place` in the list.
     pub fn get(&self, place: u32) -> Option<Player> {
         self.player(*self.list.get(place as usize)?)
     }

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     AnswerNo, CHUNK_TOKENS, ClaimPart, ClaimSummary, Credits, Effect, Fund, Manifest, Order,
-    Refusal, Side, Status, Stream, Task, Token, Work,
+    Refusal, Side, Status, Stream, Task, Token, Transcript, Work,
 };
 
-use crate::answer::{Answer, Flags};
-use crate::audit::{Cause, Commission, Undrawn};
-use crate::ledger::{AccountNo, Sells};
+use crate::answer::{Answer, Flags, Tokens};
+use crate::audit_stage::{Cause, Commission, Undrawn};
+use crate::ledger::Sells;
+use crate::numbers::AccountNo;
 use crate::state::State;
 use crate::{Quote, audit_price};
 
@@ -85,7 +86,7 @@ impl State {
                 is_refundable: true,
             },
         };
-        self.check_cap(&answer)?;
+        self.check_cap(server, Side::Server, &answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
             return Ok(Effect::Partial);
         };
@@ -100,13 +101,27 @@ impl State {
         Ok(Effect::Claimed(Box::new(answer.receipt())))
     }
 
-    /// Whoever sells much must have declared much, so that no deadline of its can be far away.
-    fn check_cap(&self, answer: &Answer) -> Result<(), Refusal> {
+    pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {
+        Transcript {
+            answer: answer.no,
+            id: answer.id,
+            server: self.ledger[answer.server].key,
+            model: self.manifest(answer.model).root(),
+            task: tokens.task,
+            prompt: tokens.prompt,
+            output: tokens.output,
+            root: answer.root,
+            window_closes_at: answer.window_closes_at,
+        }
+    }
+
+    /// Fails if taking `side` on `answer` would put `party` past the cap for its declared speed. The cap
+    /// keeps its deadlines within the horizon.
+    pub fn check_cap(&self, party: AccountNo, side: Side, answer: &Answer) -> Result<(), Refusal> {
         let settings = &self.genesis.settings;
-        let server = &self.ledger[answer.server];
-        let added = answer.worst_move(Side::Server);
-        let load = Work(server.obligations.load().0.saturating_add(added.0));
-        if load > settings.cap(server.clock.speed) {
+        let account = &self.ledger[party];
+        let load = Work(account.obligations.load().0.saturating_add(answer.worst_move(side).0));
+        if load > settings.cap(account.clock.speed) {
             return Err(Refusal::OverCap { needed: settings.least_speed(load) });
         }
         Ok(())

@@ -2,19 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::{Assertion, PlayerId, Tree};
-use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side, Status};
+use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side};
 
 use crate::answer::Answer;
 use crate::backups::Backups;
 use crate::inline_vec::InlineVec;
-use crate::ledger::AccountNo;
-use crate::paging::{Dissections, PagedList, Tasks};
-use crate::payout::Payout;
+use crate::numbers::AccountNo;
 use crate::players::{
     Challenge, Deposit, LAST_SERIAL, Player, Risk, Stance, account, challenger_id, defender_id,
     player_key, standby_id,
 };
-use crate::state::State;
+use crate::rows::{Dissections, PagedList, Tasks};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
@@ -46,6 +44,25 @@ pub(crate) struct Dispute {
     pub alarm: Option<LogTime>,
 }
 
+/// How far the [payout](crate::payout) of a settled answer has come.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payout {
+    /// What the server has lost and is not burned. It is zero for an answer that is final.
+    pub reward: Credits,
+    /// The most of that which may go to fees.
+    pub for_fees: Credits,
+    /// How much has been paid out for fees.
+    pub repaid: Credits,
+    /// The finder, if the answer fell with its audit in a seat's hands.
+    pub auditor: Option<AccountNo>,
+    /// Otherwise, the finder among the games released so far, after its number of earlier games.
+    pub finder: Option<(u32, AccountNo)>,
+    /// How many backups have had their bonds back. The tree has released every other player before them.
+    pub backups_done: u32,
+    /// How many assertions' dissections have been cleared away. They come last.
+    pub assertions_done: u32,
+}
+
 impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
@@ -71,16 +88,6 @@ impl Dispute {
     /// The challengers in play. A backup counts as one.
     pub fn open_games(&self) -> u32 {
         self.tree.contest().map_or(0, |contest| contest.challengers)
-    }
-
-    /// An open game or audit keeps its answer pending, even past the window. A volunteer's game is
-    /// open until a task has released it.
-    pub fn status(&self, state: &State) -> Status {
-        let is_releasing = !self.tasks.is_empty() && self.payout.is_none();
-        let is_open = self.open_games() > 0
-            || is_releasing
-            || self.answer.audit.as_ref().is_some_and(|it| it.is_open());
-        if is_open { Status::Pending } else { state.undisputed_status(&self.answer) }
     }
 
     /// Whether it holds nothing that the answer's row does not.

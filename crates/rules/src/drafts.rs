@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, ClaimPart, LogTime, Refusal, Root, Stream};
 
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::packed;
 
 /// How long pieces wait for the rest of their claim.

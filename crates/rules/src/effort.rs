@@ -14,14 +14,14 @@ pub(crate) const FRAMING_BYTES: usize = 28;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Effort {
-    /// At floor speed, with nothing cached.
+    /// The time to work it out at floor speed, with nothing cached.
     pub computing: Work,
-    /// To a judge that is overloaded.
+    /// The time to get it to a judge that is overloaded.
     pub delivery: Work,
 }
 
 impl Effort {
-    /// That of `side`'s reply to an assertion, or of the proof of its step.
+    /// The effort of `side`'s reply to an assertion, or of the proof of its step.
     pub fn of_move(
         settings: &GameParams,
         manifest: &Manifest,
@@ -42,7 +42,7 @@ impl Effort {
         Self { computing, delivery: settings.delivery(FRAMING_BYTES + payload_bytes) }
     }
 
-    /// That of an auditor's replay, and of its pass or challenge.
+    /// The effort of an auditor's replay, and of its pass or challenge.
     pub fn of_audit(settings: &GameParams, manifest: &Manifest, lengths: Lengths) -> Self {
         Self {
             computing: manifest.floor.work(Side::Challenger, lengths, 0),

@@ -3,7 +3,7 @@
 use tollgate_game_tree::{Allowance, Entrant, PlayerId, Standing};
 use tollgate_protocol::{
     AssertionNo, By, Credits, Effect, FIRST_CHALLENGERS, Fund, Insider, NodeIndex, PartyKey,
-    Refusal, Side, Span, Speed, Work,
+    Refusal, Side, Span, Speed,
 };
 
 use crate::Quote;
@@ -11,7 +11,7 @@ use crate::answer::Answer;
 use crate::backups::Backups;
 use crate::clock::AnswerAllowance;
 use crate::dispute::Dispute;
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::players::{
     Challenge, Defence, Deposit, Risk, account, challenger_id, defender_id, loss, standby_id,
 };
@@ -46,7 +46,7 @@ impl State {
             // The cap refuses no challenge, or a flood could shut every watcher out. One that goes past
             // it pushes the challenger's deadlines beyond the horizon, and so has more to lose. But it
             // locks no more, or decoys could price a poor watcher out of a lie.
-            is_over_cap: self.check_game_fits(challenger, answer).is_err(),
+            is_over_cap: self.check_cap(challenger, Side::Challenger, answer).is_err(),
             is_backed_by_seat: audit.is_some(),
         };
         let id = challenger_id(challenger, serial);
@@ -154,7 +154,7 @@ impl State {
         }
         let mut bond = Credits::ZERO;
         if !is_standby {
-            self.check_game_fits(self.bonded(signer)?, answer)?;
+            self.check_cap(self.bonded(signer)?, Side::Challenger, answer)?;
             bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
             self.ledger.covering(signer, Fund::Stake, bond)?;
         }
@@ -209,17 +209,6 @@ impl State {
             self.quote(answer, self.ledger[answer.server].clock.speed);
         let fees = self.bisection(answer.model).defender_move_bound(answer.lengths);
         Deposit { terms_version: self.head.terms_version, bond, fee, reserve, fees }
-    }
-
-    /// Whether one more game on `answer` leaves `party` within its cap.
-    fn check_game_fits(&self, party: AccountNo, answer: &Answer) -> Result<(), Refusal> {
-        let (settings, account) = (&self.genesis.settings, &self.ledger[party]);
-        let added = answer.worst_move(Side::Challenger);
-        let load = Work(account.obligations.load().0.saturating_add(added.0));
-        if load > settings.cap(account.clock.speed) {
-            return Err(Refusal::OverCap { needed: settings.least_speed(load) });
-        }
-        Ok(())
     }
 }
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use tollgate_game_tree::Backed;
-use tollgate_protocol::{AnswerNo, Answers, AssertionNo, Effect, Move, Refusal, Side, Status};
+use tollgate_protocol::{AnswerNo, Answers, AssertionNo, Effect, Move, Refusal, Side};
 
+use crate::budget::Budget;
 use crate::dispute::Dispute;
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::state::State;
-use crate::tick::Budget;
+use crate::status::pending;
 use crate::{Observer, Rules, Store};
 
 impl<S: Store> Rules<S> {
@@ -51,10 +52,6 @@ impl<S: Store> Rules<S> {
         }
         Effect::Each(outcomes)
     }
-}
-
-pub(crate) fn pending(status: Status) -> Result<(), Refusal> {
-    if status == Status::Pending { Ok(()) } else { Err(Refusal::Settled(status)) }
 }
 
 impl State {

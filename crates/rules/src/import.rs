@@ -13,10 +13,9 @@ use tollgate_protocol::{
 };
 
 use crate::clock::Debt;
-use crate::dispute::Dispute;
+use crate::dispute::{Dispute, Payout};
 use crate::effort::Effort;
-use crate::ledger::AccountNo;
-use crate::payout::Payout;
+use crate::numbers::AccountNo;
 use crate::players::{Challenge, Deposit, Player, Risk, Stance, challenger_id, defender_id};
 use crate::state::State;
 use crate::{Rules, Store};

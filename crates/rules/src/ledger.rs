@@ -12,19 +12,13 @@ use tollgate_protocol::{
     Credits, Fund, Funds, LogTime, Offer, PartyKey, Processes, Record, Refusal,
 };
 
-use crate::audit::Auditor;
+use crate::auditor::Auditor;
 use crate::blocks::Blocks;
 use crate::clock::Clock;
+use crate::numbers::{AccountNo, ModelNo};
 use crate::obligations::Obligations;
 use crate::raises::Raises;
 use crate::recent::Recent;
-use crate::state::ModelNo;
-
-/// An account's place in the order of opening.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub(crate) struct AccountNo(pub u32);
 
 /// The models on which a party's claims are taken.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,8 +8,11 @@
 //! `game-tree`, which `tree_host` gives its rows, clocks and money. `clock` has the deadlines, `quote`,
 //! `tariff` and `ledger` the money, and `audit` the replays that the judge demands. `reports` says how far
 //! the watchers have got, and `payment` pays for the answers that they have passed.
-//! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
+//! `rows` and `paging` keep all that in a store, and decide nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
+//!
+//! Imports go one way: stored types such as `answer`, `ledger` and `dispute` know nothing of `state`, which
+//! holds them, and `state` knows nothing of the modules that add the rules to it as methods.
 //!
 //! Two habits hold throughout. A transaction is checked in full before anything is changed, so a
 //! refusal changes nothing. And no call does work in proportion to the number of games: what fans
@@ -25,8 +28,11 @@
 mod admin;
 mod answer;
 mod audit;
+mod audit_stage;
+mod auditor;
 mod backups;
 mod blocks;
+mod budget;
 mod claim;
 mod clock;
 mod dispute;
@@ -39,7 +45,9 @@ mod import;
 mod inline_vec;
 mod late_refund;
 mod ledger;
+mod numbers;
 mod obligations;
+mod open_audits;
 mod outlook;
 mod packed;
 mod paging;
@@ -53,7 +61,10 @@ mod raises;
 mod recent;
 mod reports;
 mod retention;
+mod rosters;
+mod rows;
 mod state;
+mod status;
 mod tariff;
 mod tick;
 mod tree_host;
@@ -68,12 +79,12 @@ use tollgate_protocol::{
 pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound};
 pub use crate::outlook::Outlook;
 use crate::paging::DisputeCache;
-pub use crate::paging::{
-    FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, GRACE, MAX_KEY_BYTES, MemoryStore, Observer,
-    PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store, Table, check_genesis,
-};
+pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, PREFETCHED_CHECKS, check_genesis};
 pub use crate::query::{AssertionCopy, NextMove};
 pub use crate::quote::{Quote, audit_price, seat_bond};
+pub use crate::rows::{
+    FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
+};
 use crate::state::State;
 pub use crate::tariff::{default_tariff, least_tariff};
 

@@ -10,7 +10,7 @@ use tollgate_protocol::{LogTime, Obligation, Root, Side, Work};
 use crate::answer::Answer;
 use crate::clock::narrow;
 use crate::inline_vec::InlineVec;
-use crate::state::ModelNo;
+use crate::numbers::ModelNo;
 
 /// One party's. It has an entry only for the models on which something is open.
 #[derive(Default, BorshSerialize, BorshDeserialize)]

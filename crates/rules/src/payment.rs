@@ -10,7 +10,8 @@ use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, Status};
 
 use crate::answer::Answer;
-use crate::state::{HeldCursor, ModelNo, State};
+use crate::numbers::ModelNo;
+use crate::state::{HeldCursor, State};
 use crate::{Observer, Rules, Store};
 
 impl State {

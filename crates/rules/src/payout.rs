@@ -9,35 +9,16 @@
 //! Fees may take four reserves and half of the rest, and no more. A crowd of accomplices that is
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AssertionNo, Credits, Refusal, Side};
 
-use crate::dispute::Dispute;
-use crate::ledger::AccountNo;
+use crate::dispute::{Dispute, Payout};
+use crate::numbers::AccountNo;
 use crate::players::{Deposit, Player, Risk, account};
 use crate::state::State;
 
 /// They need no rows, so one deferred step can release several.
 const BACKUPS_A_STEP: u32 = 32;
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Payout {
-    /// What the server has lost and is not burned. It is zero for an answer that is final.
-    pub reward: Credits,
-    /// The most of that which may go to fees.
-    pub for_fees: Credits,
-    /// How much has been paid out for fees.
-    pub repaid: Credits,
-    /// The finder, if the answer fell with its audit in a seat's hands.
-    pub auditor: Option<AccountNo>,
-    /// Otherwise, the finder among the games released so far, after its number of earlier games.
-    pub finder: Option<(u32, AccountNo)>,
-    /// How many backups have had their bonds back. The tree has released every other player before them.
-    pub backups_done: u32,
-    /// How many assertions' dissections have been cleared away. They come last.
-    pub assertions_done: u32,
-}
 
 impl Payout {
     /// The repayment for `fees`, out of the `total` that games in play have advanced. If there is

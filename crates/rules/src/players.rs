@@ -5,8 +5,8 @@ use tollgate_game_tree::{Assertion, Ending, PlayerId, Standing};
 use tollgate_protocol::{AssertionNo, By, Credits, LogTime, SequenceNo, Side};
 
 use crate::clock::{AnswerAllowance, Debt};
-use crate::ledger::AccountNo;
-use crate::paging::{Item, Key};
+use crate::numbers::AccountNo;
+use crate::rows::{Item, Key};
 
 /// One game of one party.
 pub(crate) type Player = tollgate_game_tree::Player<Risk>;

@@ -5,9 +5,7 @@
 //! amounts look alike. So an account remembers the ids of each total's latest raises.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Credits, PartyKey, Refusal, Total};
-
-use crate::state::State;
+use tollgate_protocol::{Credits, Refusal, Total};
 
 /// For each total apart, so that no party can push out what the operator has issued to it.
 const REMEMBERED: usize = 64;
@@ -17,13 +15,13 @@ const REMEMBERED: usize = 64;
 pub(crate) struct Raises(Option<Box<[Vec<Raise>; 3]>>);
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Raise {
-    from: Credits,
-    id: u64,
+pub(crate) struct Raise {
+    pub from: Credits,
+    pub id: u64,
 }
 
 impl Raises {
-    fn remember(&mut self, total: Total, raise: Raise) {
+    pub fn remember(&mut self, total: Total, raise: Raise) {
         let latest = &mut self.0.get_or_insert_default()[place(total)];
         if latest.len() == REMEMBERED {
             latest.remove(0);
@@ -32,7 +30,7 @@ impl Raises {
     }
 
     /// What became of a raise whose start the total has passed.
-    fn recall(&self, total: Total, raise: &Raise) -> Refusal {
+    pub fn recall(&self, total: Total, raise: &Raise) -> Refusal {
         let latest = self.0.as_ref().map_or(&[][..], |all| &all[place(total)]);
         if latest.contains(raise) {
             Refusal::Repeated
@@ -49,39 +47,5 @@ fn place(total: Total) -> usize {
         Total::Staked => 0,
         Total::Unstaked => 1,
         Total::Issued(_) => 2,
-    }
-}
-
-impl State {
-    pub fn raise(
-        &mut self,
-        signer: PartyKey,
-        total: Total,
-        from: Credits,
-        to: Credits,
-        id: u64,
-    ) -> Result<(), Refusal> {
-        if let Total::Issued(_) = total {
-            self.require_operator(signer)?;
-        }
-        let owner = total.owner(signer);
-        let account = self.ledger.find(owner);
-        let present = total.of(self.funds(account));
-        let raise = Raise { from, id };
-        // An honest sender saw such a total only in entries that a restore has undone.
-        if from > present {
-            return Err(Refusal::Forgotten);
-        }
-        if let Some(account) = account.filter(|_| from < present) {
-            return Err(self.ledger[account].raises.recall(total, &raise));
-        }
-        match total {
-            Total::Staked => self.stake(account, to),
-            Total::Unstaked => self.unstake(account, to),
-            Total::Issued(_) => self.issue(signer, owner, to),
-        }?;
-        let account = self.ledger.find(owner).expect("credits have just moved in this account");
-        self.ledger[account].raises.remember(total, raise);
-        Ok(())
     }
 }

@@ -10,8 +10,7 @@ use tollgate_game_tree::{Allowance, BadReport, Frontier, Reporter};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{GameParams, LogTime, Refusal, ReportView};
 
-use crate::ledger::AccountNo;
-use crate::state::ModelNo;
+use crate::numbers::{AccountNo, ModelNo};
 
 /// Names a seat.
 pub(crate) type SeatId = (ModelNo, AccountNo);

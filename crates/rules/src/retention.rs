@@ -7,25 +7,10 @@
 //!
 //! The queue is in the store, and only its two ends are in memory.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AnswerNo, LogTime, Refusal, Status};
+use tollgate_protocol::{Refusal, Status};
 
 use crate::answer::Answer;
-use crate::state::State;
-
-/// A settled answer in the queue.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Expiry {
-    answer: AnswerNo,
-    due_at: LogTime,
-}
-
-/// The places in the queue that are taken.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Expiries {
-    first: u64,
-    end: u64,
-}
+use crate::state::{Expiries, Expiry, State};
 
 impl State {
     /// A game or an audit has kept `answer` pending until now.

@@ -8,13 +8,15 @@ use tollgate_protocol::{
     Work,
 };
 
-use crate::audit::{OpenAudits, Rosters, TenureNo, Undrawn};
+use crate::audit_stage::Undrawn;
 use crate::drafts::Drafts;
 use crate::event_buffer::EventBuffer;
-use crate::ledger::{AccountNo, Ledger};
-use crate::paging::Resident;
+use crate::ledger::Ledger;
+use crate::numbers::{AccountNo, ModelNo, TenureNo};
+use crate::open_audits::OpenAudits;
 use crate::reports::Frontiers;
-use crate::retention::Expiries;
+use crate::rosters::Rosters;
+use crate::rows::Resident;
 
 pub(crate) struct State {
     pub rows: Resident,
@@ -44,7 +46,7 @@ pub(crate) struct Head {
     pub counts: Counts,
     /// See [`Overview::claims_hash`](tollgate_protocol::Overview::claims_hash).
     pub claims_hash: Root,
-    /// That of the latest move to be counted.
+    /// The sequence number of the latest move to be demanded.
     pub sequence: SequenceNo,
     /// The first answer that has not been looked at since its window closed.
     pub payment_cursor: AnswerNo,
@@ -56,7 +58,7 @@ pub(crate) struct Head {
     pub pruned_before: AnswerNo,
     /// The claims that wait for their draw. The leader makes it within a tick or so.
     pub undrawn: BTreeMap<AnswerNo, Undrawn>,
-    /// That of the latest seat to be taken.
+    /// The tenure of the latest seat to be taken.
     pub last_tenure: TenureNo,
     /// Seats that are gone, and whose audits may still have to be drawn again.
     pub ended_tenures: BTreeSet<TenureNo>,
@@ -80,9 +82,19 @@ pub(crate) struct HeldCursor {
     pub waits_for: LogTime,
 }
 
-/// A model's place among those registered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ModelNo(u32);
+/// A settled answer in the queue of those whose tokens are [spared](crate::retention).
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Expiry {
+    pub answer: AnswerNo,
+    pub due_at: LogTime,
+}
+
+/// The places in that queue which are taken.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Expiries {
+    pub first: u64,
+    pub end: u64,
+}
 
 impl State {
     /// Grows with nearly every change, so that the pager can see that a miss has made none.

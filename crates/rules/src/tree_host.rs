@@ -16,7 +16,7 @@ use crate::effort::Effort;
 use crate::players::{Owed, Player, Risk, Stance, account, stance_key, standby_id};
 use crate::state::State;
 
-/// It lasts for one call. The dispute's own `tree` is as it was before that call.
+/// The host for one call to the tree. The dispute's own `tree` is as it was before that call.
 pub(crate) struct TreeHost<'a> {
     pub state: &'a mut State,
     pub dispute: &'a mut Dispute,
@@ -58,7 +58,7 @@ impl State {
         outcome
     }
 
-    /// The same, for a call that may be refused.
+    /// Makes one call to the tree that it may refuse.
     pub fn ask_tree<T>(
         &mut self,
         dispute: &mut Dispute,
@@ -185,7 +185,7 @@ impl Host for TreeHost<'_> {
 
     fn put_stance(&mut self, stance: Stance) {
         self.dispute.stances.put(stance);
-        // Or a defender's pending moves would be looked for on every page where it has ever had one.
+        // Otherwise a defender's pending moves would be looked for on every page where it has ever had one.
         if stance.reply.is_some() && stance.player.side == Side::Server {
             self.dispute.stances.tighten(stance_key(stance.player, stance.assertion));
         }

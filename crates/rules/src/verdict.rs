@@ -4,7 +4,7 @@ use tollgate_protocol::{By, Credits, Equivocation, Event, Refusal, Side, Status}
 
 use crate::answer::Answer;
 use crate::dispute::Dispute;
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::players::{Challenge, Deposit, Player, Risk, account};
 use crate::quote::audit_price;
 use crate::state::State;

@@ -87,11 +87,6 @@ fn no_folder_names_what_it_must_not_know() {
 fn no_files_import_each_other_in_a_circle() {
     let mut faults = String::new();
     for (name, folder) in workspace() {
-        // The rules are the one exception. Each file there has a kind of row beside the methods of
-        // `State` that change it, and `State` holds every kind of row.
-        if name == "rules" {
-            continue;
-        }
         let source = Crate::read(&folder);
         for circle in source.circles() {
             faults += &format!(

@@ -12,27 +12,19 @@
 //! No seat chooses among the audits that wait: it gets the oldest that it can take. That is what lets an
 //! audit wait for a busy seat, and not wait for ever.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
+use tollgate_protocol::{AnswerNo, Entropy, Refusal, Side};
 
-use super::{Cause, Commission, List, Stage};
 use crate::answer::Answer;
+use crate::audit_stage::{Cause, Commission, Stage, Undrawn};
+use crate::auditor::List;
+use crate::budget::Budget;
 use crate::dispute::Dispute;
 use crate::effort::Effort;
-use crate::ledger::AccountNo;
+use crate::numbers::AccountNo;
 use crate::players::{is_beaten, loss};
 use crate::state::State;
-use crate::tick::Budget;
 use crate::{Observer, Rules, Store};
-
-/// A claim whose draw has not been made.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Undrawn {
-    pub commission: Commission,
-    /// Log time stops short of this, so no answer becomes final without its draw.
-    pub window_closes_at: LogTime,
-}
 
 impl<S: Store> Rules<S> {
     /// Gives seats to audits that wait, and makes the draws of claims before `before`. What one call

@@ -6,9 +6,9 @@
 
 use tollgate_protocol::{Credits, Refusal, Root};
 
-use super::{Cause, Commission, Stage};
 use crate::answer::Answer;
-use crate::ledger::AccountNo;
+use crate::audit_stage::{Cause, Commission, Stage};
+use crate::numbers::AccountNo;
 use crate::quote::audit_price;
 use crate::state::State;
 

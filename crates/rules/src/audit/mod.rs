@@ -19,77 +19,20 @@ mod draw;
 mod forced;
 mod seat;
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::parent;
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Side,
+    AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Side,
 };
 
-pub(crate) use self::draw::Undrawn;
-use self::seat::List;
-pub(crate) use self::seat::{Auditor, Rosters, TenureNo};
 use crate::answer::Answer;
+use crate::audit_stage::{Audit, Cause, Commission, Stage, Undrawn};
+use crate::auditor::List;
 use crate::clock::Debt;
-use crate::ledger::AccountNo;
-use crate::state::{ModelNo, State};
+use crate::numbers::AccountNo;
+use crate::state::State;
 
 /// An audit that is past its wait looks again after this fraction of it.
 const LOOKS_A_WAIT: u64 = 100;
-
-/// Why an answer is audited, and so who pays for a pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Cause {
-    /// The price lies in the server's collateral.
-    Drawn,
-    /// It lies in the user's escrow.
-    Ordered,
-    /// This challenger has timed out, and the price is what stays locked of its bond.
-    Forced { by: AccountNo },
-}
-
-/// What is fixed about an audit from its start.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Commission {
-    /// What a pass must open. A forced audit comes too late to know it.
-    pub cache_root: Root,
-    /// What a pass earns.
-    pub price: Credits,
-    pub cause: Cause,
-    /// The auditor that has paid the user the price of an ordered audit, and owns that escrow in its place.
-    pub refunded_by: Option<AccountNo>,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Audit {
-    commission: Commission,
-    /// From then on it no longer waits for a seat.
-    lapses_at: LogTime,
-    /// The last party to which it was given.
-    auditor: Option<AccountNo>,
-    stage: Stage,
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-enum Stage {
-    /// The next draw gives it to a seat, if its model has one.
-    Waiting,
-    /// The seat that was drawn has lost a game on the answer. Every seat is offered it once, in this order
-    /// among such audits and ahead of all others.
-    Deferred(SequenceNo),
-    Owed {
-        tenure: TenureNo,
-        debt: Debt,
-        sequence: SequenceNo,
-    },
-    Challenged {
-        tenure: TenureNo,
-    },
-    Passed,
-    Failed,
-    Unaudited,
-}
 
 /// What an audit needs done because time has passed, or because its seat is gone.
 #[derive(Clone, Copy)]
@@ -100,102 +43,6 @@ pub(crate) enum AuditDeferredWork {
     Miss,
     /// Stop waiting for a seat.
     Lapse,
-}
-
-/// The open audits, by what they depend on. It mirrors their stages, and is not saved.
-#[derive(Default)]
-pub(crate) struct OpenAudits {
-    waiting: BTreeMap<ModelNo, BTreeSet<AnswerNo>>,
-    deferred: BTreeMap<ModelNo, BTreeMap<SequenceNo, AnswerNo>>,
-    held: BTreeSet<(TenureNo, AnswerNo)>,
-}
-
-impl OpenAudits {
-    pub fn insert(&mut self, answer: &Answer) {
-        let Some(audit) = &answer.audit else { return };
-        if let Stage::Waiting = audit.stage {
-            self.waiting.entry(answer.model).or_default().insert(answer.no);
-        }
-        if let Stage::Deferred(turn) = audit.stage {
-            self.deferred.entry(answer.model).or_default().insert(turn, answer.no);
-        }
-        self.held.extend(audit.tenure().map(|tenure| (tenure, answer.no)));
-    }
-
-    fn remove(&mut self, answer: &Answer) {
-        if let Some(waiting) = self.waiting.get_mut(&answer.model) {
-            waiting.remove(&answer.no);
-        }
-        let Some(audit) = &answer.audit else { return };
-        if let Stage::Deferred(turn) = audit.stage {
-            self.deferred.entry(answer.model).or_default().remove(&turn);
-        }
-        if let Some(tenure) = audit.tenure() {
-            self.held.remove(&(tenure, answer.no));
-        }
-    }
-
-    /// The next deferred audit for a seat that has `tried` those up to there.
-    fn deferred_after(&self, model: ModelNo, tried: SequenceNo) -> Option<(SequenceNo, AnswerNo)> {
-        let mut untried = self.deferred.get(&model)?.range(SequenceNo(tried.0 + 1)..);
-        untried.next().map(|(&turn, &answer)| (turn, answer))
-    }
-
-    pub fn count_waiting(&self, model: ModelNo) -> u64 {
-        self.waiting.get(&model).map_or(0, |waiting| waiting.len() as u64)
-    }
-
-    /// Whether a draw has an audit for a seat that has `tried` the deferred ones up to there.
-    fn has_any_for(&self, model: ModelNo, tried: SequenceNo) -> bool {
-        self.count_waiting(model) > 0 || self.deferred_after(model, tried).is_some()
-    }
-
-    pub fn first_held(&self, tenure: TenureNo) -> Option<AnswerNo> {
-        let all = (tenure, AnswerNo(0))..=(tenure, AnswerNo(u64::MAX));
-        self.held.range(all).next().map(|&(_, answer)| answer)
-    }
-}
-
-impl Audit {
-    /// Whether it keeps its answer pending.
-    pub fn is_open(&self) -> bool {
-        self.status().is_open()
-    }
-
-    fn status(&self) -> AuditStatus {
-        match self.stage {
-            Stage::Waiting | Stage::Deferred(_) => AuditStatus::Waiting,
-            Stage::Owed { .. } => AuditStatus::Owed,
-            Stage::Challenged { .. } => AuditStatus::Challenged,
-            Stage::Passed => AuditStatus::Passed,
-            Stage::Failed => AuditStatus::Failed,
-            Stage::Unaudited => AuditStatus::Unaudited,
-        }
-    }
-
-    /// A seat that has tried the deferred audits this far is known to be of no use to this one.
-    fn turn(&self) -> SequenceNo {
-        if let Stage::Deferred(turn) = self.stage { turn } else { SequenceNo(u64::MAX) }
-    }
-
-    fn tenure(&self) -> Option<TenureNo> {
-        match self.stage {
-            Stage::Owed { tenure, .. } | Stage::Challenged { tenure } => Some(tenure),
-            Stage::Waiting
-            | Stage::Deferred(_)
-            | Stage::Passed
-            | Stage::Failed
-            | Stage::Unaudited => None,
-        }
-    }
-
-    fn owed(&self) -> Option<(Debt, SequenceNo)> {
-        if let Stage::Owed { debt, sequence, .. } = self.stage {
-            Some((debt, sequence))
-        } else {
-            None
-        }
-    }
 }
 
 impl State {

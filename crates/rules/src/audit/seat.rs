@@ -11,9 +11,6 @@
 //! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
 //! be barred would make false challenges free.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     Credits, Fund, LogTime, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root,
@@ -21,137 +18,10 @@ use tollgate_protocol::{
 };
 
 use crate::answer::Answer;
-use crate::ledger::{AccountNo, Ledger};
+use crate::auditor::{Awaited, List, Seat, Tenure};
+use crate::numbers::{AccountNo, ModelNo, TenureNo};
 use crate::quote::seat_bond;
-use crate::reports::{Frontiers, Reports};
-use crate::state::{ModelNo, State};
-
-/// Tells one holding of a seat from all others, also by the same party.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub(crate) struct TenureNo(u64);
-
-/// The part of an account that only auditors have.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Auditor {
-    pub permit: Option<Permit>,
-    /// A seat that has ended stays, so that a replayed transaction cannot take it again.
-    seats: BTreeMap<ModelNo, Seat>,
-}
-
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Seat {
-    version: u64,
-    tenure: Option<Tenure>,
-    /// The open games that it has started as an auditor, under any tenure.
-    games: u64,
-    /// The bonds of barred tenures. They stay locked while it has such games.
-    withheld: Credits,
-    awaited: Awaited,
-    /// It has been offered the deferred audits up to this one, so it is beaten on any that still waits.
-    tried: SequenceNo,
-    reports: Reports,
-}
-
-/// Whether audits wait for a seat that has ended, because its party may only be too busy to have one.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Awaited {
-    #[default]
-    No,
-    /// It was swamped when it left or since, and has not been seen to catch up.
-    Swamped,
-    /// It has, and has so long to take its seat again.
-    Until(LogTime),
-    /// Its party has taken an audit of another model while it stayed out of this one's draw. Such audits
-    /// cost it nothing, and could keep it swamped for ever.
-    Elsewhere,
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Tenure {
-    no: TenureNo,
-    bond: Credits,
-    /// Those that it owes or has challenged.
-    audits: u64,
-    is_leaving: bool,
-}
-
-impl Seat {
-    fn is_taken(&self) -> bool {
-        self.tenure.is_some_and(|tenure| !tenure.is_leaving)
-    }
-
-    fn lists(&self) -> impl Iterator<Item = List> {
-        let held = self.tenure.map(|it| if it.is_leaving { List::Finishing } else { List::Taken });
-        let is_awaited = matches!(self.awaited, Awaited::Swamped | Awaited::Until(_));
-        held.into_iter().chain(is_awaited.then_some(List::Awaited))
-    }
-}
-
-impl Auditor {
-    /// Whether it has a seat's bond locked, for any model.
-    pub fn is_seated(&self) -> bool {
-        self.seats.values().any(|seat| seat.tenure.is_some())
-    }
-}
-
-/// The seats that an audit may wait for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum List {
-    Taken,
-    /// They have been left, and still have audits in hand.
-    Finishing,
-    Awaited,
-}
-
-/// The parties that each model's audits are drawn among, in order of account. It mirrors their seats,
-/// and is not saved.
-#[derive(Default)]
-pub(crate) struct Rosters {
-    taken: BTreeMap<ModelNo, Vec<AccountNo>>,
-    /// By how far each has tried the deferred audits.
-    lists: BTreeSet<(List, ModelNo, SequenceNo, AccountNo)>,
-}
-
-impl Rosters {
-    /// Also tells `frontiers` of each seat.
-    pub fn new(ledger: &Ledger, frontiers: &mut Frontiers) -> Self {
-        let mut rosters = Self::default();
-        for party in ledger.numbers() {
-            let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
-            for (&model, seat) in seats {
-                rosters.set(model, party, &Seat::default(), seat);
-                frontiers.mirror((model, party), seat.reports);
-            }
-        }
-        rosters
-    }
-
-    pub fn of(&self, model: ModelNo) -> &[AccountNo] {
-        self.taken.get(&model).map_or(&[], Vec::as_slice)
-    }
-
-    /// The first seat on `list` that has yet to try the audit whose `turn` this is.
-    pub(super) fn first(&self, list: List, model: ModelNo, turn: SequenceNo) -> Option<AccountNo> {
-        let untried = (list, model, SequenceNo(0), AccountNo(0))..(list, model, turn, AccountNo(0));
-        self.lists.range(untried).next().map(|&(.., party)| party)
-    }
-
-    fn set(&mut self, model: ModelNo, party: AccountNo, old: &Seat, seat: &Seat) {
-        for list in old.lists() {
-            self.lists.remove(&(list, model, old.tried, party));
-        }
-        self.lists.extend(seat.lists().map(|list| (list, model, seat.tried, party)));
-        let roster = self.taken.entry(model).or_default();
-        charge(Unit::CopiedByte, size_of_val(&roster[..]));
-        match (roster.binary_search(&party), seat.is_taken()) {
-            (Err(place), true) => roster.insert(place, party),
-            (Ok(place), false) => _ = roster.remove(place),
-            (Ok(_), true) | (Err(_), false) => {}
-        }
-    }
-}
+use crate::state::State;
 
 impl State {
     pub fn take_or_leave_seat(

@@ -11,15 +11,15 @@ use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, Refusal, Status};
 
 use super::by_answer::ByAnswer;
-use super::paged_list::{Pages, Weight};
-use super::prefetch::prefetch;
 use super::records::answer_key;
-use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
-use super::{MISS, Observer, Paged, Pager};
+use super::{Observer, Paged, Pager};
 use crate::answer::Answer;
 use crate::dispute::Dispute;
-use crate::game::pending;
+use crate::rows::{
+    MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
+};
 use crate::state::State;
+use crate::status::pending;
 
 #[derive(Default)]
 pub(crate) struct DisputeCache {
@@ -30,7 +30,7 @@ pub(crate) struct DisputeCache {
     unsaved: BTreeSet<AnswerNo>,
     /// Those of the unsaved that have stopped being live. Nothing is gained by saving them later.
     ended: BTreeSet<AnswerNo>,
-    /// Of all that are held. A query can add to it, by reading their pages.
+    /// The weight of all disputes in memory. A query can add to it, by reading their pages.
     weight: Cell<Weight>,
     /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
     hand: AnswerNo,
@@ -46,30 +46,30 @@ struct Held {
 }
 
 impl Dispute {
-    fn rolls(&self) -> [&dyn Pages; 3] {
+    fn lists(&self) -> [&dyn Pages; 3] {
         [&self.assertions, &self.players, &self.stances]
     }
 
-    fn rolls_mut(&mut self) -> [&mut dyn Pages; 3] {
+    fn lists_mut(&mut self) -> [&mut dyn Pages; 3] {
         [&mut self.assertions, &mut self.players, &mut self.stances]
     }
 
     /// Writes all of a dispute that no cache holds, and that has no dissection.
     pub(super) fn write(mut self, store: &mut impl Store) {
-        self.rolls_mut().into_iter().for_each(|roll| _ = roll.save(store, usize::MAX));
+        self.lists_mut().into_iter().for_each(|list| _ = list.save(store, usize::MAX));
         store.write(table(self.is_live()), &answer_key(self.answer.no), &self);
     }
 
     /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
     pub fn pages(&self) -> usize {
-        self.rolls().iter().map(|roll| roll.pages()).sum()
+        self.lists().iter().map(|list| list.pages()).sum()
     }
 
     /// About the size of its own row.
     fn row_bytes(&self) -> usize {
-        let lists = size_of_val(&self.deposits[..]) + self.tasks.bytes();
-        let rolls: usize = self.rolls().iter().map(|roll| roll.row_bytes()).sum();
-        size_of::<Self>() + lists + rolls + self.boxed_bytes()
+        let short_lists = size_of_val(&self.deposits[..]) + self.tasks.bytes();
+        let lists: usize = self.lists().iter().map(|list| list.row_bytes()).sum();
+        size_of::<Self>() + short_lists + lists + self.boxed_bytes()
     }
 
     fn boxed_bytes(&self) -> usize {
@@ -79,11 +79,11 @@ impl Dispute {
 
 impl Paged for Dispute {
     fn load_missed(&self, store: &dyn Store) -> Option<bool> {
-        self.rolls().iter().find_map(|roll| roll.load_missed(store))
+        self.lists().iter().find_map(|list| list.load_missed(store))
     }
 
     fn changes(&self) -> u64 {
-        self.rolls().iter().map(|roll| roll.changes()).sum()
+        self.lists().iter().map(|list| list.changes()).sum()
     }
 }
 
@@ -98,7 +98,7 @@ impl Held {
         let own =
             Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
         let own = own + self.dispute.dissections.weight();
-        let weight = self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight());
+        let weight = self.dispute.lists().iter().fold(own, |weight, list| weight + list.weight());
         total.set(total.get() + weight - self.counted.replace(weight));
     }
 }
@@ -169,7 +169,8 @@ impl DisputeCache {
         let held = match self.held.get_mut(no) {
             Some(held) => held,
             None => {
-                let held = prepaid(|| take_down(pager.store, state, no, self.live.contains(&no)));
+                let held =
+                    prepaid(|| load_to_change(pager.store, state, no, self.live.contains(&no)));
                 pager.observer.loaded();
                 self.held.insert(no, held?)
             }
@@ -232,7 +233,7 @@ impl DisputeCache {
     fn save_one(&mut self, store: &mut impl Store, no: AnswerNo, bytes: usize) {
         let Some(held) = self.held.get_mut(no).filter(|held| held.is_unsaved) else { return };
         let dispute = &mut held.dispute;
-        if dispute.rolls_mut().into_iter().fold(bytes, |bytes, roll| roll.save(store, bytes)) > 0 {
+        if dispute.lists_mut().into_iter().fold(bytes, |bytes, list| list.save(store, bytes)) > 0 {
             let (table, key) = (table(dispute.is_live()), answer_key(no));
             if let Some(old) = held.saved_in.replace(table).filter(|&old| old != table) {
                 store.delete(old, &key);
@@ -266,8 +267,8 @@ fn load(store: &impl Store, no: AnswerNo, is_live: bool) -> Option<Held> {
     Some(Held::new(dispute, Some(table)))
 }
 
-/// One that is over and done with is not read.
-fn take_down(
+/// Loads an answer's dispute, or makes an empty one. One that is settled and fully paid out is refused unread.
+fn load_to_change(
     store: &impl Store,
     state: &State,
     no: AnswerNo,

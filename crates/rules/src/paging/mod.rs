@@ -10,35 +10,20 @@
 
 mod by_answer;
 mod dispute_cache;
-mod dissections;
-mod paged_list;
 mod prefetch;
 mod records;
-mod resident;
 mod saving;
-mod store;
-mod tasks;
 
 use tollgate_meter::{Attempt, prepaid};
 use tollgate_protocol::{AnswerNo, Refusal};
 
 pub(crate) use self::dispute_cache::DisputeCache;
-pub(crate) use self::dissections::Dissections;
-pub(crate) use self::paged_list::{Item, Key, PagedList};
 pub use self::prefetch::PREFETCHED_CHECKS;
-pub(crate) use self::resident::Resident;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
-pub use self::store::{
-    FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
-};
-pub(crate) use self::tasks::Tasks;
 use crate::Rules;
 use crate::dispute::Dispute;
+use crate::rows::{MISS, Store};
 use crate::state::State;
-
-/// How a miss reaches the rules. It gets past the pager only on a replica whose disk has failed, which
-/// sends nothing more: see [`Store::has_failed`].
-const MISS: Refusal = Refusal::Busy { retry_after_ms: 0 };
 
 /// Is told of the phases of each check, in order to measure it. A check is a transaction, or one
 /// step of deferred work.
@@ -172,6 +157,7 @@ mod tests {
     use tollgate_protocol::{Credits, Event, PartyKey};
 
     use super::*;
+    use crate::rows::{MemoryStore, Table};
 
     /// A value whose every field is zero.
     fn blank<T: BorshDeserialize>() -> T {

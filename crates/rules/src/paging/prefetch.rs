@@ -8,15 +8,11 @@
 use smallvec::SmallVec;
 use tollgate_protocol::{AnswerNo, Transaction};
 
-use super::Store;
 use crate::Rules;
+use crate::rows::{Store, prefetch};
 
 /// How many checks are worth preparing for at once. More would push each other out of the cache.
 pub const PREFETCHED_CHECKS: usize = 16;
-
-const LINE_BYTES: usize = 64;
-/// Of a longer list only the end is asked for.
-const MOST_BYTES: usize = 2560;
 
 /// How much of its dispute a check will probably touch.
 #[derive(Clone, Copy)]
@@ -25,14 +21,6 @@ enum Reach {
     /// The newest assertions, the newest dissection, and the stances.
     Newest,
     Everything,
-}
-
-pub(super) fn prefetch<T>(items: &[T]) {
-    let end = items.as_ptr_range().end.cast::<u8>();
-    let bytes = size_of_val(items).min(MOST_BYTES);
-    for back in (1..bytes).step_by(LINE_BYTES).chain((bytes > 0).then_some(bytes)) {
-        branches::prefetch_read_data::<u8, 1>(end.wrapping_sub(back));
-    }
 }
 
 impl<S: Store> Rules<S> {

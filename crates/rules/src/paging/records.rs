@@ -11,13 +11,11 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Task, encode,
 };
 
-use super::store::decode;
-use super::{Item, Table};
 use crate::answer::{Answer, Tokens};
 use crate::dispute::Dispute;
 use crate::packed;
-use crate::retention::Expiry;
-use crate::state::State;
+use crate::rows::{Item, Table, decode};
+use crate::state::{Expiry, State};
 
 pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
     no.0.to_be_bytes()
@@ -32,12 +30,12 @@ fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
 }
 
 /// The key of the row that gives the number of the newest assertion that `reply` has made.
-fn signpost_key(answer: AnswerNo, reply: Reply) -> Vec<u8> {
+fn reply_key(answer: AnswerNo, reply: Reply) -> Vec<u8> {
     encode(&(answer_key(answer), b'r', reply))
 }
 
 /// The reply under which an assertion has such a row, while it lives.
-fn signposted(assertion: &Assertion) -> Option<Reply> {
+fn indexed_reply(assertion: &Assertion) -> Option<Reply> {
     assertion.reply.filter(|_| assertion.no.0 as usize >= Assertion::PER_PAGE)
 }
 
@@ -120,8 +118,8 @@ impl State {
         dissection: &Arc<[Fingerprint]>,
     ) {
         let answer = dispute.answer.no;
-        if let Some(reply) = signposted(&assertion) {
-            self.rows.write(Table::Pages, &signpost_key(answer, reply), &assertion.no);
+        if let Some(reply) = indexed_reply(&assertion) {
+            self.rows.write(Table::Pages, &reply_key(answer, reply), &assertion.no);
         }
         if let Some(hash) = assertion.dissection() {
             dispute.dissections.post(&mut self.rows, answer, hash, dissection.clone());
@@ -132,11 +130,11 @@ impl State {
     /// Replaces an assertion that has been fetched. One that dies loses its row, so that no later move
     /// reads its page.
     pub fn put_assertion(&mut self, dispute: &mut Dispute, assertion: Assertion) {
-        if let Some(reply) = signposted(&assertion)
+        if let Some(reply) = indexed_reply(&assertion)
             && !assertion.is_live()
             && dispute.assertion(assertion.no).is_ok_and(Assertion::is_live)
         {
-            self.rows.delete(Table::Pages, &signpost_key(dispute.answer.no, reply));
+            self.rows.delete(Table::Pages, &reply_key(dispute.answer.no, reply));
         }
         dispute.assertions.put(assertion);
     }
@@ -147,8 +145,7 @@ impl State {
         reply: Reply,
     ) -> Result<Option<Assertion>, Refusal> {
         if dispute.assertions.len() as usize > Assertion::PER_PAGE
-            && let Some(no) =
-                self.rows.read(Table::Pages, &signpost_key(dispute.answer.no, reply))?
+            && let Some(no) = self.rows.read(Table::Pages, &reply_key(dispute.answer.no, reply))?
         {
             return Ok(Some(*dispute.assertion(no)?));
         }

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use tollgate_protocol::{Genesis, encode};
 
-use super::store::{FIRST_GAMES, FIRST_TOKENS, Rows, Store, Table};
-use super::{DisputeCache, Resident};
-use crate::audit::{OpenAudits, Rosters};
+use super::DisputeCache;
 use crate::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::Ledger;
+use crate::open_audits::OpenAudits;
+use crate::rosters::Rosters;
+use crate::rows::{FIRST_GAMES, FIRST_TOKENS, Resident, Rows, Store, Table};
 use crate::state::{Finality, Head, State};
 use crate::{ForeignStore, Rules};
 

@@ -12,9 +12,9 @@ use tollgate_protocol::{
 
 use super::{account_from, page};
 use crate::dispute::Dispute;
-use crate::ledger::AccountNo;
-use crate::paging::Item;
+use crate::numbers::AccountNo;
 use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
+use crate::rows::Item;
 use crate::{Rules, Store};
 
 pub(super) const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);

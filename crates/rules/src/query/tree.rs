@@ -8,8 +8,8 @@ use tollgate_protocol::{
 };
 
 use super::games::{LAST_ASSERTION, imported_assertion, newest_assertion};
-use crate::paging::Key;
 use crate::players::{account, defender_id, stance_key, standby_id};
+use crate::rows::Key;
 use crate::{Rules, Store};
 
 /// [`Rules::next_move`] looks at no more owed moves than this.

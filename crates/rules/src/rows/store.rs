@@ -108,20 +108,20 @@ pub trait Store {
 }
 
 /// Charges for a row of `bytes` that is looked up, written or deleted.
-pub(super) fn charge_row(bytes: usize) {
+pub(crate) fn charge_row(bytes: usize) {
     charge(Unit::Row, 1);
     charge(Unit::CopiedByte, bytes);
 }
 
 /// Charges for a row of about `bytes` that only some replicas have to read or write, since the others
 /// have it in memory. All of them pay, so that a check costs the same on each.
-pub(super) fn charge_cached_row(bytes: usize) {
+pub(crate) fn charge_cached_row(bytes: usize) {
     charge_row(bytes);
     charge(Unit::CodedByte, bytes);
 }
 
 /// Rows as the values that they encode, at their price on the work meter.
-pub(super) trait Rows: Store {
+pub(crate) trait Rows: Store {
     fn read<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Option<T> {
         decode_found(self.get(table, key))
     }
@@ -150,7 +150,7 @@ pub(super) trait Rows: Store {
 
 impl<S: Store + ?Sized> Rows for S {}
 
-pub(super) fn encode_row(value: &impl BorshSerialize) -> Bytes {
+pub(crate) fn encode_row(value: &impl BorshSerialize) -> Bytes {
     // A row may wait long in a buffer, and must not hold on to spare room there.
     let mut row = Vec::with_capacity(encoded_len(value));
     value.serialize(&mut row).expect("writing to memory cannot fail");
@@ -159,7 +159,7 @@ pub(super) fn encode_row(value: &impl BorshSerialize) -> Bytes {
     row
 }
 
-pub(super) fn decode<T: BorshDeserialize>(row: &[u8]) -> T {
+pub(crate) fn decode<T: BorshDeserialize>(row: &[u8]) -> T {
     charge(Unit::CodedByte, row.len());
     borsh::from_slice(row).expect("a row holds what the rules wrote to it")
 }

@@ -24,7 +24,7 @@ struct Miss {
     must_exist: bool,
 }
 
-/// It is empty between checks, and a check touches only a few rows, so these are short lists.
+/// The rows of one check. A check touches only a few, so they are kept in plain lists.
 #[derive(Default)]
 pub(crate) struct Resident {
     loaded: RefCell<Vec<Row>>,
@@ -33,11 +33,11 @@ pub(crate) struct Resident {
 }
 
 impl Resident {
-    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Refusal> {
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Refusal> {
         self.find(table, key, false)
     }
 
-    pub(super) fn read<T: BorshDeserialize>(
+    pub(crate) fn read<T: BorshDeserialize>(
         &self,
         table: Table,
         key: &[u8],
@@ -46,20 +46,20 @@ impl Resident {
     }
 
     /// A row that the rules wrote and have not deleted.
-    pub(super) fn get_kept(&self, table: Table, key: &[u8]) -> Result<Bytes, Refusal> {
+    pub(crate) fn get_kept(&self, table: Table, key: &[u8]) -> Result<Bytes, Refusal> {
         Ok(self.find(table, key, true)?.expect("a row that is kept is there"))
     }
 
-    pub(super) fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+    pub(crate) fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
         charge_row(value.len());
         self.written.push(Row { table, key: Key::from_slice(key), value: Some(value) });
     }
 
-    pub(super) fn write(&mut self, table: Table, key: &[u8], value: &impl BorshSerialize) {
+    pub(crate) fn write(&mut self, table: Table, key: &[u8], value: &impl BorshSerialize) {
         self.put(table, key, encode_row(value));
     }
 
-    pub(super) fn delete(&mut self, table: Table, key: &[u8]) {
+    pub(crate) fn delete(&mut self, table: Table, key: &[u8]) {
         charge_row(0);
         self.written.push(Row { table, key: Key::from_slice(key), value: None });
     }
@@ -71,7 +71,7 @@ impl Resident {
 
     /// Loads the row that was last missed, if one was. Says whether the disk could be trusted with it.
     #[inline]
-    pub(super) fn load_missed(&self, store: &impl Store) -> Option<bool> {
+    pub(crate) fn load_missed(&self, store: &impl Store) -> Option<bool> {
         let Miss { table, key, must_exist } = self.missed.take()?;
         let value = if must_exist { store.get_kept(table, &key) } else { store.get(table, &key) };
         let is_loaded = value.is_some() || !must_exist;
@@ -79,13 +79,13 @@ impl Resident {
         Some(is_loaded)
     }
 
-    pub(super) fn forget_loaded(&self) {
+    pub(crate) fn forget_loaded(&self) {
         self.loaded.borrow_mut().clear();
     }
 
     /// The check is over, and what it wrote goes to `store`.
     #[inline]
-    pub(super) fn hand_over(&mut self, store: &mut impl Store) {
+    pub(crate) fn hand_over(&mut self, store: &mut impl Store) {
         self.loaded.get_mut().clear();
         for Row { table, key, value } in self.written.drain(..) {
             match value {

@@ -47,26 +47,26 @@ impl Item for Large {
 
 /// Loads pages until `read` misses none.
 fn paged<T>(
-    roll: &PagedList<impl Item>,
+    list: &PagedList<impl Item>,
     store: &MemoryStore,
     read: impl Fn() -> Result<T, Refusal>,
 ) -> T {
     loop {
         match read() {
             Ok(found) => return found,
-            Err(_) => assert_eq!(roll.load_missed(store), Some(true)),
+            Err(_) => assert_eq!(list.load_missed(store), Some(true)),
         }
     }
 }
 
 fn filled(keys: impl IntoIterator<Item = Key>) -> PagedList<Entry> {
-    let mut roll = PagedList::new(AnswerNo(0));
-    keys.into_iter().for_each(|key| roll.put(Entry { key, deadline: None }));
-    roll
+    let mut list = PagedList::new(AnswerNo(0));
+    keys.into_iter().for_each(|key| list.put(Entry { key, deadline: None }));
+    list
 }
 
-fn page_lens(roll: &PagedList<Entry>) -> Vec<usize> {
-    roll.chapters[0].pages().iter().map(|page| page.items().len()).collect()
+fn page_lens(list: &PagedList<Entry>) -> Vec<usize> {
+    list.chapters[0].pages().iter().map(|page| page.items().len()).collect()
 }
 
 proptest! {
@@ -74,45 +74,45 @@ proptest! {
     fn it_behaves_as_a_tree_and_knows_its_weight_whenever_it_is_saved_and_read_again(
         steps in vec((0..40_u128, any::<Option<u8>>(), prop::bool::weighted(0.2)), 0..80),
     ) {
-        let (mut roll, mut store) = (filled([]), MemoryStore::default());
+        let (mut list, mut store) = (filled([]), MemoryStore::default());
         let mut tree = BTreeMap::new();
         for (key, deadline, restarts) in steps {
             let entry = Entry { key, deadline: deadline.map(u64::from) };
-            let next = paged(&roll, &store, || roll.first_from(key)).copied();
+            let next = paged(&list, &store, || list.first_from(key)).copied();
             prop_assert_eq!(next, tree.range(key..).next().map(|(_, &entry)| entry));
-            prop_assert_eq!(paged(&roll, &store, || roll.find(key)), tree.get(&key));
-            let last = paged(&roll, &store, || roll.last_up_to(key));
+            prop_assert_eq!(paged(&list, &store, || list.find(key)), tree.get(&key));
+            let last = paged(&list, &store, || list.last_up_to(key));
             prop_assert_eq!(last, tree.range(..=key).next_back().map(|(_, entry)| entry));
-            let changes = roll.changes();
-            roll.put(entry);
+            let changes = list.changes();
+            list.put(entry);
             tree.insert(key, entry);
-            prop_assert!(roll.changes() > changes && roll.len() as usize == tree.len());
+            prop_assert!(list.changes() > changes && list.len() as usize == tree.len());
 
-            let held = roll.chapters[0].pages().iter().filter_map(|page| page.items.get()).map(Vec::capacity);
-            let list_bytes = (roll.pages() - 1) * size_of::<Page<Entry>>();
+            let held = list.chapters[0].pages().iter().filter_map(|page| page.items.get()).map(Vec::capacity);
+            let list_bytes = (list.pages() - 1) * size_of::<Page<Entry>>();
             let held_bytes = held.sum::<usize>() * size_of::<Entry>() + list_bytes;
-            prop_assert_eq!(roll.weight().held_bytes, held_bytes);
+            prop_assert_eq!(list.weight().held_bytes, held_bytes);
             if restarts {
-                roll.save(&mut store, usize::MAX);
-                prop_assert_eq!(roll.weight().unsaved_bytes, 0);
-                roll = borsh::from_slice(&encode(&roll)).unwrap();
+                list.save(&mut store, usize::MAX);
+                prop_assert_eq!(list.weight().unsaved_bytes, 0);
+                list = borsh::from_slice(&encode(&list)).unwrap();
             }
         }
         let earliest = tree.values().filter_map(Item::deadline).min().unwrap_or(NEVER);
-        while roll.earliest() < earliest {
-            let bound = roll.earliest();
-            for _ in 0..roll.pages() {
-                if roll.earliest() == bound {
-                    prop_assert_eq!(paged(&roll, &store, || roll.first_due()), None);
-                    roll.tighten_earliest();
+        while list.earliest() < earliest {
+            let bound = list.earliest();
+            for _ in 0..list.pages() {
+                if list.earliest() == bound {
+                    prop_assert_eq!(paged(&list, &store, || list.first_due()), None);
+                    list.tighten_earliest();
                 }
             }
-            prop_assert!(roll.earliest() > bound);
+            prop_assert!(list.earliest() > bound);
         }
-        prop_assert_eq!(roll.earliest(), earliest);
+        prop_assert_eq!(list.earliest(), earliest);
         let is_owed = |entry: &&Entry| entry.deadline.is_some();
-        prop_assert!(roll.iter_owing(&store, 0..=Key::MAX).eq(tree.values().filter(is_owed)));
-        prop_assert!(roll.iter_from(&store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
+        prop_assert!(list.iter_owing(&store, 0..=Key::MAX).eq(tree.values().filter(is_owed)));
+        prop_assert!(list.iter_from(&store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
     }
 }
 
@@ -129,38 +129,38 @@ proptest! {
             let next = tree.range(key..).next().map(|(_, &entry)| entry);
             tree.insert(key, entry);
             let mut seen = Vec::new();
-            for (roll, store) in &mut copies {
-                prop_assert_eq!(paged(roll, store, || roll.first_from(key)).copied(), next);
-                paged(roll, store, || roll.first_due());
+            for (list, store) in &mut copies {
+                prop_assert_eq!(paged(list, store, || list.first_from(key)).copied(), next);
+                paged(list, store, || list.first_due());
                 let mut meter = Meter::start();
-                roll.find(key).unwrap();
-                roll.put(entry);
+                list.find(key).unwrap();
+                list.put(entry);
                 if then == 0 {
-                    roll.tighten(key);
+                    list.tighten(key);
                 }
                 let cost_ns = meter.lap();
-                let due = paged(roll, store, || roll.first_due()).copied();
+                let due = paged(list, store, || list.first_due()).copied();
                 if then == 1 && due.is_none() {
-                    roll.tighten_earliest();
+                    list.tighten_earliest();
                 }
                 let least = tree.values().filter_map(Item::deadline).min().unwrap_or(NEVER);
-                prop_assert!(roll.earliest() <= least && roll.len() as usize == tree.len());
+                prop_assert!(list.earliest() <= least && list.len() as usize == tree.len());
                 prop_assert!(due.is_none_or(|due| due.deadline() == Some(least)));
-                seen.push((cost_ns, due, roll.earliest(), roll.pages(), roll.row_bytes()));
+                seen.push((cost_ns, due, list.earliest(), list.pages(), list.row_bytes()));
             }
             prop_assert_eq!(seen[0], seen[1]);
             if restarts {
-                let (roll, store) = &mut copies[1];
-                while roll.save(store, 1) == 0 {}
-                prop_assert_eq!(roll.weight().unsaved_bytes, 0);
-                *roll = borsh::from_slice(&encode(roll)).unwrap();
+                let (list, store) = &mut copies[1];
+                while list.save(store, 1) == 0 {}
+                prop_assert_eq!(list.weight().unsaved_bytes, 0);
+                *list = borsh::from_slice(&encode(list)).unwrap();
             }
         }
-        for (roll, store) in &mut copies {
+        for (list, store) in &mut copies {
             let is_owed = |entry: &&Large| entry.deadline().is_some();
-            prop_assert!(roll.iter_owing(store, 20..=70).eq(tree.range(20..=70).map(|it| it.1).filter(is_owed)));
-            prop_assert!(roll.iter_from(store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
-            roll.save(store, usize::MAX);
+            prop_assert!(list.iter_owing(store, 20..=70).eq(tree.range(20..=70).map(|it| it.1).filter(is_owed)));
+            prop_assert!(list.iter_from(store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
+            list.save(store, usize::MAX);
         }
         let [(kept, kept_rows), (forgotten, rows)] = &copies;
         prop_assert_eq!((encode(kept), kept_rows), (encode(forgotten), rows));
@@ -184,22 +184,22 @@ fn keys_that_only_grow_leave_full_pages_and_any_other_key_halves_a_full_page() {
 #[test]
 fn a_save_stops_after_the_page_that_uses_up_its_bytes() {
     let page_bytes = ROW_OVERHEAD_BYTES + 6 * size_of::<Entry>();
-    let (mut roll, mut store) = (filled(0..18), MemoryStore::default());
-    assert_eq!(roll.weight().unsaved_bytes, 3 * page_bytes);
-    assert_eq!(roll.save(&mut store, page_bytes + 1), 0);
-    assert_eq!(roll.weight().unsaved_bytes, page_bytes);
-    assert_eq!(roll.save(&mut store, page_bytes + 7), 7);
+    let (mut list, mut store) = (filled(0..18), MemoryStore::default());
+    assert_eq!(list.weight().unsaved_bytes, 3 * page_bytes);
+    assert_eq!(list.save(&mut store, page_bytes + 1), 0);
+    assert_eq!(list.weight().unsaved_bytes, page_bytes);
+    assert_eq!(list.save(&mut store, page_bytes + 7), 7);
 }
 
 #[test]
 fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
-    let mut roll = filled(0..18);
-    roll.put(Entry { key: 7, deadline: Some(1) });
+    let mut list = filled(0..18);
+    list.put(Entry { key: 7, deadline: Some(1) });
     let mut store = MemoryStore::default();
-    roll.save(&mut store, usize::MAX);
-    let roll: PagedList<Entry> = borsh::from_slice(&encode(&roll)).unwrap();
-    assert!(roll.iter_owing(&store, 0..=Key::MAX).map(Item::key).eq([7]));
-    let is_read = roll.chapters[0].pages().iter().map(|page| page.items.get().is_some());
+    list.save(&mut store, usize::MAX);
+    let list: PagedList<Entry> = borsh::from_slice(&encode(&list)).unwrap();
+    assert!(list.iter_owing(&store, 0..=Key::MAX).map(Item::key).eq([7]));
+    let is_read = list.chapters[0].pages().iter().map(|page| page.items.get().is_some());
     assert!(is_read.eq([false, true, false]));
 }
 
@@ -218,23 +218,23 @@ fn a_lone_page_counts_toward_its_disputes_row_and_of_several_only_the_list_does(
 
 #[test]
 fn a_check_pays_once_for_each_page_that_it_uses_unless_that_is_in_its_disputes_row() {
-    let cost_ns = |roll: &PagedList<Entry>, keys: &[Key]| {
+    let cost_ns = |list: &PagedList<Entry>, keys: &[Key]| {
         let mut meter = Meter::start();
-        keys.iter().for_each(|&key| assert!(roll.page_with(key).unwrap().len() == 6));
+        keys.iter().for_each(|&key| assert!(list.page_with(key).unwrap().len() == 6));
         meter.lap() - Meter::start().lap()
     };
-    let roll = filled(0..12);
-    let one = cost_ns(&roll, &[0]);
+    let list = filled(0..12);
+    let one = cost_ns(&list, &[0]);
     assert!(one > 0);
-    assert_eq!([cost_ns(&roll, &[0, 1]), cost_ns(&roll, &[0, 6])], [one, 2 * one]);
+    assert_eq!([cost_ns(&list, &[0, 1]), cost_ns(&list, &[0, 6])], [one, 2 * one]);
     assert_eq!(cost_ns(&filled(0..6), &[0]), 0);
 }
 
 #[test]
 fn a_split_pays_for_moving_the_whole_list_of_pages() {
-    let mut roll = filled(0..60);
+    let mut list = filled(0..60);
     let mut meter = Meter::start();
-    roll.put(Entry { key: 60, deadline: None });
+    list.put(Entry { key: 60, deadline: None });
     let instructions = (meter.lap() - Meter::start().lap()) * INSTRUCTIONS_PER_NS;
     assert_eq!(instructions as usize, 10 * size_of::<Page<Entry>>());
 }

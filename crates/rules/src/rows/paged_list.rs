@@ -44,14 +44,14 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
     fn deadline(&self) -> Option<LogTime>;
 }
 
-/// Whatever returns a `Result` may miss a page.
+/// Each method that returns a `Result` fails with a miss if its page is not in memory.
 pub(crate) struct PagedList<T> {
     answer: AnswerNo,
     /// There is always one, and the first starts at 0.
     chapters: InlineVec<Chapter<T>>,
     pages: u32,
     len: u32,
-    /// The least of its chapters'.
+    /// The least of its chapters' bounds on deadlines.
     earliest: LogTime,
     held_bytes: Cell<usize>,
     unsaved_bytes: usize,
@@ -60,8 +60,8 @@ pub(crate) struct PagedList<T> {
     missed: Cell<Option<Key>>,
 }
 
-/// What the dispute cache and the pager need of a roll, whatever its items.
-pub(super) trait Pages {
+/// What the dispute cache and the pager need of a list, whatever its items.
+pub(crate) trait Pages {
     fn pages(&self) -> usize;
 
     /// About what it takes in the dispute's row.
@@ -83,11 +83,11 @@ pub(super) trait Pages {
 struct Chapter<T> {
     /// Where its first page starts.
     from: Key,
-    /// The least of its pages'.
+    /// The least of its pages' bounds on deadlines.
     earliest: LogTime,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
     pages: OnceCell<InlineVec<Page<T>>>,
-    /// An only chapter has no row, and so never is.
+    /// Whether its row is out of date. A list's only chapter has no row.
     #[borsh(skip)]
     is_unsaved: bool,
     #[borsh(skip)]
@@ -109,7 +109,7 @@ struct Page<T> {
     earliest: LogTime,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
     items: OnceCell<Vec<T>>,
-    /// What it counts for in the roll's figure. Zero if its row is up to date.
+    /// What it counts for in the list's figure. Zero if its row is up to date.
     #[borsh(skip)]
     unsaved_bytes: usize,
     /// Where the last search ended.
@@ -121,7 +121,7 @@ struct Page<T> {
 
 /// Roughly what something takes in memory, and what a save would add to the store.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Weight {
+pub(crate) struct Weight {
     pub held_bytes: usize,
     pub unsaved_bytes: usize,
 }
@@ -214,7 +214,7 @@ impl<T: Item> PagedList<T> {
     }
 
     /// The items of its last page, or none if that is not in memory.
-    pub(super) fn last_resident(&self) -> &[T] {
+    pub(crate) fn last_resident(&self) -> &[T] {
         let pages = self.chapters.last().and_then(|chapter| chapter.pages.get());
         pages.and_then(|pages| pages.last()?.items.get()).map_or(&[], Vec::as_slice)
     }
@@ -306,7 +306,7 @@ impl<T: Item> PagedList<T> {
         (self.pages == 1).then(|| &self.chapters[0].pages()[0])
     }
 
-    /// The first key of the page whose bound is the roll's.
+    /// The first key of the page whose bound is the list's.
     fn earliest_page(&self) -> Result<Key, Refusal> {
         let chapter = self.chapters.iter().find(|chapter| chapter.earliest == self.earliest);
         let chapter = chapter.expect("the least of the chapters' is one of them");
@@ -500,30 +500,30 @@ impl<T: Item> BorshSerialize for PagedList<T> {
 impl<T: Item> BorshDeserialize for PagedList<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (answer, pages) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut roll = Self { pages, ..Self::new(answer) };
-        if roll.has_chapters() {
-            roll.chapters = InlineVec::deserialize_reader(reader)?;
+        let mut list = Self { pages, ..Self::new(answer) };
+        if list.has_chapters() {
+            list.chapters = InlineVec::deserialize_reader(reader)?;
         } else {
             let mut listed = InlineVec::default();
-            listed.reserve_exact(roll.pages());
+            listed.reserve_exact(list.pages());
             for _ in 0..pages {
                 listed.push(Page::deserialize_reader(reader)?);
             }
-            roll.held_bytes.set(size_of_val(&listed[1..]));
-            roll.chapters = Chapter::new(listed).into();
+            list.held_bytes.set(size_of_val(&listed[1..]));
+            list.chapters = Chapter::new(listed).into();
         }
-        (roll.len, roll.earliest) = BorshDeserialize::deserialize_reader(reader)?;
-        if let Some(page) = roll.inline() {
+        (list.len, list.earliest) = BorshDeserialize::deserialize_reader(reader)?;
+        if let Some(page) = list.inline() {
             let items = Vec::<T>::deserialize_reader(reader)?;
-            roll.held_bytes.set(items.capacity() * size_of::<T>());
+            list.held_bytes.set(items.capacity() * size_of::<T>());
             page.items.get_or_init(|| items);
         }
-        Ok(roll)
+        Ok(list)
     }
 }
 
 impl<T: Item> Chapter<T> {
-    /// What one that has changed counts for in the roll's figure.
+    /// What one that has changed counts for in the list's figure.
     const UNSAVED_BYTES: usize = ROW_OVERHEAD_BYTES + T::PAGES_PER_CHAPTER * LISTED_BYTES;
 
     fn new(pages: InlineVec<Page<T>>) -> Self {

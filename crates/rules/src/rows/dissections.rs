@@ -13,7 +13,7 @@ use tollgate_protocol::{
 
 use super::Resident;
 use super::paged_list::Weight;
-use super::prefetch::prefetch;
+use super::prefetch;
 use super::store::{Store, Table, charge_cached_row, charge_row};
 
 /// As many as the longest game has at the usual arity.
@@ -60,16 +60,16 @@ impl AsRef<[u8]> for FingerprintBytes {
 }
 
 impl Dissections {
-    /// Those of a new dispute. One that is read from the store has the default.
+    /// An empty set for a new dispute. A dispute that is read from the store may have rows, and uses `default`.
     pub fn unsaved() -> Self {
         Self { has_no_rows: true, ..Self::default() }
     }
 
-    pub(super) fn weight(&self) -> Weight {
+    pub(crate) fn weight(&self) -> Weight {
         self.weight
     }
 
-    pub(super) fn post(
+    pub(crate) fn post(
         &mut self,
         rows: &mut Resident,
         no: AnswerNo,
@@ -89,7 +89,7 @@ impl Dissections {
         self.push(Dissection { hash, is_saved: false, fingerprints });
     }
 
-    pub(super) fn get(
+    pub(crate) fn get(
         &self,
         no: AnswerNo,
         hash: DissectionHash,
@@ -109,7 +109,7 @@ impl Dissections {
         Ok(Some(fingerprints))
     }
 
-    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, hash: DissectionHash) {
+    pub(crate) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, hash: DissectionHash) {
         charge_row(0);
         if let Some(place) = self.place(hash) {
             self.take(place);
@@ -120,7 +120,7 @@ impl Dissections {
     }
 
     /// Only the newest stays in memory, for the pick that is still to come.
-    pub(super) fn save(&mut self, store: &mut impl Store, no: AnswerNo) {
+    pub(crate) fn save(&mut self, store: &mut impl Store, no: AnswerNo) {
         let Self { mut held, .. } = std::mem::take(self);
         for dissection in held.iter().filter(|dissection| !dissection.is_saved) {
             charge_row(0);
@@ -131,12 +131,12 @@ impl Dissections {
         }
     }
 
-    pub(super) fn prefetch_list(&self) {
+    pub(crate) fn prefetch_list(&self) {
         prefetch(&self.held);
     }
 
     /// Asks for the first fingerprints of the newest `count`, next to which are the counts of their `Arc`s.
-    pub(super) fn prefetch_newest(&self, count: usize) {
+    pub(crate) fn prefetch_newest(&self, count: usize) {
         for Dissection { fingerprints, .. } in self.held.iter().rev().take(count) {
             prefetch(fingerprints.get(..1).unwrap_or_default());
         }

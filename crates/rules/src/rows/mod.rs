@@ -1,0 +1,37 @@
+//! The store's tables, and containers whose parts are rows in them. Nothing here knows the rules.
+//!
+//! [`paging`](crate::paging) decides which rows are in memory.
+
+mod dissections;
+mod paged_list;
+mod resident;
+mod store;
+mod tasks;
+
+use tollgate_protocol::Refusal;
+
+pub(crate) use self::dissections::Dissections;
+pub(crate) use self::paged_list::{Item, Key, PagedList, Pages, Weight};
+pub(crate) use self::resident::Resident;
+pub use self::store::{
+    FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
+};
+pub(crate) use self::store::{Rows, charge_cached_row, decode};
+pub(crate) use self::tasks::Tasks;
+
+/// How a miss reaches the rules. It gets past the pager only on a replica whose disk has failed, which
+/// sends nothing more: see [`Store::has_failed`].
+pub(crate) const MISS: Refusal = Refusal::Busy { retry_after_ms: 0 };
+
+const LINE_BYTES: usize = 64;
+/// Of a longer list only the end is asked for.
+const MOST_BYTES: usize = 2560;
+
+/// Asks the processor to fetch `items` into its cache.
+pub(crate) fn prefetch<T>(items: &[T]) {
+    let end = items.as_ptr_range().end.cast::<u8>();
+    let bytes = size_of_val(items).min(MOST_BYTES);
+    for back in (1..bytes).step_by(LINE_BYTES).chain((bytes > 0).then_some(bytes)) {
+        branches::prefetch_read_data::<u8, 1>(end.wrapping_sub(back));
+    }
+}
