@@ -32,6 +32,8 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
     let by_cursor = evidence.feed_times();
     for (&answer, dossier) in &evidence.answers {
         let clocks = Clocks::new(evidence, answer, dossier);
+        let ends = dossier.news.iter().filter(|(_, news)| matches!(news, News::Settled { .. }));
+        let listeners = BTreeSet::from_iter(ends.map(|(heard, _)| &heard.client));
         for (heard, news) in &dossier.news {
             let now = heard.log_time_ms;
             match news {
@@ -50,8 +52,9 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
                     clocks.was_overdue(finding, game.party, &heard.client, now);
                 }
                 News::Settled { by: Some(By::Timeout), .. } => {
-                    if let Some(server) = dossier.server() {
-                        clocks.was_overdue(finding, server, &heard.client, now);
+                    let Some(server) = dossier.server() else { continue };
+                    for listener in &listeners {
+                        clocks.was_overdue(finding, server, listener, now);
                     }
                 }
                 _ => {}
