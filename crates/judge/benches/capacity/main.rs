@@ -6,7 +6,7 @@
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- pending [COUNT] [TOKENS] the same on one replica's store alone
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
-//! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
+//! cargo bench -p tollgate-judge -- moves [ANSWERS]  named moves, then whole games, then the same for etcd
 //! cargo bench -p tollgate-judge -- games [GAMES]    whole games alone, 40,000 open at a time
 //! cargo bench -p tollgate-judge -- followed [ANSWERS] the same with 49 followers to each, all open at once
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims

@@ -10,7 +10,9 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Listener, Party};
-use tollgate_protocol::{AnswerNo, AnswerRef, Answers, By, Refusal, Status, Transaction, encode};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Answers, By, Dissection, Move, Refusal, Status, Transaction, encode,
+};
 use tollgate_wire::REPLICAS;
 
 use crate::replicas::Replicas;
@@ -19,7 +21,7 @@ use crate::test_market::{OUTPUT, PROMPT, TestMarket};
 use crate::{Market, SERVERS, etcd};
 
 const WATCHERS: usize = 50;
-/// Each answer has fifty games' picks, but only one whole game, so that takes this many times more.
+/// Each answer has fifty games' named moves, but only one whole game, so that takes this many times more.
 const GAMES_PER_ANSWER: u64 = 5;
 /// A table starts its next games when so many have ended.
 const OPEN_PER_TABLE: usize = 800;
@@ -35,18 +37,20 @@ struct Table {
 pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
     let watchers = watchers(&replicas, market).await;
     let tables = seat(market, &watchers, 0..answers).await;
-    let picks = picks(&replicas, market, &tables).await;
+    let named_rate = named_moves(&replicas, market, &tables).await;
     let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
     let games = games(&replicas, market, &tables).await;
-    read_back(&tables, Status::Overturned(By::Step), 1, market.test_market.path.len() as u8 - 1)
+    read_back(&tables, Status::Overturned(By::Step), 1, challengers_depth(&market.test_market))
         .await;
     drop(replicas);
 
     let game: Vec<_> = game(&market.test_market, AnswerNo(0))
         .map(|transaction| encode(&transaction).len())
         .collect();
-    let pick = encode(&pick(AnswerNo(0), 0)).len();
-    for (what, sizes, moves) in [("picks", &[pick][..], picks), ("whole games", &game, games)] {
+    let named = encode(&named(&market.test_market, AnswerNo(0), 0)).len();
+    for (what, sizes, moves) in
+        [("named moves", &[named][..], named_rate), ("whole games", &game, games)]
+    {
         let bytes = sizes.iter().sum::<usize>() / sizes.len();
         let puts = etcd::best_rate(sizes).await;
         let times = moves / puts;
@@ -65,7 +69,7 @@ pub async fn whole_games(replicas: &mut Replicas, market: &Market, count: u64) {
     println!("playing {count} games");
     println!("whole games: {:.0} moves a second", games(replicas, market, &tables).await);
     restart_follower(replicas, &tables[0]).await;
-    read_back(&tables, Status::Overturned(By::Step), 1, market.test_market.path.len() as u8 - 1)
+    read_back(&tables, Status::Overturned(By::Step), 1, challengers_depth(&market.test_market))
         .await;
 }
 
@@ -138,24 +142,30 @@ async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>)
     join_all((0..).zip(market.servers.iter().zip(watchers)).map(table)).await
 }
 
-fn pick(answer: AnswerNo, round: u8) -> Transaction {
-    Transaction::Pick { answer, round, segment: 0 }
+/// How many moves of a game lead up to its challenger's last, with that one.
+pub fn challengers_depth(test_market: &TestMarket) -> u8 {
+    test_market.path.len() as u8 / 2 * 2
+}
+
+/// A challenger's move in this `turn` of its own, which names a dissection that another has stated.
+fn named(test_market: &TestMarket, answer: AnswerNo, turn: u8) -> Transaction {
+    let Transaction::Move(stated) = test_market.reply(answer, 2 * usize::from(turn) + 1) else {
+        unreachable!("a reply is a move")
+    };
+    Transaction::Move(Move { dissection: Dissection::Named(stated.dissection.hash()), ..stated })
 }
 
 /// Every transaction of one game, in order.
 fn game(test_market: &TestMarket, answer: AnswerNo) -> impl Iterator<Item = Transaction> {
-    let rounds =
-        (0..).zip(&test_market.path).filter(|(_, interval)| interval.lone_step().is_none());
-    let rounds = rounds
-        .flat_map(move |(round, &at)| [test_market.dissection(answer, at), pick(answer, round)]);
-    [Transaction::challenge(answer)].into_iter().chain(rounds).chain([test_market.proof(answer)])
+    let moves = (0..test_market.path.len()).map(move |number| test_market.reply(answer, number));
+    [Transaction::challenge(answer)].into_iter().chain(moves).chain([test_market.proof(answer)])
 }
 
-/// The cheapest moves: picks that follow another game to intervals that are dissected already.
-async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
-    let rounds = market.test_market.path.len() as u8 - 1;
+/// The cheapest moves: those that follow another game, and back its assertions by name.
+async fn named_moves(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
+    let depth = challengers_depth(&market.test_market);
     let up_to_the_proof = |table: &Table| {
-        script(&market.test_market, table, &table.answers, 2 * usize::from(rounds) + 1)
+        script(&market.test_market, table, &table.answers, market.test_market.path.len() + 1)
     };
     perform(tables.iter().map(up_to_the_proof).collect()).await;
     let follow = |transactions: &dyn Fn(AnswerNo, u8) -> Transaction, rounds: u8| -> Vec<Script> {
@@ -171,10 +181,11 @@ async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
     };
     perform(follow(&|answer, _| Transaction::challenge(answer), 1)).await;
 
-    let (scripts, before) = (follow(&pick, rounds), replicas.cpu());
+    let scripts = follow(&|answer, turn| named(&market.test_market, answer, turn), depth / 2);
+    let before = replicas.cpu();
     let rate = perform(scripts).await;
     replicas.print(&before).await;
-    read_back(tables, Status::Pending, WATCHERS, rounds).await;
+    read_back(tables, Status::Pending, WATCHERS, depth).await;
     rate
 }
 
@@ -199,7 +210,8 @@ fn script(test_market: &TestMarket, table: &Table, answers: &[AnswerNo], turns: 
     let mut games: Vec<_> = answers.iter().map(|&answer| game(test_market, answer)).collect();
     let turn = || {
         let transactions: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
-        let is_servers = matches!(transactions.first()?, Transaction::Dissect { .. });
+        let is_servers =
+            matches!(transactions.first()?, Transaction::Move(it) if it.reply_to.0 % 2 == 1);
         Some((if is_servers { &table.server } else { &table.watcher }.clone(), transactions))
     };
     std::iter::from_fn(turn).take(turns).collect()
@@ -234,12 +246,12 @@ async fn perform(scripts: Vec<Script>) -> f64 {
     transactions as f64 / started.elapsed().as_secs_f64()
 }
 
-/// Asks the judge about every answer: each must have `games` games, at least `rounds` picks along.
-async fn read_back(tables: &[Table], status: Status, games: usize, rounds: u8) {
+/// Asks the judge about every answer: each must have `games` games, at least `moves` moves along.
+async fn read_back(tables: &[Table], status: Status, games: usize, moves: u8) {
     let read = async |table: &Table| {
         let check = async |&answer| {
             let view = table.watcher.client().answer_in_full(AnswerRef::No(answer)).await.unwrap();
-            let along = view.games.items.iter().filter(|game| game.rounds >= rounds).count();
+            let along = view.games.items.iter().filter(|game| game.moves >= moves).count();
             assert_eq!((view.status, along), (status, games), "answer {answer}");
         };
         stream::iter(&table.answers).for_each_concurrent(8, check).await;

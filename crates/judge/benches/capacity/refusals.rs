@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tollgate_client::{Client, Listener};
-use tollgate_protocol::{AnswerNo, Outcome, Transaction};
+use tollgate_protocol::{AnswerNo, AssertionNo, Dissection, Move, Outcome, Transaction};
 
 use crate::Market;
 use crate::replicas::Replicas;
@@ -27,7 +27,12 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, parties: usize) {
         let market = market.clone();
         let room = Arc::new(MemoryBudget(Semaphore::new(TRANSACTIONS_IN_FLIGHT)));
         let listener: Arc<dyn Listener> = room.clone();
-        let pick = Transaction::Pick { answer: AnswerNo(0), round: 0, segment: 0 };
+        let pick = Transaction::Move(Move {
+            answer: AnswerNo(0),
+            reply_to: AssertionNo(0),
+            segment: 0,
+            dissection: Dissection::Stated(Arc::default()),
+        });
         tokio::spawn(async move {
             loop {
                 room.0.acquire_many(TRANSACTIONS_IN_FLIGHT as u32 / 4).await.unwrap().forget();

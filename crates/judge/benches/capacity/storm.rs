@@ -1,5 +1,5 @@
 //! The most that a storm can ask of the judge: the proof waits for the last challenger, so every
-//! game makes every pick.
+//! game makes every move, and states each of its dissections in full.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -9,10 +9,10 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Feed, Listener, News, Party};
-use tollgate_protocol::{AnswerNo, Event, Outcome, Refusal, Topics, Transaction};
+use tollgate_protocol::{AnswerNo, Event, Outcome, Refusal, Side, Topics, Transaction};
 
 use crate::replicas::Replicas;
-use crate::test_market::{OUTPUT, PROMPT};
+use crate::test_market::{OUTPUT, PROMPT, TestMarket};
 use crate::{Market, SERVERS, Times};
 
 const WATCHERS: u32 = 50;
@@ -51,12 +51,12 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
         tokio::spawn(prosecute(market.clone(), party, feed, finished.clone()))
     });
     let (verdicts, receipts) = market.beside(230, join_all(games)).await;
-    let rounds = market.test_market.path.len() as u64 - 1;
+    let moves = market.test_market.path.len() as u64;
     let verdicts = Times::new(verdicts.into_iter().flat_map(Result::unwrap).collect());
     println!(
-        "{} dissections and {} picks",
-        answers * rounds,
-        answers * rounds * u64::from(WATCHERS)
+        "{} moves of the server's and {} of the challengers'",
+        answers * moves.div_ceil(2),
+        answers * (moves / 2) * u64::from(WATCHERS)
     );
     println!("verdicts: {verdicts}\nreceipts meanwhile: {receipts}");
     replicas.print(&before).await;
@@ -71,8 +71,8 @@ async fn defend(market: Arc<Market>, server: Party, mut feed: Feed) {
     let deaf: Arc<dyn Listener> = Arc::new(Ear(mpsc::unbounded_channel().0));
     loop {
         let dissections = events(feed.next().await).into_iter().filter_map(|event| match event {
-            Event::Demanded { answer, interval, .. } => {
-                Some(market.test_market.dissection(answer, interval))
+            Event::Demanded { answer, assertion, .. } => {
+                Some(market.test_market.reply(answer, assertion.0 as usize - 1))
             }
             _ => None,
         });
@@ -83,17 +83,30 @@ async fn defend(market: Arc<Market>, server: Party, mut feed: Feed) {
 /// How far one game has come.
 #[derive(Clone, Copy, Default)]
 struct Game {
-    dissected: u8,
-    arrived: u8,
-    picked: u8,
+    /// The server's moves that it has heard of.
+    heard: usize,
+    /// Its own transactions that are acknowledged, the challenge first.
+    acknowledged: usize,
+    /// Its own moves that it has sent.
+    sent: usize,
 }
 
 impl Game {
-    fn next_pick(&mut self, answer: AnswerNo) -> Option<Transaction> {
-        let round = self.picked;
-        let is_due = round < self.dissected && round < self.arrived;
-        self.picked += u8::from(is_due);
-        is_due.then_some(Transaction::Pick { answer, round, segment: 0 })
+    /// Called when `heard` or `acknowledged` has gone up. `finished` counts the games at the last step.
+    fn next(
+        &mut self,
+        market: &TestMarket,
+        answer: AnswerNo,
+        finished: &AtomicU32,
+    ) -> Option<Transaction> {
+        if self.heard + self.acknowledged == market.path.len() + 1 {
+            let is_last = finished.fetch_add(1, Ordering::Relaxed) == WATCHERS - 1;
+            return is_last.then(|| market.proof(answer));
+        }
+        let number = 2 * self.sent + 1;
+        let is_due = self.sent < self.heard.min(self.acknowledged) && number < market.path.len();
+        self.sent += usize::from(is_due);
+        is_due.then(|| market.reply(answer, number))
     }
 }
 
@@ -114,9 +127,10 @@ async fn prosecute(
         let mut moves = vec![];
         tokio::select! {
             news = feed.next() => for event in events(news) {
-                if let Event::Dissected { answer, .. } = event {
-                    games[answer.0 as usize].dissected += 1;
-                    moves.extend(games[answer.0 as usize].next_pick(answer));
+                if let Event::Asserted { answer, assertion, .. } = &event && assertion.side == Side::Server {
+                    let at = answer.0 as usize;
+                    games[at].heard += 1;
+                    moves.extend(games[at].next(&market.test_market, *answer, &finished[at]));
                 } else if matches!(event, Event::Settled { .. }) {
                     verdicts.push(started.elapsed());
                 }
@@ -127,11 +141,9 @@ async fn prosecute(
                 }
                 assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
                 let answer = transaction.answer().unwrap();
-                let game = &mut games[answer.0 as usize];
-                game.arrived += 1;
-                let is_last = usize::from(game.arrived) == market.test_market.path.len()
-                    && finished[answer.0 as usize].fetch_add(1, Ordering::Relaxed) == WATCHERS - 1;
-                moves.extend(game.next_pick(answer).or(is_last.then(|| market.test_market.proof(answer))));
+                let at = answer.0 as usize;
+                games[at].acknowledged += 1;
+                moves.extend(games[at].next(&market.test_market, answer, &finished[at]));
             },
         }
         party.send(moves, &ear);
