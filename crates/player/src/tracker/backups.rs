@@ -1,77 +1,105 @@
-//! When a backup challenger starts by itself.
+//! When a challenger that lets others go first starts by itself.
 //!
-//! It works out each move as it hears of the server's, and stays still while the lead makes the same
-//! ones. If the lead makes another, or none, it starts a moment later, each of the first few a little
-//! after the one before. If it waited to be called, the server could sit out its allowance on the lead's
-//! branch, and again on the backup's.
+//! That is a backup, or a player that waits with a move which another has made. It works out each move
+//! as it hears of a defender's, and stays still while those ahead make the same ones. If they make another,
+//! or none, it starts a moment later, each of the first few a little after the one before. If it waited
+//! to be called, the server could sit out its allowance on the lead's branch, and again on the backup's.
 
 use tollgate_protocol::{AnswerNo, AssertionNo, LogTime, Transaction};
 
-use super::dispute::{Game, Progress, Stage, Task};
+use super::dispute::{Game, Progress, Task};
 use super::request::PartyNo;
 use super::state::GameTracker;
 
-/// How far the lead has kept to a backup's line.
-#[derive(Clone)]
-enum Lead {
-    /// It has made every move that we know of.
-    Keeps,
-    /// It has made ours at all of these assertions but the last, where we have known ours since then.
-    Lags(Vec<AssertionNo>, LogTime),
+/// A move of ours that nobody ahead has made.
+struct Unmade {
+    /// Where to move in order to make it. Others have made our moves at all of these but the last.
+    path: Vec<AssertionNo>,
+    /// When the first in line would have sent it.
+    due_at: LogTime,
 }
 
 impl GameTracker {
-    pub(super) fn steer_backups(&mut self, answer: AnswerNo) {
-        let Some(dispute) = self.disputes.get(&answer) else { return };
-        let Some(challenge) = dispute.challenge else { return };
-        let backups = dispute.games.iter().filter(|(_, game)| game.stage == Stage::Backup);
+    /// Starts each waiting challenger on an answer whose time has come.
+    pub(super) fn steer_all(&mut self, answer: AnswerNo) {
+        let Some(dispute) = self.disputes.get(&answer).filter(|_| self.is_watching()) else {
+            return;
+        };
+        let mut waiting = Vec::from_iter(dispute.trailing.iter().copied());
+        if let Some(top) = self.first_dissection(answer) {
+            waiting.extend(dispute.backups.iter().map(|&party| (top, party)));
+        }
+        self.steer(answer, &waiting);
+    }
+
+    /// The judge has said that `party` is a backup in the contest that has this `challenge`.
+    pub(super) fn add_backup(&mut self, party: PartyNo, answer: AnswerNo, challenge: AssertionNo) {
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        dispute.challenge = Some(challenge);
+        dispute.backups.insert(party);
+        if let Some(top) = self.first_dissection(answer) {
+            self.steer(answer, &[(top, party)]);
+        }
+    }
+
+    /// While there are backups only the server defends, so the challenge has one reply.
+    fn first_dissection(&self, answer: AnswerNo) -> Option<AssertionNo> {
+        let challenge = self.disputes.get(&answer)?.challenge?;
+        self.heard.replies_to(answer, challenge).next().map(|reply| reply.no)
+    }
+
+    /// Looks down the tree from where each party is `waiting`.
+    pub(super) fn steer(&mut self, answer: AnswerNo, waiting: &[(AssertionNo, PartyNo)]) {
         let mut last = None;
-        for (party, game) in Vec::from_iter(backups.map(|(&party, &game)| (party, game))) {
-            let (_, lead) = match last.take_if(|(line, _)| *line == game.line) {
-                Some(same) => last.insert(same),
-                None => last.insert((game.line, self.follow(answer, challenge, game))),
+        for &(from, party) in waiting {
+            let Some(&game) = self.disputes.get(&answer).and_then(|it| it.games.get(&party)) else {
+                continue;
             };
-            match lead {
-                Lead::Keeps => {}
-                Lead::Lags(path, since) => match since.after(self.stagger_ms(game)) {
-                    until if until > self.now => _ = self.alarms.insert((until, answer, None)),
-                    _ => self.start(party, answer, path),
-                },
+            let (_, unmade) = match last.take_if(|(key, _)| *key == (from, game.line)) {
+                Some(same) => last.insert(same),
+                None => last.insert(((from, game.line), self.follow(answer, from, game))),
+            };
+            let Some(Unmade { path, due_at }) = unmade else { continue };
+            match due_at.after(self.stagger_ms(game)) {
+                until if until > self.now => _ = self.alarms.insert((until, answer, None)),
+                _ => self.start(party, answer, path),
             }
         }
     }
 
-    /// Goes down the lead's path, and asks for the first move on it that has not been worked out.
-    fn follow(&mut self, answer: AnswerNo, challenge: AssertionNo, game: Game) -> Lead {
-        let mut path = Vec::new();
-        // While there are backups only the server defends, so a challenger's assertion has one reply.
-        let mut next = self.heard.replies_to(answer, challenge).next().map(|reply| reply.no);
-        while let Some(at) = next {
-            path.push(at);
-            let Some((ours, found_at)) = self.disputes[&answer].found(at, game.line) else {
-                self.solve(answer, at, game, None);
-                return Lead::Keeps;
-            };
-            next = match self.same_reply(answer, ours) {
-                Some(same) if same.interval.lone_step().is_some() => Some(same.no),
-                Some(same) => self.heard.replies_to(answer, same.no).next().map(|reply| reply.no),
-
-                // Anyone may send a proof, so that needs none of the moves before it.
-                None if matches!(ours, Transaction::Prove { .. }) => {
-                    return Lead::Lags(vec![at], found_at);
-                }
-                None => return Lead::Lags(path, found_at),
-            };
+    /// Goes down from `at` as far as others have made our moves, and asks for any that is not worked out.
+    fn follow(&mut self, answer: AnswerNo, at: AssertionNo, game: Game) -> Option<Unmade> {
+        let dispute = self.disputes.get(&answer)?;
+        let Some((ours, found_at)) = dispute.found(at, game.line) else {
+            self.solve(answer, at, game, None);
+            return None;
+        };
+        let next = match self.same_reply(answer, ours) {
+            Some(same) if same.interval.lone_step().is_some() => vec![same.no],
+            Some(same) => self.heard.replies_to(answer, same.no).map(|reply| reply.no).collect(),
+            None => {
+                return Some(Unmade {
+                    path: vec![at],
+                    due_at: self.due_at(dispute, ours, found_at),
+                });
+            }
+        };
+        // The newest branches first, since the older ones may be dead.
+        let mut unmade = next.into_iter().rev().find_map(|next| self.follow(answer, next, game))?;
+        let (last_move, _) = self.disputes.get(&answer)?.found(unmade.path[0], game.line)?;
+        // Anyone may send a proof, so that needs none of the moves before it.
+        if !matches!(last_move, Transaction::Prove { .. }) {
+            unmade.path.insert(0, at);
         }
-        Lead::Keeps
+        Some(unmade)
     }
 
     fn start(&mut self, party: PartyNo, answer: AnswerNo, path: &[AssertionNo]) {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        dispute.games.entry(party).and_modify(|game| game.stage = Stage::Playing);
+        dispute.backups.remove(&party);
         for &at in path {
             let task = Task { clock: None, may_wait_until: None, progress: Progress::Waiting };
-            dispute.tasks.entry((at, party)).or_insert(task);
+            dispute.task_or(at, party, task).may_wait_until = None;
         }
         path.iter().for_each(|&at| self.advance(party, answer, at));
     }

@@ -44,6 +44,9 @@ impl GameTracker {
 
     /// The status of an answer that a [`Request::Close`] gave none for.
     pub fn handle_status(&mut self, answer: AnswerNo, status: Status) {
+        if status != Status::Pending {
+            self.orphans.remove(&answer);
+        }
         let parties = self.unfinished.remove(&answer).filter(|_| status == Status::Pending);
         parties.into_iter().flatten().for_each(|party| self.enter_or_park(party, answer));
     }
@@ -138,8 +141,8 @@ impl GameTracker {
         match outcome {
             Err(Refusal::Settled(status)) => return self.close(answer, Some(status)),
             Ok(Effect::Following { challenge, ahead }) if is_waiting => {
-                (game.stage, game.ahead) = (Stage::Backup, ahead);
-                dispute.challenge = Some(challenge);
+                (game.stage, game.ahead) = (Stage::Playing, ahead);
+                self.add_backup(party, answer, challenge);
             }
             Ok(Effect::Backed { ahead, .. }) => (game.stage, game.ahead) = (Stage::Playing, ahead),
             _ if !is_waiting => {}
@@ -177,12 +180,12 @@ impl GameTracker {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
         dispute.unanswered_challenges = dispute.unanswered_challenges.saturating_sub(1);
         // A proof may have been waiting for the last.
-        if dispute.unanswered_challenges == 0
-            && let Some((&(newest, _), _)) = dispute.tasks.last_key_value()
-        {
-            self.advance_all(answer, newest);
+        if dispute.unanswered_challenges == 0 {
+            if let Some((&(newest, _), _)) = dispute.tasks.last_key_value() {
+                self.advance_all(answer, newest);
+            }
+            self.alarms.insert((self.now, answer, None));
         }
-        self.steer_backups(answer);
     }
 
     /// The party's game is over, and may have timed out. A challenger plays again if the answer stands.
@@ -203,8 +206,7 @@ impl GameTracker {
 
     pub(super) fn leave(&mut self, party: PartyNo, answer: AnswerNo) {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        dispute.games.remove(&party);
-        dispute.tasks.retain(|&(_, owner), _| owner != party);
+        dispute.remove(party);
         if dispute.games.is_empty() {
             self.close(answer, None);
         }

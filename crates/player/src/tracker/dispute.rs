@@ -1,6 +1,6 @@
 //! Where a set of parties stands on one answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{AssertionNo, LogTime, SequenceNo, Side, Transaction};
 
@@ -14,6 +14,12 @@ pub(super) struct Dispute {
     /// The moves that are owed, or that a backup has chosen to make. Those that are made stay, so that
     /// late news of them is ignored.
     pub tasks: BTreeMap<(AssertionNo, PartyNo), Task>,
+    /// The keys of those by party, so that one can leave a crowd's dispute in little time.
+    owners: BTreeSet<(PartyNo, AssertionNo)>,
+    /// The tasks that wait, since somebody else has made the same move.
+    pub trailing: BTreeSet<(AssertionNo, PartyNo)>,
+    /// The challengers that owe nothing until they move or are called.
+    pub backups: BTreeSet<PartyNo>,
     /// Each move is worked out once, for all the parties on its line.
     pub solutions: BTreeMap<(AssertionNo, Line), Solution>,
     /// The challenge of the contest in which some of our games are backups.
@@ -39,8 +45,6 @@ pub(super) struct Game {
 pub(super) enum Stage {
     /// Its challenge with this serial has not been acknowledged.
     Challenging(u32),
-    /// It owes nothing until it moves or is called.
-    Backup,
     Playing,
 }
 
@@ -78,6 +82,22 @@ impl Dispute {
     /// The parties that have a task at an assertion.
     pub fn parties_at(&self, at: AssertionNo) -> impl Iterator<Item = PartyNo> {
         self.tasks.range((at, PartyNo(0))..=(at, PartyNo(u32::MAX))).map(|(&(_, party), _)| party)
+    }
+
+    /// The party's task at an assertion, which is `new` if it had none.
+    pub fn task_or(&mut self, at: AssertionNo, party: PartyNo, new: Task) -> &mut Task {
+        self.owners.insert((party, at));
+        self.tasks.entry((at, party)).or_insert(new)
+    }
+
+    pub fn remove(&mut self, party: PartyNo) {
+        self.games.remove(&party);
+        self.backups.remove(&party);
+        let own = (party, AssertionNo(0))..=(party, AssertionNo(u32::MAX));
+        for (_, at) in self.owners.extract_if(own, |_| true) {
+            self.tasks.remove(&(at, party));
+            self.trailing.remove(&(at, party));
+        }
     }
 
     pub fn found(&self, at: AssertionNo, line: Line) -> Option<(&Transaction, LogTime)> {

@@ -46,14 +46,18 @@ impl GameTracker {
 
     /// The feed has started, or has skipped events. It runs unbroken from `now` on.
     pub fn handle_gap(&mut self, now: LogTime) {
-        let games = self.disputes.values_mut().flat_map(|dispute| dispute.games.values_mut());
-        games.for_each(|game| game.is_in_doubt = true);
+        self.doubt_all_games();
         self.audits.values_mut().for_each(|audit| audit.is_in_doubt = true);
         self.handle_feed_time(now);
         self.handle_time(now);
         self.look_for_games();
         // A challenge that we sent before a crash may still be on its way to the log.
         self.look_at = self.is_watching().then(|| now.after(self.patience_ms()));
+    }
+
+    fn doubt_all_games(&mut self) {
+        let games = self.disputes.values_mut().flat_map(|dispute| dispute.games.values_mut());
+        games.for_each(|game| game.is_in_doubt = true);
     }
 
     fn look_for_games(&mut self) {
@@ -82,15 +86,24 @@ impl GameTracker {
             self.alarms.pop_first();
             match at {
                 Some(at) => self.advance_all(answer, at),
-                None => self.steer_backups(answer),
+                None => self.steer_all(answer),
             }
         }
-        // The demands of a feed that lags come too late.
-        if !self.disputes.is_empty() && now.since(self.heard_until) > self.patience_ms() {
+        // The demands of a feed that lags come too late, and so does its news of games that end.
+        let is_feed_late = now.since(self.heard_until) > self.patience_ms();
+        if !self.disputes.is_empty() && is_feed_late {
             self.look_at.get_or_insert(self.looked_at.after(self.patience_ms()));
         }
         if self.look_at.take_if(|at| *at <= now).is_some() {
+            if is_feed_late && self.is_watching() {
+                self.doubt_all_games();
+            }
             self.look_for_games();
+        }
+        for (party, answer, at) in mem::take(&mut self.unheard) {
+            if self.heard.get(answer, at).is_none() {
+                self.doubt(party, answer);
+            }
         }
         for (party, answers) in mem::take(&mut self.doubts) {
             let answers =
@@ -131,10 +144,12 @@ impl GameTracker {
             }
             // The lead is slow or out, so each backup has one fewer to wait for.
             Event::Called { answer } => {
-                let games =
-                    self.disputes.get_mut(&answer).into_iter().flat_map(|it| it.games.values_mut());
-                for game in games.filter(|game| game.stage == Stage::Backup) {
-                    (game.stage, game.ahead) = (Stage::Playing, game.ahead.saturating_sub(1));
+                let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+                for party in mem::take(&mut dispute.backups) {
+                    dispute
+                        .games
+                        .entry(party)
+                        .and_modify(|it| it.ahead = it.ahead.saturating_sub(1));
                 }
             }
             Event::Dismissed { answer, party, side, by, .. } => {
@@ -170,7 +185,7 @@ impl GameTracker {
         self.heard.insert(answer, assertion);
         self.advance_all(answer, no);
         self.advance_all(answer, parent);
-        self.steer_backups(answer);
+        self.steer_all(answer);
     }
 
     /// A contest is over, and so are our games as defenders.
@@ -234,7 +249,7 @@ impl GameTracker {
         let game = self.open_game(party, answer, side);
         if is_new {
             // The judge does not say who was first, so our own games line up in order.
-            game.stage = if is_backup { Stage::Backup } else { Stage::Playing };
+            game.stage = Stage::Playing;
             game.ahead = party.0 + u32::from(is_backup);
             // The reply may be older than news of that game's end.
             if side == Side::Challenger {
@@ -252,9 +267,8 @@ impl GameTracker {
         }
         if let Some(clock) = deadline.zip(sequence) {
             self.owe(party, Demand { answer, side, at: no, clock, is_fresh: false });
-        } else if is_backup {
-            self.disputes.entry(answer).and_modify(|dispute| dispute.challenge = Some(parent));
-            self.steer_backups(answer);
+        } else if is_backup && (is_new || self.disputes[&answer].backups.contains(&party)) {
+            self.add_backup(party, answer, parent);
         }
     }
 
@@ -284,7 +298,9 @@ impl GameTracker {
             | Transaction::Prove { answer, assertion: at, .. } => {
                 self.moved(party, answer, at, outcome)
             }
-            Transaction::Volunteer { answer, .. } => self.enrolled(party, answer, outcome),
+            Transaction::Volunteer { answer, contest } => {
+                self.enrolled(party, answer, contest, outcome)
+            }
             Transaction::Pass { answer, .. } => self.passed(party, answer, outcome),
             _ => {}
         }

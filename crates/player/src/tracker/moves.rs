@@ -8,7 +8,7 @@ use tollgate_protocol::{
     Refusal, SequenceNo, Side, Transaction, Turn,
 };
 
-use super::dispute::{Game, Progress, Solution, Stage, Task};
+use super::dispute::{Dispute, Game, Progress, Solution, Stage, Task};
 use super::request::{PartyNo, Request, Subject};
 use super::state::{GameTracker, QueuedMove, Role};
 use crate::Line;
@@ -42,7 +42,8 @@ impl GameTracker {
             is_fresh.then(|| self.now.after(self.params.response_window_ms / 5 * 2));
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
         let new = Task { clock: None, may_wait_until, progress: Progress::Waiting };
-        let task = dispute.tasks.entry((at, party)).or_insert(new);
+        dispute.backups.remove(&party);
+        let task = dispute.task_or(at, party, new);
         // A later demand at the same assertion is of a new game.
         if task.clock.is_some_and(|(_, earlier)| earlier < clock.1) {
             *task = new;
@@ -74,21 +75,37 @@ impl GameTracker {
         }
         let Some((transaction, found_at)) = dispute.found(at, game.line) else {
             if !self.solve(answer, at, game, task.clock) {
-                self.doubt(party, answer);
+                self.unheard.push((party, answer, at));
             }
             return;
         };
-        let mut wait_until = found_at.after(self.stagger_ms(game));
-        if matches!(transaction, Transaction::Prove { .. }) && dispute.unanswered_challenges > 0 {
-            // The proof would shut our other challenges out.
-            wait_until = wait_until.after(self.params.response_window_ms / 10);
-        } else if wait_until > found_at && self.same_reply(answer, transaction).is_some() {
-            wait_until = LogTime(u64::MAX);
+        let is_trailing =
+            self.stagger_ms(game) > 0 && self.same_reply(answer, transaction).is_some();
+        let wait_until = match is_trailing {
+            true => LogTime(u64::MAX),
+            false => self.due_at(dispute, transaction, found_at).after(self.stagger_ms(game)),
+        };
+        let until = task.may_wait_until.map(|limit| limit.min(wait_until));
+        let Some(until) = until.filter(|&until| until > self.now) else {
+            return self.queue(party, answer, at, self.now);
+        };
+        self.alarms.insert((until, answer, Some(at)));
+        if is_trailing {
+            self.disputes.entry(answer).and_modify(|it| _ = it.trailing.insert((at, party)));
+            self.steer(answer, &[(at, party)]);
         }
-        match task.may_wait_until.map(|limit| limit.min(wait_until)).filter(|&it| it > self.now) {
-            Some(until) => _ = self.alarms.insert((until, answer, Some(at))),
-            None => self.queue(party, answer, at, self.now),
-        }
+    }
+
+    /// When the first in line sends a move.
+    pub(super) fn due_at(
+        &self,
+        dispute: &Dispute,
+        made: &Transaction,
+        found_at: LogTime,
+    ) -> LogTime {
+        // A proof would shut our other challenges out.
+        let waits = matches!(made, Transaction::Prove { .. }) && dispute.unanswered_challenges > 0;
+        found_at.after(if waits { self.params.response_window_ms / 10 } else { 0 })
     }
 
     pub(super) fn stagger_ms(&self, game: Game) -> u64 {
@@ -156,7 +173,7 @@ impl GameTracker {
         if let Some(solution @ Solution::Asked(_)) = solution {
             *solution = Solution::Found(made, self.now);
             self.advance_all(answer, at);
-            self.steer_backups(answer);
+            self.steer_all(answer);
         }
     }
 
@@ -183,9 +200,10 @@ impl GameTracker {
         at: AssertionNo,
         from: LogTime,
     ) {
-        if let Some(task) =
-            self.disputes.get_mut(&answer).and_then(|it| it.tasks.get_mut(&(at, party)))
+        if let Some(dispute) = self.disputes.get_mut(&answer)
+            && let Some(task) = dispute.tasks.get_mut(&(at, party))
         {
+            dispute.trailing.remove(&(at, party));
             task.progress = Progress::Queued;
             let deadline = task.clock.map_or(LogTime(u64::MAX), |(deadline, _)| deadline);
             self.moves.push(party, from, QueuedMove { deadline, answer, at });
@@ -254,10 +272,12 @@ impl GameTracker {
             Err(Refusal::OutOfTurn) if matches!(self.role, Role::Standby(_)) => {
                 self.queue(party, answer, at, self.now.after(self.params.response_window_ms / 2));
             }
-            // An earlier move of a backup's may not have got through.
+            // An earlier move of a backup's may not have got through, or the branch that it followed is
+            // dead. If this move ever comes to be owed, it will be demanded.
             Err(Refusal::OutOfTurn) => {
-                dispute.tasks.remove(&(at, party));
-                self.doubt(party, answer);
+                if dispute.tasks.remove(&(at, party)).is_some_and(|task| task.clock.is_some()) {
+                    self.doubt(party, answer);
+                }
             }
             Err(refusal) => {
                 game.is_hopeless |= refusal == Refusal::BadProof;

@@ -58,6 +58,8 @@ pub struct GameTracker {
     pub(super) alarms: BTreeSet<(LogTime, AnswerNo, Option<AssertionNo>)>,
     /// The answers on which each party has something that only the judge can tell it.
     pub(super) doubts: BTreeMap<PartyNo, BTreeSet<AnswerNo>>,
+    /// Demands at assertions that the feed has not brought. They may follow in the same batch.
+    pub(super) unheard: Vec<(PartyNo, AnswerNo, AssertionNo)>,
     pub(super) moves: Outbox<QueuedMove>,
 
     /// Challenges have an outbox of their own, so that neither they nor moves can crowd the other out.
@@ -111,6 +113,8 @@ pub(super) struct Orphan {
     pub contest: AssertionNo,
     pub is_replaying: bool,
     pub is_right: bool,
+    /// Whether the enrolment is on its way, or has been accepted.
+    pub is_sent: bool,
 }
 
 impl GameTracker {
@@ -136,6 +140,7 @@ impl GameTracker {
             settled: Settled::default(),
             alarms: BTreeSet::new(),
             doubts: BTreeMap::new(),
+            unheard: Vec::new(),
             moves: Outbox::new(keys.len()),
             challenges: Outbox::new(keys.len()),
             shuffle: Shuffle::new(keys.first(), &params),

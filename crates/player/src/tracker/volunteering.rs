@@ -1,10 +1,13 @@
 //! Defending the right answers of a server that is late.
 //!
-//! The judge says so when the server has half an allowance left. A standby replays the answer at once. A
-//! watcher draws a time in the next quarter, so that a cheater that is a little late makes only a few
+//! The judge says so when the server has the time of one replay and half an allowance left. A watcher
+//! draws a time in the next quarter of an allowance, so that a cheater that is a little late makes only a few
 //! replay. It volunteers whoever else has, since the others may be the challenger's accomplices.
+//!
+//! A standby replays the answer at once. It may have all of its server's answers to replay, and it risks no
+//! bond, so it waits only a moment for the result. Its deadlines then give it the time that the server had.
 
-use tollgate_protocol::{AnswerNo, LateServer, Outcome, Refusal, Side, Transaction};
+use tollgate_protocol::{AnswerNo, AssertionNo, LateServer, Outcome, Refusal, Side, Transaction};
 
 use super::request::PartyNo;
 use super::state::{GameTracker, Orphan, Role};
@@ -28,14 +31,14 @@ impl GameTracker {
         LateServer { answer, server, contest }: LateServer,
         is_fresh: bool,
     ) {
+        let warning_ms = self.params.late_warning_ms();
         let delay_ms = match &self.role {
-            Role::Standby(servers) if servers.contains(&server) => 0,
-            Role::Watchers { lot: Some(lot) } if is_fresh => {
-                draw(lot, answer) % (self.params.standby_allowance_ms() / 2).max(1)
-            }
-            Role::Watchers { lot: Some(_) } => 0,
+            Role::Standby(servers) if servers.contains(&server) => warning_ms / 8,
+            Role::Watchers { lot: Some(lot) } => draw(lot, answer) % (warning_ms / 2).max(1),
             Role::Servers | Role::Standby(_) | Role::Watchers { lot: None } => return,
         };
+        // After an absence the feed brings old news, so the delay counts from the feed's own time.
+        let due_at = if is_fresh { self.heard_until.after(delay_ms) } else { self.now };
         let is_known = self.orphans.get(&answer).is_some_and(|orphan| orphan.contest >= contest);
         let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.values());
         let is_challenged_by_us = games.any(|game| game.side == Side::Challenger);
@@ -44,8 +47,16 @@ impl GameTracker {
             || self.has_stopped_challenging
             || self.settled.contains(answer))
         {
-            self.orphans.insert(answer, Orphan { contest, is_replaying: false, is_right: false });
-            self.lots.insert((self.now.after(delay_ms), answer));
+            self.orphans.insert(
+                answer,
+                Orphan { contest, is_replaying: false, is_right: false, is_sent: false },
+            );
+            if self.is_watching() {
+                self.lots.insert((due_at, answer));
+            } else {
+                self.lots.insert((self.now, answer));
+                self.enrolments.push(VOLUNTEER, due_at, answer);
+            }
             self.replay_due_orphans();
         }
     }
@@ -78,14 +89,32 @@ impl GameTracker {
     }
 
     pub(super) fn poll_enrolments(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
+        let needs_replay = self.is_watching();
         self.enrolments.poll(|_, answer, transactions| {
-            let contest = self.orphans.get(&answer).map(|orphan| orphan.contest);
-            transactions.extend(contest.map(|contest| Transaction::Volunteer { answer, contest }));
+            let Some(orphan) = self.orphans.get_mut(&answer) else { return };
+            if !orphan.is_sent && (orphan.is_right || !needs_replay) {
+                orphan.is_sent = true;
+                transactions.push(Transaction::Volunteer { answer, contest: orphan.contest });
+            }
         })
     }
 
-    pub(super) fn enrolled(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+    pub(super) fn enrolled(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        contest: AssertionNo,
+        outcome: Outcome,
+    ) {
         self.enrolments.handle_return(party);
+        match self.orphans.get_mut(&answer) {
+            Some(orphan) if orphan.contest == contest => {
+                orphan.is_sent = matches!(outcome, Ok(_) | Err(Refusal::Repeated));
+            }
+            // The server is late in a later contest, of which this says nothing.
+            Some(_) => return,
+            None => {}
+        }
         match outcome {
             Ok(_) | Err(Refusal::Repeated) if !self.settled.contains(answer) => {
                 self.open_game(party, answer, Side::Server);
