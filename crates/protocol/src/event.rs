@@ -46,7 +46,7 @@ pub enum Event {
         /// Where it stands among the moves that are owed.
         sequence: SequenceNo,
     },
-    /// The server has only half an allowance left for a move. Whoever would defend the answer must
+    /// The server has only a replay and half an allowance left. Whoever would defend the answer must
     /// [volunteer](crate::Transaction::Volunteer) before it misses a deadline. A contest has this once.
     ServerLate {
         /// The answer.

@@ -134,6 +134,11 @@ impl GameParams {
         self.allowance_ms / 2
     }
 
+    /// How long before a server's deadline volunteers are told that it is late, beside the time of a replay.
+    pub fn late_warning_ms(&self) -> u64 {
+        self.standby_allowance_ms().max(self.response_window_ms / 2)
+    }
+
     /// The log time that it takes to get a move of `bytes` to a judge that is overloaded, and so
     /// serves only the guaranteed rate: its part of a full batch of such moves.
     pub fn delivery(&self, bytes: usize) -> Work {

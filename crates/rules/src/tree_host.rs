@@ -225,7 +225,10 @@ impl Host for TreeHost<'_> {
             deadline: debt.deadline,
             sequence,
         });
-        let warning_ms = if self.is_server(player) { settings.standby_allowance_ms() } else { 0 };
+        // A volunteer must replay the answer first. The deadline counts that work twice, so a server
+        // that has its speed is not called late for it.
+        let warning_ms = settings.late_warning_ms().saturating_add(effort.computing.ms());
+        let warning_ms = if self.is_server(player) { warning_ms } else { 0 };
         Owed { debt, sequence, alarm: LogTime(debt.deadline.0.saturating_sub(warning_ms)) }
     }
 

@@ -69,13 +69,17 @@ fn a_volunteer_saves_an_answer_at_whichever_move_its_server_is_lost_and_is_paid_
 }
 
 #[test]
-fn volunteers_are_asked_for_once_when_the_server_is_down_to_half_of_its_allowance() {
+fn volunteers_are_asked_for_once_when_the_server_is_down_to_a_replay_and_half_of_its_allowance() {
     let honest = Run::honest();
     let (mut room, answer) = challenged(&honest);
     let asks = |room: &mut Harness| {
         room.rules.events().iter().filter(|it| matches!(it, Event::ServerLate { .. })).count()
     };
-    room.wait_until(LogTime(room.deadline(SERVER, answer).0 - SETTINGS.allowance_ms / 2));
+    let replay_ms = TOY.manifest.floor.work(Side::Server, LENGTHS, 0).ms();
+    assert!(replay_ms > 0);
+    room.wait_until(LogTime(
+        room.deadline(SERVER, answer).0 - SETTINGS.allowance_ms / 2 - replay_ms,
+    ));
     assert_eq!((asks(&mut room), late_servers(&room)), (0, vec![]));
     room.wait(1);
     let late = LateServer { answer, server: SERVER.key(), contest: AssertionNo(0) };
