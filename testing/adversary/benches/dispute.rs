@@ -12,7 +12,8 @@ use tollgate_model_import::Catalog;
 use tollgate_player::{Honest, Strategy, Trace, manifest, respond};
 use tollgate_player_runtime::{check_fitness, thread_time};
 use tollgate_protocol::{
-    Bisection, GameParams, Interval, Sampling, Side, Task, Transaction, Transcript,
+    Bisection, Dissection, GameParams, Interval, Move, Sampling, Side, Task, Transaction,
+    Transcript,
 };
 use tollgate_vm::tokens_root;
 
@@ -103,7 +104,10 @@ fn play(
             Duration::from_micros(arena.manifest.floor.work(role, transcript.lengths(), steps).0);
         spent[side].moves[phase] += time;
         spent[side].of_floor = spent[side].of_floor.max((*replay + time).div_duration_f64(allowed));
-        roots.extend((role == Side::Server).then(|| bisection.cuts(pending_move.interval).count()));
+        if let Transaction::Move(Move { dissection: Dissection::Stated(stated), .. }) = &transaction
+        {
+            roots.extend(Some(stated.len()).filter(|&cuts| cuts > 0));
+        }
         arena.transact(&parties[side], transaction)?;
     }
     for (spent, (trace, replay)) in spent.iter_mut().zip(traces) {

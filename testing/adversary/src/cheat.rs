@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 
 use crate::lie::coarsened;
-use crate::moves::{made_up_dissection, made_up_reply, picked, reply, round_of};
+use crate::moves::{ends_soon, made_up_dissection, made_up_reply, picked, reply, round_of};
 use crate::tamperer::Tamperer;
 use crate::{Assignment, Edit, EditedReplay, Forgery, Lie, Play, Rng};
 
@@ -162,7 +162,7 @@ impl Strategy for Cheat {
                 let mut rng = Rng::new(self.seed, &[b"silence", &id.0]);
                 let last_round = rng.below(bisection.round_bound(lengths).into());
                 // Most games are shorter than the bound.
-                let may_be_last = bisection.segment(interval, 0)?.lone_step().is_some();
+                let may_be_last = ends_soon(bisection, picked(bisection, pending_move, 0)?);
                 if may_be_last || round_of(bisection, lengths, interval) >= last_round {
                     return None;
                 }

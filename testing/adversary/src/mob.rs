@@ -6,12 +6,11 @@ use std::sync::{Arc, Mutex};
 use tollgate_player::{Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerNo, Bisection, Fingerprint, Interval, PartyKey, PendingMove, Transaction, Transcript,
-    Turn,
+    AnswerNo, Bisection, Fingerprint, PartyKey, PendingMove, Transaction, Transcript, Turn,
 };
 
 use crate::cheat::{lock, remember};
-use crate::moves::{reply, round_of, stating};
+use crate::moves::{ends_soon, reply, round_of, stating};
 use crate::tamperer::Tamperer;
 use crate::{Cheat, Play, Rng};
 
@@ -163,10 +162,4 @@ impl Strategy for Mob {
     fn stagger_ms(&self, _: u32, _: u64) -> u64 {
         0
     }
-}
-
-/// Whether `interval` is a single step, or the next pick can lead to one.
-fn ends_soon(bisection: Bisection<'_>, interval: Interval) -> bool {
-    // No segment is shorter than the first.
-    interval.lone_step().or_else(|| bisection.segment(interval, 0)?.lone_step()).is_some()
 }

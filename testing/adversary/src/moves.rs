@@ -88,3 +88,9 @@ pub(crate) fn round_of(bisection: Bisection<'_>, lengths: Lengths, interval: Int
     };
     std::iter::successors(Some(bisection.whole(lengths)), inner).count() as u32 - 1
 }
+
+/// Whether `interval` is a single step, or the next pick can lead to one.
+pub(crate) fn ends_soon(bisection: Bisection<'_>, interval: Interval) -> bool {
+    // No segment is shorter than the first.
+    interval.lone_step().or_else(|| bisection.segment(interval, 0)?.lone_step()).is_some()
+}

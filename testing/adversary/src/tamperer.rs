@@ -101,7 +101,7 @@ async fn dawdle(
 }
 
 /// Time for a tick to be heard of, for the deadline to be read again, and for the move to land.
-fn margin_ms(settings: &GameParams) -> u64 {
+pub(crate) fn margin_ms(settings: &GameParams) -> u64 {
     settings.response_window_ms / 25 + 2 * settings.max_tick_ms
 }
 

@@ -47,10 +47,9 @@ fn a_right_claim_with_false_dissections_is_overturned_at_the_first_false_step() 
             let mut sale = table.sell_truth();
             sale.server.trace = Box::new(Fork { inner: sale.server.trace, node, step });
             let game = table.watch(&mut sale);
-            // A false root must be stated to be caught, and the challenger sees only those on its way.
-            let is_stated = game.rounds.iter().any(|round| round.roots.contains(&[0; 32].into()));
-            assert_eq!(game.verdict, if is_stated { OVERTURNED } else { UPHELD });
-            assert!(!is_stated || game.end == Interval::of_step(node, step), "{node:?} {step:?}");
+            // The server either states a false fingerprint or rejects a true one, if the game has a cut
+            // after its fork. The challenger heads for the end of the run until then, so it has.
+            assert_eq!((game.end, game.verdict), (Interval::of_step(node, step), OVERTURNED));
         }
     }
 }

@@ -8,9 +8,9 @@ use std::iter;
 use tollgate_model::Shape;
 use tollgate_player::outline;
 use tollgate_protocol::{
-    AnswerNo, Bisection, Claim, ClusterId, Credits, Economics, Effect, Event, GameParams, Genesis,
-    Identity, Interval, Lengths, LogTime, Manifest, NodeIndex, Order, Refusal, Root, Sampling,
-    Speed, Tariff, Task, Transaction,
+    AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Dissection, Economics, Event,
+    Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move,
+    NodeIndex, Order, Refusal, Root, Sampling, Side, Speed, Tariff, Task, Transaction,
 };
 use tollgate_rules::{MemoryStore, Outlook, Rules};
 use tollgate_vm::tokens_root;
@@ -103,7 +103,7 @@ impl Storm {
         Self { rules, settings, manifest, server, watcher, speed }
     }
 
-    /// The intervals that the server is asked to dissect, and the pick after each.
+    /// The intervals that the two sides dissect in turn, and the pick after each.
     fn longest_path(&self) -> Vec<(Interval, u8)> {
         let graph = &self.manifest.graph;
         let bisection = Bisection::new(graph, self.settings.arity);
@@ -121,7 +121,8 @@ impl Storm {
         path
     }
 
-    /// When the last answer falls. None gets its last dissection, since the step proof would follow at once.
+    /// When the last answer falls. The server never makes its last move, since the step proof would follow
+    /// at once.
     fn last_verdict_ms(&mut self, play: Play) -> u64 {
         let path = self.longest_path();
         let bisection = Bisection::new(&self.manifest.graph, self.settings.arity);
@@ -129,14 +130,27 @@ impl Storm {
             self.rules.transact(self.watcher.key(), &Transaction::challenge(answer)).unwrap();
         }
         let dissections = if play == Play::Silent { 0 } else { path.len() - 1 };
+        let reply = |answer, reply_to, round: usize| {
+            let segment = round.checked_sub(1).map_or(0, |before| path[before].1);
+            let stated = bisection.cuts(path[round].0).map(|_| Fingerprint([9; 16])).collect();
+            Transaction::Move(Move {
+                answer,
+                reply_to,
+                segment,
+                dissection: Dissection::Stated(stated),
+            })
+        };
         let mut due = BTreeMap::new();
         let mut burst = vec![];
         let mut settled = 0;
         loop {
             for event in self.rules.events() {
                 settled += u64::from(matches!(event, Event::Settled { .. }));
-                if let Event::Demanded { answer, interval, deadline, .. } = event {
-                    let round = path.iter().position(|(at, _)| *at == interval).unwrap();
+                if let Event::Demanded { answer, side: Side::Server, assertion, deadline, .. } =
+                    event
+                {
+                    // The claim and the challenge are the first two assertions.
+                    let round = assertion.0 as usize - 1;
                     due.extend((round < dissections).then_some(((deadline, answer), round)));
                 }
             }
@@ -145,15 +159,10 @@ impl Storm {
                 return now.0;
             }
             if let Some((answer, round)) = burst.pop() {
-                let (interval, segment): (Interval, u8) = path[round];
-                let roots = bisection.cuts(interval).map(|_| Root::from([9; 32])).collect();
-                let dissection = Transaction::Dissect { answer, interval, roots };
-                assert_eq!(
-                    self.rules.transact(self.server.key(), &dissection),
-                    Ok(Effect::Accepted)
-                );
-                let pick = Transaction::Pick { answer, round: round as u8, segment };
-                self.rules.transact(self.watcher.key(), &pick).unwrap();
+                for (party, round) in [(&self.server, round), (&self.watcher, round + 1)] {
+                    let made = reply(answer, AssertionNo(round as u32 + 1), round);
+                    self.rules.transact(party.key(), &made).unwrap();
+                }
                 continue;
             }
             let deadlines = due.first_key_value().zip(due.last_key_value());
@@ -202,8 +211,8 @@ fn a_silent_cheater_at_7b_loses_all_within_7_hours_as_predicted() {
 }
 
 #[test]
-fn a_stalling_cheater_at_7b_loses_all_within_28_hours_as_predicted() {
-    Storm::check(Play::InBursts, |outlook| outlook.stalling_ms, 28);
+fn a_stalling_cheater_at_7b_loses_all_within_17_hours_as_predicted() {
+    Storm::check(Play::InBursts, |outlook| outlook.stalling_ms, 17);
 }
 
 #[test]

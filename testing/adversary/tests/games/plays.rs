@@ -9,7 +9,7 @@ use crate::table::{ARITIES, TINY, Table};
 /// What decides a game against `play`.
 fn end(play: Play) -> By {
     match play {
-        Play::Prompt | Play::LastMoment | Play::Scatter | Play::Throw => By::Step,
+        Play::Prompt | Play::LastMoment | Play::Scatter | Play::Throw | Play::Vary => By::Step,
         Play::Garbage | Play::Silent => By::Timeout,
     }
 }
@@ -40,22 +40,16 @@ fn an_honest_server_beats_false_challengers_in_every_play() {
         let mut table = Table::new(arity);
         let mut sale = table.sell_truth();
         let mob = Mob::new(Cheat::new(Engine::single_threaded(TINY.clone()), 5, |_, _| None));
-        let mut upheld = Vec::new();
         for play in Play::ALL {
-            let (mut subgames, mut ends) = (Vec::new(), Vec::new());
+            let mut subgames = Vec::new();
             for member in 0..6 {
                 let name = format!("{play:?} {member}");
                 let mut attacker = table.duellist(&name, mob.clone(), &sale.transcript, play);
                 mob.enrol(attacker.identity.key(), sale.transcript.answer, play);
                 let game = table.play(&mut sale, &mut attacker);
-                // One who comes to a step that has been upheld before has lost, silent or not.
-                let by = if upheld.contains(&game.end) { By::Step } else { end(play) };
-                assert_eq!(game.verdict, Verdict { winner: Side::Server, by }, "{name}");
-                upheld.extend((by == By::Step).then_some(game.end));
+                assert_eq!(game.verdict, Verdict { winner: Side::Server, by: end(play) }, "{name}");
                 subgames.push(game.end);
-                ends.push(by);
             }
-            assert!(ends.contains(&end(play)), "no game of {play:?} ended as that play does");
             subgames.dedup();
             assert_eq!(
                 subgames.len() > 1,

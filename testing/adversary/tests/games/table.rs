@@ -159,6 +159,10 @@ impl Trace for Fork {
         roots.map(|(root, &cut)| if is_after(cut) { Root::from([0; 32]) } else { root }).collect()
     }
 
+    fn start_root(&self) -> Root {
+        self.inner.start_root()
+    }
+
     fn cache_children(&mut self) -> [Root; 2] {
         self.inner.cache_children()
     }

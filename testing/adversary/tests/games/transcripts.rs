@@ -4,8 +4,8 @@
 use std::fmt::Write;
 use std::path::Path;
 
-use tollgate_adversary::{Chronicle, Lie, Play, Plot};
-use tollgate_protocol::{NodeIndex, StepIndex, Verdict};
+use tollgate_adversary::{Chronicle, Lie, Play, Plot, Round};
+use tollgate_protocol::{NodeIndex, Side, StepIndex, Verdict};
 use tollgate_vm::describe_step;
 
 use crate::table::{TINY, Table};
@@ -13,10 +13,14 @@ use crate::table::{TINY, Table};
 fn write_out(game: &Chronicle) -> Result<String, std::fmt::Error> {
     let mut text = String::new();
     for round in &game.rounds {
-        let (first, cuts) = (round.roots[0].to_string(), round.roots.len());
-        writeln!(text, "server      {}: {cuts} roots from {first:.8}", round.interval)?;
-        if let Some(segment) = round.segment {
-            writeln!(text, "challenger  picks segment {segment}")?;
+        let Round { side, interval, fingerprints, segment } = round;
+        let first = fingerprints[0].to_string();
+        let cuts = fingerprints.len();
+        let (own, other) =
+            if *side == Side::Server { ("server", "challenger") } else { ("challenger", "server") };
+        writeln!(text, "{own:<12}{interval}: {cuts} fingerprints from {first:.8}")?;
+        if let Some(segment) = segment {
+            writeln!(text, "{other:<12}picks segment {segment}")?;
         }
     }
     if let (Some(proof), Some((node, step))) = (&game.proof, game.end.lone_step()) {

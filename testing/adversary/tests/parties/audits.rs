@@ -50,6 +50,10 @@ async fn an_auditor_that_starts_late_finds_its_audits_and_judges_them_after_thei
         .until("the windows had closed", async || test_market.client.now() > closes_at)
         .await;
 
+    // From here on, only the audits keep the lies from becoming final.
+    let report =
+        tollgate_protocol::Transaction::Report { model: TINY.root(), checked_before: closes_at };
+    _ = auditor.transact(report).await;
     let _server = test_market.defend(setup());
     let _auditor = PlayerRuntime::prosecute(&test_market.client, vec![auditor], setup());
     test_market

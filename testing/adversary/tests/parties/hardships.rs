@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollgate_client::Party;
-use tollgate_player::{Challenger, GameTracker, Honest, Line, manifest};
+use tollgate_player::{GameTracker, Honest, Line, Role, manifest};
 use tollgate_player_runtime::{Defender, PartyNo, PlayerRuntime, Setup};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Bisection, By, Credits, Economics, Effect, Event, Fund, GameParams,
-    LogTime, Order, PartyKey, PendingMove, PlacedOrder, Refusal, Sampling, Scope, SequenceNo,
-    Speed, Status, Tariff, Task, Token, Transaction, Transcript, Turn,
+    AnswerId, AnswerNo, AssertionNo, Bisection, By, Credits, Economics, Effect, Event, Fund,
+    GameParams, LogTime, Order, PartyKey, PendingMove, PlacedOrder, Refusal, Sampling, Scope,
+    SequenceNo, Side, Speed, Status, Tariff, Task, Token, Transaction, Transcript, Turn,
 };
 use tollgate_server::{FileOutbox, Full, Job, Limits, Provider, Runner, Server};
 use tollgate_vm::{MAX_STEERING, tokens_root};
@@ -42,7 +42,7 @@ const PARTY: PartyNo = PartyNo(0);
 /// A watcher's game tracker that has found many lies, and a judge that refuses those which it
 /// cannot afford.
 struct Pauper {
-    tracker: Challenger,
+    tracker: GameTracker,
     now: LogTime,
     /// The first lie needs 20,000 credits, and each later one a credit less.
     free_stake: u64,
@@ -54,9 +54,9 @@ struct Pauper {
 impl Pauper {
     fn new() -> Self {
         let strategy = Arc::new(Honest::single_threaded(TINY.clone()));
-        let graph = TINY.graph().clone();
+        let role = Role::Watchers { lot: None };
         let mut tracker =
-            Challenger::new(&[PartyKey([1; 32])], graph, GameParams::default(), strategy);
+            GameTracker::new(role, &[PartyKey([1; 32])], GameParams::default(), strategy);
         (0..LIES).for_each(|answer| tracker.challenge(&Self::lie(answer), &[PARTY]));
         let (free_stake, first_late) = (0, u64::MAX);
         let mut pauper =
@@ -95,7 +95,7 @@ impl Pauper {
                 let outcome = |answer| match 2 * LIES - answer {
                     _ if answer >= self.first_late => Err(Refusal::Late),
                     needed if needed <= self.free_stake => {
-                        Ok(Effect::Arrived { ahead: 0, sequence: None })
+                        Ok(Effect::Backed { assertion: AssertionNo(1), ahead: 0 })
                     }
                     needed => Err(Refusal::Unfunded {
                         fund: Fund::Stake,
@@ -120,27 +120,22 @@ impl Pauper {
     }
 
     /// The game tracker is given some `news` between the draw and the end of the replay.
-    fn fail_audit_after(&mut self, answer: u64, news: impl FnOnce(&mut Challenger)) {
+    fn fail_audit_after(&mut self, answer: u64, news: impl FnOnce(&mut GameTracker)) {
         let bisection = Bisection::new(TINY.graph(), GameParams::default().arity);
         let (interval, answer) = (bisection.whole(Self::lie(answer).lengths()), AnswerNo(answer));
         let audit = PendingMove {
             answer,
             interval,
-            round: 0,
+            side: Side::Challenger,
+            assertion: AssertionNo(0),
             turn: Turn::Audit,
             deadline: None,
             sequence: Some(SequenceNo(1)),
-            grace_ms: 0,
-            is_lodged: false,
-            is_following: false,
+            following: None,
         };
         self.tracker.handle_pending_moves(PARTY, &Scope::Only(vec![]), vec![audit]);
         news(&mut self.tracker);
-        self.tracker.handle_move(
-            Line::default(),
-            interval,
-            Transaction::Challenge { answer, refunds: true },
-        );
+        self.tracker.handle_move(Line::default(), Transaction::Challenge { answer, refunds: true });
     }
 }
 
@@ -155,7 +150,7 @@ fn an_auditors_challenge_is_sent_though_older_lies_cannot_be_afforded() {
     }
 }
 
-fn take_audits_away(tracker: &mut Challenger) {
+fn take_audits_away(tracker: &mut GameTracker) {
     tracker.handle_gap(LogTime(0));
     tracker.handle_pending_moves(PARTY, &Scope::From(AnswerNo(LIES)), vec![]);
 }

@@ -142,7 +142,7 @@ async fn both_sides_restarted_with_nothing_after_every_round_play_on_to_the_last
         let view = test_market.view(answer).await;
         assert_eq!(view.status, Status::Overturned(By::Step));
         assert!(view.games.items.iter().all(|it| it.verdict.unwrap().winner == Side::Challenger));
-        assert!(view.games.items.iter().all(|it| it.resumptions == 0));
+        assert!(view.games.items.iter().all(|it| it.serial == 0));
     }
 }
 
@@ -167,8 +167,8 @@ async fn games_go_on_when_the_leader_and_another_replica_stop() {
 async fn cheats_and_false_challengers_lose_in_every_play() {
     let plots = Play::ALL.map(|play| Plot { play, ..PLOT });
     let test_market = TestMarket::new(BRISK, plots.to_vec()).await;
-    let (_server, answers) = (test_market.defend(setup()), test_market.sell(0..7).await);
-    let (parties, mob) = (test_market.enlist(6).await, Mob::new(test_market.cheat.clone()));
+    let (_server, answers) = (test_market.defend(setup()), test_market.sell(0..8).await);
+    let (parties, mob) = (test_market.enlist(7).await, Mob::new(test_market.cheat.clone()));
     let attackers =
         PlayerRuntime::prosecute(&test_market.client, parties.clone(), mob.setup(setup()));
     for answer in &answers {
@@ -178,10 +178,10 @@ async fn cheats_and_false_challengers_lose_in_every_play() {
     }
     let watchers = test_market.enlist(2).await;
     let _watchers = test_market.watch(&watchers, setup());
-    test_market.until_games_are_over(6 * 7, 6).await;
+    test_market.until_games_are_over(7 * 8, 7).await;
 
-    let right = test_market.view(&answers[6]).await;
-    assert_eq!((right.status, right.games.items.len()), (Status::Pending, 6));
+    let right = test_market.view(&answers[7]).await;
+    assert_eq!((right.status, right.games.items.len()), (Status::Pending, 7));
     for watcher in &watchers {
         let record = test_market.client.account(watcher.key()).await.unwrap().record;
         assert_eq!(record.challenges_lost, 0);

@@ -4,9 +4,12 @@ use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
+use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_player_runtime::{Challenger, Notice, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{Bisection, Credits, Economics, GameParams, Root, Transaction, Transcript};
+use tollgate_protocol::{
+    AnswerNo, Bisection, Credits, Economics, GameParams, Scope, Transaction, Transcript,
+};
 
 use crate::PLOT;
 use crate::resent::TransactOnce;
@@ -67,13 +70,14 @@ impl Scene {
         self.test_market.until("the games had begun", have_begun).await;
     }
 
-    /// The server's first moves, in one entry of the log, with roots that mean nothing.
+    /// The server's first moves, in one entry of the log, with fingerprints that mean nothing.
     async fn dissect(&self, answers: &[usize]) {
         let bisection = Bisection::new(TINY.graph(), GameParams::default().arity);
+        let server = self.test_market.server.key();
+        let owed = self.test_market.client.pending_moves(server, Scope::From(AnswerNo(0))).await;
         let transaction = |&answer: &usize| {
-            let interval = bisection.whole(self.answers[answer].lengths());
-            let roots = bisection.cuts(interval).map(|_| Root::from([0; 32])).collect();
-            Transaction::Dissect { answer: self.answers[answer].answer, interval, roots }
+            let owed = owed.iter().find(|owed| owed.answer == self.answers[answer].answer);
+            made_up_reply(bisection, owed.unwrap(), &mut Rng::new(0, &[]))
         };
         let outcomes =
             self.test_market.server.transact_all(answers.iter().map(transaction).collect()).await;
@@ -83,7 +87,7 @@ impl Scene {
     async fn replayed_by_pick_on(&self, answer: usize) -> Vec<u64> {
         let has_picked = async || {
             let games = self.test_market.view(&self.answers[answer]).await.games.items;
-            games.iter().any(|game| game.rounds > 0)
+            games.iter().any(|game| game.moves > 1)
         };
         self.test_market.until("the watcher had picked", has_picked).await;
         self.recorder.replayed.lock().unwrap().clone()

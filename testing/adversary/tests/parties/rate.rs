@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tollgate_adversary::{Assignment, Play, Plot};
 use tollgate_client::{Client, Listener, Party};
 use tollgate_model::Engine;
-use tollgate_player_runtime::{Courier, PartyNo, PlayerRuntime, Setup, Threads};
+use tollgate_player_runtime::{Courier, Defender, PartyNo, PlayerRuntime, Setup, Threads};
 use tollgate_protocol::{
     AnswerNo, Claim, Credits, Effect, GameParams, LogTime, Order, Sampling, Tariff, Task,
     Transaction,
@@ -26,7 +26,7 @@ const WINDOW: usize = 1024;
 /// So many answers have even numbers, and as many have odd ones.
 const HALF: usize = WINDOW + 200;
 
-/// With no allowance a standby waits for nothing. No deadline passes while a test runs.
+/// No deadline passes while a test runs.
 const SETTINGS: GameParams =
     GameParams { response_window_ms: 3_000_000, allowance_ms: 0, ..crate::BRISK };
 
@@ -96,10 +96,10 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
 }
 
 /// The even answers are challenged, and then the odd ones. Gives the order in which their moves arrive.
-async fn besiege<D: tollgate_player::GameTracker + 'static>(
+async fn besiege(
     test_market: &TestMarket,
     line: &Line,
-    player_runtime: PlayerRuntime<D>,
+    player_runtime: PlayerRuntime<Defender>,
 ) -> Vec<AnswerNo> {
     let challenger = test_market.enlist(1).await.remove(0);
     for (answers, owed) in claim_many(test_market).await.into_iter().zip([HALF, 2 * HALF]) {
@@ -130,12 +130,20 @@ async fn a_server_sends_its_moves_in_one_order_when_every_other_answer_is_challe
     assert_the_even_ones_come_first(&besiege(&test_market, &line, server).await);
 }
 
+/// A standby sends nothing until its server is late, so here deadlines do pass.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_standby_sends_its_moves_in_one_order_when_every_other_answer_is_challenged_first() {
-    let (test_market, line) = (TestMarket::new(SETTINGS, vec![]).await, Arc::<Line>::default());
-    let signer = (test_market.server.key(), test_market.enlist(1).await.remove(0));
-    let standby = PlayerRuntime::stand_by(&test_market.client, vec![signer], line.setup());
-    assert_the_even_ones_come_first(&besiege(&test_market, &line, standby).await);
+async fn a_standby_sends_in_one_order_whatever_the_numbers_of_the_answers() {
+    let test_market = TestMarket::new(crate::BRISK, vec![]).await;
+    let line = Arc::<Line>::default();
+    let Ok([standby, challenger]) = <[Party; 2]>::try_from(test_market.enlist(2).await) else {
+        unreachable!()
+    };
+    let servers = [test_market.server.key()];
+    let _standby = PlayerRuntime::stand_by(&test_market.client, standby, &servers, line.setup());
+    let answers = claim_many(&test_market).await.concat();
+    challenger.transact_all(answers.into_iter().map(Transaction::challenge).collect()).await;
+    test_market.until_games_are_over(2 * HALF as u64, 2 * HALF as u64).await;
+    assert_eq!(line.0.lock().unwrap().len(), WINDOW, "no other line shares the key's rate");
 }
 
 #[tokio::test(flavor = "multi_thread")]

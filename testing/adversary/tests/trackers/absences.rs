@@ -1,10 +1,9 @@
 //! A watcher is away for so long that it times out, and is back while the window is open.
 
-use tollgate_player::GameTracker;
 use tollgate_protocol::{By, Event, Status, Transaction};
 
 use crate::world::{Side, WINDOW_MS, Weather, World};
-use crate::{Challenger, FOUL, step, watchers};
+use crate::{FOUL, step, watchers};
 
 #[derive(Clone, Copy, Debug)]
 enum Return {
@@ -21,12 +20,12 @@ fn is_lost(world: &World) -> bool {
 }
 
 /// Gives the watcher once the lie has fallen. It goes away when its game has had so many `rounds`.
-fn come_back(seed: u64, rounds: u8, how: Return, weather: Weather) -> Side<Challenger> {
+fn come_back(seed: u64, rounds: u8, how: Return, weather: Weather) -> Side {
     let mut world = World::new(seed, 1, 0);
     let (mut server, mut watcher) = (world.defence(), watchers(&mut world, 1));
     (server.weather.delay_ms, watcher.weather) = (300, weather);
     watcher.challenge(&world.transcripts);
-    while world.view(0).games.items.first().is_none_or(|game| game.rounds < rounds) {
+    while world.view(0).games.items.first().is_none_or(|game| game.moves / 2 < rounds) {
         step(&mut world, &mut server, &mut [&mut watcher]);
     }
     let mut missed = Vec::new();
@@ -52,7 +51,7 @@ fn come_back(seed: u64, rounds: u8, how: Return, weather: Weather) -> Side<Chall
 }
 
 #[test]
-fn a_watcher_that_has_timed_out_plays_on_however_it_comes_back() {
+fn a_watcher_that_has_timed_out_plays_again_however_it_comes_back() {
     for how in [Return::Wakes, Return::WakesToAGap, Return::Restarts] {
         for (seed, weather) in (0..12).zip([Weather::default(), FOUL].into_iter().cycle()) {
             let watcher = come_back(seed, (seed % 3) as u8, how, weather);
@@ -60,16 +59,16 @@ fn a_watcher_that_has_timed_out_plays_on_however_it_comes_back() {
                 watcher
                     .sent
                     .iter()
-                    .any(|transaction| matches!(transaction, Transaction::Resume { .. }))
+                    .any(|transaction| matches!(transaction, Transaction::ChallengeAgain { .. }))
             );
         }
     }
 }
 
-/// The judge has told the game tracker of both losses, and it has resumed, before its feed tells of
+/// The judge has told the game tracker of both losses, and it has challenged again, before its feed tells of
 /// the first.
 #[test]
-fn late_news_of_a_timeout_does_not_end_a_game_that_has_been_resumed() {
+fn late_news_of_a_timeout_does_not_end_a_second_game() {
     let mut world = World::new(0, 1, 0);
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 2));
     let count = |world: &World, is_open| {
@@ -103,6 +102,6 @@ fn late_news_of_a_timeout_does_not_end_a_game_that_has_been_resumed() {
         }
     }
     let games = world.view(0).games.items;
-    let ends = games.iter().map(|game| (game.verdict.unwrap().by, game.resumptions));
-    assert_eq!(Vec::from_iter(ends), [(By::Step, 1); 2]);
+    let ends = games.iter().map(|game| (game.verdict.unwrap().by, game.serial));
+    assert_eq!(Vec::from_iter(ends), [(By::Timeout, 0), (By::Step, 1)].repeat(2));
 }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tollgate_adversary::Play;
-use tollgate_player::{Challenger, Defender, GameTracker, Honest, Request};
+use tollgate_player::{Honest, Request};
 use tollgate_protocol::{Event, FIRST_CHALLENGERS, Scope};
 
 use crate::world::{Side, TINY, WINDOW_MS, World};
 use crate::{FOUL, assert_overturned_with_no_forfeit, mob, step, watchers};
 
 /// A watcher with a feed of its own, whose challenges are in.
-fn lone_watcher(world: &mut World, name: &str) -> Side<Challenger> {
+fn lone_watcher(world: &mut World, name: &str) -> Side {
     let mut side = world.challenger(name, 1, Arc::new(Honest::single_threaded(TINY.clone())));
     side.challenge(&world.transcripts);
     side.step(world, &[]);
@@ -18,22 +18,22 @@ fn lone_watcher(world: &mut World, name: &str) -> Side<Challenger> {
 }
 
 /// Eight accomplices have challenged ahead of one honest watcher.
-fn behind_accomplices(world: &mut World, play: Play) -> [Side<Challenger>; 2] {
+fn behind_accomplices(world: &mut World, play: Play) -> [Side; 2] {
     let mut mob = mob(world, 8, play);
     mob.step(world, &[]);
     [mob, lone_watcher(world, "watcher")]
 }
 
-fn dissections_heard(side: &Side<Challenger>) -> usize {
-    side.heard.iter().filter(|event| matches!(event, Event::Dissected { .. })).count()
+fn dissections_heard(side: &Side) -> usize {
+    side.heard.iter().filter(|event| matches!(event, Event::Asserted { assertion, .. } if assertion.side == tollgate_protocol::Side::Server)).count()
 }
 
 /// How often it has asked about a game that it knew of. It also looks for others, twice, as it starts.
-fn questions(side: &Side<Challenger>) -> usize {
+fn questions(side: &Side) -> usize {
     side.served.iter().filter(|it| matches!(it, Request::Reread(_, Scope::Only(_)))).count()
 }
 
-fn play_until_told(world: &mut World, server: &mut Side<Defender>, sides: &mut [Side<Challenger>]) {
+fn play_until_told(world: &mut World, server: &mut Side, sides: &mut [Side]) {
     while sides.last().is_some_and(|side| side.tracker.open_answers() > 0) {
         step(world, server, &mut Vec::from_iter(sides.iter_mut()));
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tollgate_adversary::{Mob, Play};
-use tollgate_player::{Challenger, Defender, GameTracker, Honest, PartyNo};
+use tollgate_player::{Honest, PartyNo};
 use tollgate_protocol::{
     AnswerNo, By, LogTime, Side as Winner, Status, Transaction, Transcript, Verdict,
 };
@@ -19,12 +19,12 @@ use crate::world::{Side, TINY, WINDOW_MS, Weather, World};
 const FOUL: Weather =
     Weather { delay_ms: 300, loss_percent: 15, replay_percent: 20, silent_loss_percent: 0 };
 
-fn watchers(world: &mut World, size: u32) -> Side<Challenger> {
+fn watchers(world: &mut World, size: u32) -> Side {
     world.challenger("watcher", size, Arc::new(Honest::single_threaded(TINY.clone())))
 }
 
 /// False challengers who have challenged every answer.
-fn mob(world: &mut World, size: u32, play: Play) -> Side<Challenger> {
+fn mob(world: &mut World, size: u32, play: Play) -> Side {
     let mob = Mob::new(world.cheat.clone());
     let mut side = world.challenger("mob", size, mob.clone());
     for transcript in &world.transcripts {
@@ -34,24 +34,24 @@ fn mob(world: &mut World, size: u32, play: Play) -> Side<Challenger> {
     side
 }
 
-fn step(world: &mut World, server: &mut Side<Defender>, others: &mut [&mut Side<Challenger>]) {
+fn step(world: &mut World, server: &mut Side, others: &mut [&mut Side]) {
     let events = world.tick();
     server.step(world, &events);
     others.iter_mut().for_each(|side| side.step(world, &events));
 }
 
-fn play_out(world: &mut World, server: &mut Side<Defender>, others: &mut [&mut Side<Challenger>]) {
+fn play_out(world: &mut World, server: &mut Side, others: &mut [&mut Side]) {
     while others.iter().any(|side| side.tracker.open_answers() > 0) {
         step(world, server, others);
     }
 }
 
-fn assert_overturned_with_no_forfeit(world: &World, wrong: u64, watchers: &Side<Challenger>) {
+fn assert_overturned_with_no_forfeit(world: &World, wrong: u64, watchers: &Side) {
     for view in (0..wrong).map(|answer| world.view(answer)) {
         assert_eq!(view.status, Status::Overturned(By::Step));
         let is_honest = |key| watchers.parties.iter().any(|party| party.key() == key);
-        for game in view.games.items.iter().filter(|game| is_honest(game.challenger)) {
-            assert_eq!((game.verdict.unwrap().winner, game.resumptions), (Winner::Challenger, 0));
+        for game in view.games.items.iter().filter(|game| is_honest(game.party)) {
+            assert_eq!((game.verdict.unwrap().winner, game.serial), (Winner::Challenger, 0));
         }
     }
 }
@@ -74,8 +74,7 @@ fn in_fair_weather_the_first_challenger_plays_for_all_and_nobody_asks_the_judge(
         "one challenge of all four answers each"
     );
     assert!(
-        count(|transaction| matches!(transaction, Transaction::Pick { .. }))
-            <= 2 * server.sent.len()
+        count(|transaction| matches!(transaction, Transaction::Move(_))) <= 2 * server.sent.len()
     );
     assert_eq!(count(|transaction| matches!(transaction, Transaction::Prove { .. })), 4);
     assert_eq!(watchers.rereads, 20, "once each, at the start");
@@ -96,7 +95,7 @@ fn the_other_challenges_are_played_even_if_the_first_is_never_answered() {
 }
 
 /// Twenty watchers play a game of over a window, whose rounds are too short to seem stalled.
-fn long_game(may_follow: bool) -> (World, Side<Defender>, Side<Challenger>) {
+fn long_game(may_follow: bool) -> (World, Side, Side) {
     let mut world = World::with_arity(2, 0, 1, 0);
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 20));
     watchers.tracker.challenge(&world.transcripts[0], &[PartyNo(0)]);
@@ -107,7 +106,7 @@ fn long_game(may_follow: bool) -> (World, Side<Defender>, Side<Challenger>) {
     watchers.challenge(&world.transcripts);
     while watchers.tracker.open_answers() > 0 {
         step(&mut world, &mut server, &mut [&mut watchers]);
-        while !world.now().0.is_multiple_of(840) {
+        while !world.now().0.is_multiple_of(1680) {
             let events = world.tick();
             watchers.step(&mut world, &events);
             server.hear(&events);
@@ -121,27 +120,21 @@ fn long_game(may_follow: bool) -> (World, Side<Defender>, Side<Challenger>) {
 #[test]
 fn followers_make_no_move_however_long_the_game_is() {
     let (_, server, watchers) = long_game(true);
-    let picks =
-        watchers.sent.iter().filter(|transaction| matches!(transaction, Transaction::Pick { .. }));
-    assert_eq!(picks.count(), server.sent.len(), "the leader's, one for each dissection");
+    assert_eq!(watchers.replies_sent(), server.dissections_sent(), "only the lead replies");
 }
 
 #[test]
 fn games_behind_the_first_pick_just_often_enough_to_keep_their_deadlines() {
     let (world, server, watchers) = long_game(false);
     let games = world.view(0).games.items;
-    let mut picks: Vec<_> = games.iter().map(|game| u64::from(game.rounds)).collect();
-    let sent = watchers
-        .sent
-        .iter()
-        .filter(|transaction| matches!(transaction, Transaction::Pick { .. }))
-        .count();
+    let mut picks: Vec<_> = games.iter().map(|game| u64::from(game.moves / 2)).collect();
+    let sent = watchers.replies_sent();
     assert_eq!((games.len(), picks.iter().sum()), (20, sent as u64), "no pick was wasted");
     // Only the leader keeps up; the rest pick once in each two fifths of a window.
     picks.sort();
     let due = world.now().0 / WINDOW_MS..=world.now().0 / (WINDOW_MS * 2 / 5);
     assert!(picks[..19].iter().all(|picks| due.contains(picks)), "{picks:?}");
-    assert_eq!(picks[19], server.sent.len() as u64, "one pick for each dissection");
+    assert_eq!(picks[19], server.dissections_sent() as u64, "one pick for each dissection");
     assert!(picks[19] > 2 * due.end(), "the limit must be far below keeping up");
 }
 
@@ -152,9 +145,7 @@ fn followers_do_not_take_a_proof_that_waits_for_a_challenge_for_a_dead_leader() 
     watchers.challenge(&world.transcripts);
     watchers.tracker.poll_transactions();
     play_out(&mut world, &mut server, &mut [&mut watchers]);
-    let picks =
-        watchers.sent.iter().filter(|transaction| matches!(transaction, Transaction::Pick { .. }));
-    assert_eq!(picks.count(), server.sent.len(), "the leader's, one for each dissection");
+    assert_eq!(watchers.replies_sent(), server.dissections_sent(), "only the lead replies");
 }
 
 #[test]
@@ -193,9 +184,7 @@ fn followers_do_not_take_a_slow_server_for_a_dead_leader() {
             watchers.step(&mut world, &events);
         }
     }
-    let picks =
-        watchers.sent.iter().filter(|transaction| matches!(transaction, Transaction::Pick { .. }));
-    assert_eq!(picks.count(), 2, "the leader's, one for each dissection");
+    assert_eq!(watchers.replies_sent(), 2, "the lead's, one for each dissection");
 }
 
 #[test]

@@ -3,22 +3,21 @@
 
 use std::iter;
 
-use tollgate_player::{Challenger, GameTracker, PartyNo, Request};
+use tollgate_adversary::made_up_reply;
+use tollgate_player::{PartyNo, Request};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Equivocation, Identity, PendingMove, Query, Reply, Root, Scope,
-    SequenceNo, SignedTokens, Transaction,
+    AnswerNo, Bisection, Equivocation, Identity, PendingMove, Query, Reply, Scope, SequenceNo,
+    SignedTokens, Transaction,
 };
 
 use crate::world::{Side, TINY, WINDOW_MS, World};
 use crate::{step, watchers};
 
-/// The server's first move, with roots that mean nothing.
+/// The server's first move, with fingerprints that mean nothing.
 fn dissect(world: &mut World, answer: usize) {
-    let transcript = &world.transcripts[answer];
     let bisection = Bisection::new(TINY.graph(), world.arena.genesis.settings.arity);
-    let interval = bisection.whole(transcript.lengths());
-    let roots = bisection.cuts(interval).map(|_| Root::from([0; 32])).collect();
-    let transaction = Transaction::Dissect { answer: transcript.answer, interval, roots };
+    let owed = world.arena.pending_moves(world.server.key(), world.transcripts[answer].answer);
+    let transaction = made_up_reply(bisection, &owed[0], &mut world.rng);
     world.arena.transact(&world.server.clone(), transaction).unwrap();
 }
 
@@ -38,7 +37,7 @@ fn pending_moves(world: &World, party: &Identity, scope: &Scope) -> Vec<PendingM
 }
 
 /// Answers a lone party's queries, and gives its other requests.
-fn requests<D: GameTracker>(world: &World, side: &mut Side<D>) -> Vec<Request> {
+fn requests(world: &World, side: &mut Side) -> Vec<Request> {
     let mut rest = vec![];
     while let Some(request) = side.tracker.poll_request() {
         match request {
@@ -55,7 +54,7 @@ fn requests<D: GameTracker>(world: &World, side: &mut Side<D>) -> Vec<Request> {
     rest
 }
 
-fn picks_asked_for(world: &World, side: &mut Side<Challenger>) -> Vec<(u64, Option<SequenceNo>)> {
+fn picks_asked_for(world: &World, side: &mut Side) -> Vec<(u64, Option<SequenceNo>)> {
     let pick = |request| match request {
         Request::Respond(_, pending_move) => Some((pending_move.answer.0, pending_move.sequence)),
         _ => None,
@@ -66,7 +65,7 @@ fn picks_asked_for(world: &World, side: &mut Side<Challenger>) -> Vec<(u64, Opti
 }
 
 /// A watcher whose challenges of every answer have been acknowledged.
-fn in_play(world: &mut World) -> Side<Challenger> {
+fn in_play(world: &mut World) -> Side {
     let mut watcher = watchers(world, 1);
     watcher.challenge(&world.transcripts);
     watcher.step(world, &[]);
@@ -251,7 +250,7 @@ fn games_that_are_found_on_the_clock_after_a_restart_do_not_wait_for_each_other(
 
     let mut restarted = watchers(&mut world, 4);
     (0..3).for_each(|_| restarted.step(&mut world, &[]));
-    let rounds = Vec::from_iter(world.view(0).games.items.iter().map(|game| game.rounds));
+    let rounds = Vec::from_iter(world.view(0).games.items.iter().map(|game| game.moves / 2));
     assert_eq!(rounds, [1; 4]);
 }
 
@@ -295,5 +294,5 @@ fn a_game_that_is_found_on_the_clock_does_not_wait_for_its_challenge_to_be_repea
     restarted.challenge(&world.transcripts);
     assert!(restarted.tracker.poll_transactions().is_some());
     (0..3).for_each(|_| restarted.step(&mut world, &[]));
-    assert_eq!(world.view(0).games.items[0].rounds, 1);
+    assert_eq!(world.view(0).games.items[0].moves, 2);
 }

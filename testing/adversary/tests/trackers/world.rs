@@ -5,12 +5,11 @@ use std::sync::{Arc, LazyLock};
 
 use tollgate_adversary::{Arena, Assignment, Cheat, Lie, Play, Plot, Rng};
 use tollgate_model::{Engine, Model};
-use tollgate_player::{
-    Challenger, Defender, GameTracker, PartyNo, Request, Strategy, Trace, manifest,
-};
+use tollgate_player::{GameTracker, PartyNo, Request, Role, Strategy, Trace, manifest};
 use tollgate_protocol::{
-    Addressed, AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, Event, GameParams, Identity,
-    LogTime, Query, Refusal, Reply, Sampling, Task, Transaction, Transcript,
+    Addressed, AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, Dissection, Event,
+    GameParams, Identity, LogTime, Query, Refusal, Reply, Sampling, Task, Transaction, Transcript,
+    Turn,
 };
 use tollgate_vm::tokens_root;
 
@@ -31,11 +30,11 @@ pub struct Weather {
     pub silent_loss_percent: u32,
 }
 
-type Errand<D> = Box<dyn FnOnce(&mut Side<D>, &mut World)>;
+type Errand = Box<dyn FnOnce(&mut Side, &mut World)>;
 
 /// A set of parties, with their game tracker and all that is on its way to or from it.
-pub struct Side<D> {
-    pub tracker: D,
+pub struct Side {
+    pub tracker: GameTracker,
     pub parties: Vec<Identity>,
     pub weather: Weather,
     /// Every transaction that it has sent.
@@ -47,7 +46,7 @@ pub struct Side<D> {
     pub served: Vec<Request>,
     pub strategy: Arc<dyn Strategy>,
     traces: BTreeMap<AnswerNo, Box<dyn Trace>>,
-    errands: BTreeMap<(LogTime, u64), Errand<D>>,
+    errands: BTreeMap<(LogTime, u64), Errand>,
     /// The feed is in order, however late.
     feed_until: LogTime,
 }
@@ -105,23 +104,21 @@ impl World {
         Self { arena, cheat, server, transcripts, rng, audiences, errands: 0 }
     }
 
-    pub fn defence(&self) -> Side<Defender> {
-        let tracker = Defender::new(&[self.server.key()]);
+    pub fn defence(&self) -> Side {
+        let settings = self.arena.genesis.settings;
+        let tracker =
+            GameTracker::new(Role::Servers, &[self.server.key()], settings, self.cheat.clone());
         Side::new(tracker, vec![self.server.clone()], self.cheat.clone(), self.now())
     }
 
     /// The same name gives the same parties, as after a restart on an empty disk.
-    pub fn challenger(
-        &mut self,
-        name: &str,
-        size: u32,
-        strategy: Arc<dyn Strategy>,
-    ) -> Side<Challenger> {
+    pub fn challenger(&mut self, name: &str, size: u32, strategy: Arc<dyn Strategy>) -> Side {
         let parties: Vec<_> =
             (0..size).map(|no| self.arena.enlist(&format!("{name} {no}"))).collect();
         let keys: Vec<_> = parties.iter().map(Identity::key).collect();
         let settings = self.arena.genesis.settings;
-        let tracker = Challenger::new(&keys, TINY.graph().clone(), settings, strategy.clone());
+        let role = Role::Watchers { lot: Some(Rng::new(0, &[name.as_bytes()]).bytes()) };
+        let tracker = GameTracker::new(role, &keys, settings, strategy.clone());
         Side::new(tracker, parties, strategy, self.now())
     }
 
@@ -159,18 +156,16 @@ impl World {
     }
 }
 
-impl Side<Challenger> {
+impl Side {
     pub fn challenge(&mut self, transcripts: &[Transcript]) {
         let everyone: Vec<_> = (0..self.parties.len() as u32).map(PartyNo).collect();
         for transcript in transcripts {
             self.tracker.challenge(transcript, &everyone);
         }
     }
-}
 
-impl<D: GameTracker + 'static> Side<D> {
     fn new(
-        mut tracker: D,
+        mut tracker: GameTracker,
         parties: Vec<Identity>,
         strategy: Arc<dyn Strategy>,
         now: LogTime,
@@ -190,6 +185,17 @@ impl<D: GameTracker + 'static> Side<D> {
             errands,
             feed_until: now,
         }
+    }
+
+    pub fn replies_sent(&self) -> usize {
+        self.sent.iter().filter(|sent| matches!(sent, Transaction::Move(_))).count()
+    }
+
+    /// All its replies but those that pick a single step.
+    pub fn dissections_sent(&self) -> usize {
+        let none = Dissection::Stated([].into());
+        let dissects = |sent: &&_| matches!(sent, Transaction::Move(it) if it.dissection != none);
+        self.sent.iter().filter(dissects).count()
     }
 
     /// Hears of `events`, and does nothing about them yet.
@@ -237,11 +243,20 @@ impl<D: GameTracker + 'static> Side<D> {
                 let trace = self.traces.entry(pending_move.answer);
                 let trace = trace.or_insert_with(|| self.strategy.trace(transcript)).as_mut();
                 let bisection = Bisection::new(TINY.graph(), world.arena.genesis.settings.arity);
-                if let Some(transaction) =
-                    self.strategy.respond(line, transcript, bisection, trace, &pending_move)
-                {
-                    self.tracker.handle_move(line, pending_move.interval, transaction);
+                let made = match pending_move.turn {
+                    Turn::Audit => self.strategy.audit(transcript, trace),
+                    _ => self.strategy.respond(line, transcript, bisection, trace, &pending_move),
+                };
+                if let Some(transaction) = made {
+                    self.tracker.handle_move(line, transaction);
                 }
+            }
+            Request::ListLateServers => {
+                let reply = world.arena.rules.query(&Query::LateServers(AnswerNo(0)));
+                let Reply::LateServers(page) = reply else { unreachable!() };
+                self.later(world, move |side, _| {
+                    page.items.into_iter().for_each(|late| side.tracker.handle_late_server(late))
+                });
             }
             Request::Reread(party, scope) => {
                 let query = Query::PendingMoves {
@@ -258,8 +273,8 @@ impl<D: GameTracker + 'static> Side<D> {
                 });
             }
             Request::Close(answer, None) => {
-                let AnswerView { status, now, .. } = world.view(answer.0);
-                self.later(world, move |side, _| side.tracker.handle_status(answer, status, now));
+                let AnswerView { status, .. } = world.view(answer.0);
+                self.later(world, move |side, _| side.tracker.handle_status(answer, status));
             }
             Request::Promote(..)
             | Request::Withdraw(..)
