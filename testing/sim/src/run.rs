@@ -163,7 +163,7 @@ impl Run {
             return;
         }
         let has_part = match node {
-            Node::ATTACKER => world.scenario.attack.is_some(),
+            Node::ATTACKER => world.scenario.parties().iter().any(|&(host, _)| host == node),
             Node::STANDBY => world.scenario.standby.is_some(),
             _ => true,
         };

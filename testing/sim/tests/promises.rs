@@ -107,6 +107,29 @@ fn an_honest_standby_saves_a_lost_server_and_a_lying_one_harms_none_that_is_up()
 }
 
 #[test]
+fn watchers_save_the_right_answers_of_a_lost_server_whatever_false_volunteers_do() {
+    let events = [
+        "servers lost",
+        "volunteers that lost a step",
+        "volunteers that timed out",
+        "volunteers that won",
+    ];
+    assert_holds_through(&conduct(Kind::Orphans, 48, cores()), &events);
+}
+
+#[test]
+fn finality_waits_for_a_majority_of_honest_seats_and_for_no_others() {
+    let events = [
+        "forced audits",
+        "late contradictions",
+        "numbered restarts",
+        "overturned by a step",
+        "reads of answers that wait for seats",
+    ];
+    assert_holds_through(&conduct(Kind::Finality, 48, cores()), &events);
+}
+
+#[test]
 fn audits_are_made_or_drawn_again_whatever_faults_and_dishonest_auditors_do() {
     let events = [
         "answers unaudited",
@@ -223,6 +246,8 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Overload, 2),
         (Kind::Standby, 3),
         (Kind::Audits, 4),
+        (Kind::Orphans, 3),
+        (Kind::Finality, 3),
         (Kind::Restores, 2),
         (Kind::Clock, 2),
         (Kind::Leaders, 2),
@@ -245,6 +270,8 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Standby, 2000),
         (Kind::Siege, 2000),
         (Kind::Audits, 2000),
+        (Kind::Orphans, 2000),
+        (Kind::Finality, 2000),
         (Kind::Links, 2000),
         (Kind::Hangs, 1000),
         (Kind::Reads, 500),

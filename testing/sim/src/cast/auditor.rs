@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tollgate_client::{Client, Party};
 use tollgate_judge::Peers;
-use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Overview, Query};
+use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Identity, Overview, Query};
 
 use super::{Actor, sleep_ms};
 use crate::checks::{check_books, require};
@@ -28,13 +28,12 @@ impl Actor {
         if self.world.scenario.kind == Kind::Restores {
             self.back_up().await;
         }
-        let errands = self.world.scenario.errands.len();
-        self.wait_for("the faults and the purchases to end", || async {
-            let milestones = self.milestones.lock();
-            let ended = milestones.errands.values().filter(|&&has_ended| has_ended).count();
-            milestones.healed_at_ms.is_some() && ended == errands
-        })
-        .await;
+        if self.world.scenario.kind == Kind::Finality {
+            self.milestones.lock().awaited = "the cheater's answers to settle".to_owned();
+            self.contradict_final_answers(&parties[0]).await;
+        }
+        self.wait_for("the faults and the purchases to end", || async { self.is_trade_over() })
+            .await;
         self.wait_for("the attack to end", || async {
             self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
         })
@@ -47,6 +46,12 @@ impl Actor {
         })
         .await;
         self.milestones.lock().is_audited = true;
+    }
+
+    pub(super) fn is_trade_over(&self) -> bool {
+        let milestones = self.milestones.lock();
+        let ended = milestones.errands.values().filter(|&&has_ended| has_ended).count();
+        milestones.healed_at_ms.is_some() && ended == self.world.scenario.errands.len()
     }
 
     async fn wait_for<F: Future<Output = bool>>(&self, what: &str, is_so: impl Fn() -> F) {
@@ -71,6 +76,12 @@ impl Actor {
         let opened =
             tokio::try_join!(operator.register(scenario.manifest.clone()), try_join_all(endow));
         require!(self.world.history.lock().story, Progress, opened.is_ok(), "{opened:?}");
+        let sit = |(_, identity): &(_, Identity)| {
+            let party = operator.client().party(identity.clone());
+            async move { party.seat(scenario.manifest.root(), true).await }
+        };
+        let seated = try_join_all(scenario.first_seats().map(sit)).await;
+        require!(self.world.history.lock().story, Progress, seated.is_ok(), "{seated:?}");
         self.milestones.lock().opened_at_ms = Some(self.world.now_ms());
     }
 

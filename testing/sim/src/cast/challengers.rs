@@ -22,6 +22,7 @@ impl Actor {
     /// It keeps no bookmark, so every start is one on an empty disk.
     pub(super) async fn watch(self) {
         let (client, parties) = self.connect();
+        self.number_process(&parties[0]).await;
         let setup = Setup { lot: Some(self.world.rng.bytes()), ..self.setup(&client).await };
         let all = (0..parties.len() as u32).map(PartyNo);
         let identity = parties[0].identity().clone();
@@ -67,17 +68,20 @@ impl Actor {
             tokio::spawn(self.clone().flood(parties[0].clone()));
             tokio::spawn(self.clone().overdraw(parties[0].clone()));
         }
+        let has_orphans = scenario.server_lost_at_ms.is_some();
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
         loop {
             let News::Events { events, .. } = feed.next().await else { continue };
             for event in events {
                 let Event::Claimed(claim) = event else { continue };
-                for (no, party) in
-                    (0..).zip(&parties).filter(|_| scenario.is_siege() || rng.one_in(4))
+                for (no, party) in (0..)
+                    .zip(&parties)
+                    .filter(|_| scenario.is_siege() || has_orphans || rng.one_in(4))
                 {
                     mob.enrol(party.key(), claim.answer, rng.choose(&scenario.plays));
                     let window_ms = scenario.genesis.settings.challenge_window_ms;
-                    let delay_ms = if rng.one_in(4) { rng.within(0..=window_ms) } else { 0 };
+                    let delay_ms =
+                        if has_orphans || rng.one_in(4) { rng.within(0..=window_ms) } else { 0 };
                     let (player_runtime, claim) = (player_runtime.clone(), claim.clone());
                     tokio::spawn(async move {
                         sleep_ms(delay_ms).await;

@@ -1,5 +1,6 @@
 //! What runs on each node: the real roles, put together as their commands do it.
 
+mod accomplices;
 mod auditor;
 mod challengers;
 mod crowd;
@@ -30,7 +31,7 @@ use tollgate_protocol::{Side, Speed};
 
 use self::paced::Paced;
 use crate::checks::Knowledge;
-use crate::scenario::{Attack, MODEL, PartyMachine};
+use crate::scenario::{Attack, Kind, MODEL, PartyMachine};
 use crate::world::links::Interface;
 use crate::world::{Cores, Disk, Drive, Node, Port, Processor, WeakProcessor, World};
 
@@ -146,7 +147,7 @@ impl Actor {
             Some(Attack::Scheme(scheme)) => self.scheme(scheme).await,
             Some(Attack::Crowd(crowd)) => self.crowd_the_ports(*crowd).await,
             Some(Attack::Flood(flood)) => self.overload(flood).await,
-            None => {}
+            None => self.abet().await,
         }
     }
 
@@ -176,6 +177,14 @@ impl Actor {
         let parties =
             self.world.scenario.identities(self.node).into_iter().map(|it| client.party(it));
         (client.clone(), parties.collect())
+    }
+
+    /// Takes a number for this process from the log, in the runs in which parties come and go most.
+    async fn number_process(&self, party: &Party) {
+        if matches!(self.world.scenario.kind, Kind::Orphans | Kind::Finality) {
+            let number = party.start_process().await.expect("it has an account");
+            self.world.history.lock().handle_process_number(self.node, number);
+        }
     }
 
     /// What an honest party with these means declares.

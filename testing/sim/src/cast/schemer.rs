@@ -10,11 +10,12 @@ use futures::future::join_all;
 use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Claim, Equivocation, Lengths, LogTime, Order, PendingMove, Receipt,
-    Refusal, Root, Sampling, Scope, SignedTokens, Status, Task, Transaction,
+    AnswerNo, AnswerRef, Claim, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root,
+    Sampling, Scope, Status, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
 
+use super::accomplices::contradiction;
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
 use crate::rng::SharedRng;
@@ -205,14 +206,7 @@ impl Schemer {
         let filed = tracker.get_mut(&answer).expect("only filed answers are played");
         let group = &scheme.groups[filed.group];
         if filed.dissections >= group.rounds && group.ending == Ending::Contradiction {
-            let Receipt { id, output_len, .. } = filed.receipt;
-            let excerpt = SignedTokens { id, start: output_len, tokens: vec![0] };
-            let excerpt = self.server.identity().sign(self.client.cluster(), excerpt);
-            return Transaction::Contradict(Box::new(Equivocation {
-                answer,
-                excerpt,
-                chunk: None,
-            }));
+            return contradiction(self.client.cluster(), self.server.identity(), &filed.receipt);
         }
         filed.dissections += 1;
         let bisection = self.actor.world.scenario.bisection();

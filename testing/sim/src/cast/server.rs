@@ -17,6 +17,7 @@ use crate::world::{Drive, Node, World};
 impl Actor {
     pub(super) async fn sell(self) {
         let (Self { world, node, .. }, (client, parties)) = (&self, self.connect());
+        self.number_process(&parties[0]).await;
         let mut setup = self.setup(&client).await;
         let mut runner: Arc<dyn Runner> = Arc::new(Dripper(world.clone()));
         let mut speeds = Speeds::exactly(self.speed(&setup, Side::Server));

@@ -16,6 +16,7 @@ impl History {
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
         self.check_refund(view);
+        self.check_frontier(scenario, view);
         self.check_audit(scenario, asked, view);
         match view.status {
             Status::Pending => {}
@@ -90,13 +91,13 @@ impl History {
         require!(self.story, Finality, lets_it_stand || !is_final, "{no} has {game:?}");
     }
 
-    /// A watcher hears of a late server half an allowance ahead, and its lot may take half of that.
+    /// A watcher hears of a late server a replay and half an allowance ahead. Its lot may take a quarter.
     fn check_orphan(&mut self, scenario: &Scenario, view: &AnswerView) {
         let Receipt { answer: no, claimed_at, .. } = view.receipt;
         let spare_ms = scenario.genesis.settings.allowance_ms / 6;
         let is_live = |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms;
-        // Nothing sets time aside for a volunteer's replays.
-        let has_time = scenario.party_machine.is_none();
+        // A volunteer is given the time of one replay, so it needs a core to spare.
+        let has_time = scenario.party_machine.is_none() || scenario.kind == Kind::Orphans;
         if let Some(watcher) = scenario.watchers.iter().find(is_live).filter(|_| has_time) {
             let is_right = self.is_right(&view.receipt);
             require!(
@@ -128,7 +129,10 @@ impl History {
                 || (!has_played(node)
                     && self.away_since(node, claimed_at) <= scenario.genesis.settings.allowance_ms)
         };
-        let is_watching = |&node: &Node| was_there(node) && has_means(node);
+        // Only a majority of seats can count on more than the window.
+        let spare_ms = window_ms - scenario.genesis.settings.response_window_ms;
+        let was_in_time = |node| self.away_since(node, claimed_at) <= spare_ms;
+        let is_watching = |&node: &Node| was_there(node) && was_in_time(node) && has_means(node);
         let is_watched =
             scenario.watchers_check_unasked() && scenario.watchers.iter().any(is_watching);
         let is_right = self.is_right(&view.receipt);
@@ -161,6 +165,8 @@ impl History {
                     is_past(settings.allowance_ms)
                         && (!has_honest_standby || away_since_claim(Node::STANDBY) > spare_ms)
                 }
+                // It may enrol before its replay has ended, and makes no move for a lie.
+                (Node::STANDBY, _) if !self.is_right(&view.receipt) => true,
                 (_, Side::Server) => is_past(settings.standby_allowance_ms()),
                 (_, Side::Challenger) => is_past(0) && !self.is_within_allowance(scenario, node),
             };

@@ -101,6 +101,7 @@ impl History {
             require!(self.story, Audits, passes.count() == 0, "a guess has passed an answer");
         }
         for audit in audits() {
+            self.story.count_many("forced audits", audit.forced_by.is_some().into());
             self.story.count(match audit.status {
                 AuditStatus::Passed => "audits passed",
                 AuditStatus::Unaudited => "answers unaudited",
@@ -130,6 +131,13 @@ impl History {
         }
         let (mut least, mut most) = (funds.total_issued, funds.total_issued);
         for answer in answers {
+            // A volunteer that is called wins or loses bonds. One that is not gets its own back.
+            if answer.games.items.iter().any(|it| {
+                it.party == key
+                    && (it.moves > 0 || it.verdict.is_some_and(|end| end.winner != it.side))
+            }) {
+                return;
+            }
             let Some(audit) = answer.audit.filter(|it| it.auditor == Some(key)) else { continue };
             let burned = answer.collateral.percent(scenario.genesis.terms.burn_percent);
             let fees: Credits = answer.games.items.iter().map(|game| game.fees).sum();

@@ -36,6 +36,8 @@ pub struct History {
     pub(super) unanswered: BTreeMap<(Moment, u64), (u64, [Node; 2])>,
     pub(super) answers: BTreeMap<AnswerNo, Answer>,
     pub(super) hosts: BTreeMap<PartyKey, Node>,
+    /// The last number that a process on each node has taken from the log.
+    process_numbers: [u64; Node::COUNT],
     /// The root of each ordered run, done right, at every length limit that its user may sign.
     truths: BTreeSet<(AnswerId, Root)>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
@@ -62,6 +64,7 @@ pub(super) struct Answer {
     pub draws: BTreeMap<SequenceNo, AuditView>,
     pub audit_end: Option<(AuditView, Moment)>,
     is_passed: bool,
+    is_contradicted: bool,
 }
 
 /// All that was known of the log when a backup was begun. The backup must hold at least that.
@@ -95,6 +98,7 @@ impl History {
             unanswered: BTreeMap::new(),
             answers: BTreeMap::new(),
             hosts: scenario.parties().iter().map(|(node, party)| (party.key(), *node)).collect(),
+            process_numbers: [0; Node::COUNT],
             truths: truths.collect(),
             numbers: BTreeMap::new(),
             times: BTreeMap::new(),
@@ -129,6 +133,12 @@ impl History {
     pub fn handle_cut_off(&mut self, node: Node, until: LogTime, ms: u64) {
         self.cut_off_ms[node.index()] += ms;
         self.cut_offs[node.index()].extend((ms > 0).then_some((until, ms)));
+    }
+
+    pub fn handle_process_number(&mut self, node: Node, number: u64) {
+        let last = std::mem::replace(&mut self.process_numbers[node.index()], number);
+        require!(self.story, Durability, number > last, "{node} is process {number}, after {last}");
+        self.story.count_many("numbered restarts", u64::from(last > 0));
     }
 
     /// The log time since `from` for which `node` has been cut off.
@@ -227,6 +237,13 @@ impl History {
         if let Transaction::Pass { .. } = transaction {
             let is_new = !std::mem::replace(&mut answer.is_passed, true);
             require!(story, Durability, is_new, "{party} has had {transaction:?} accepted twice");
+        }
+        if let Transaction::Contradict(_) = transaction {
+            let is_new = !std::mem::replace(&mut answer.is_contradicted, true);
+            require!(story, Conservation, is_new, "{no} has been refunded for two contradictions");
+            if matches!(answer.settled, Some((Status::Final, _))) {
+                return story.count("late contradictions");
+            }
         }
         let was_settled = answer.settled.is_some_and(|(_, learned)| learned <= sent.moment);
         require!(

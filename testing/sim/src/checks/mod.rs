@@ -6,6 +6,7 @@
 mod answers;
 mod audits;
 mod exclusion;
+mod finality;
 mod freezes;
 mod games;
 mod history;
@@ -49,7 +50,8 @@ pub enum Promise {
     RoundBound,
     /// Every request gets an acknowledgement or a refusal.
     Response,
-    /// A wrong answer that a watcher could challenge is never final.
+    /// A wrong answer that a watcher could challenge is never final. Nor is one while most seats are
+    /// honest and within their allowance.
     Soundness,
     /// An honest auditor passes no wrong answer, and a lazy one none at all. An audit that is due is made, and is given up only after
     /// its whole wait, with no seat to take it.
@@ -73,7 +75,7 @@ pub enum Promise {
     Agreement,
     /// A mirror finds nothing wrong in what honest replicas sign.
     Verifiability,
-    /// Once the faults are over, everything settles.
+    /// Once the faults are over, everything settles. No payment waits for a minority of seats.
     Progress,
     /// No check costs over 1 ms by the work meter, or reads the disk.
     CheckTime,

@@ -174,7 +174,7 @@ impl Nemesis {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }
             _ if scenario.has_outages => (&OUTAGES[..], [6000, 12_000, 24_000]),
-            Kind::Deadlines | Kind::Overload | Kind::Standby => {
+            Kind::Deadlines | Kind::Overload | Kind::Standby | Kind::Orphans | Kind::Finality => {
                 (&[HAND_OVER][..], [3000, 6000, 24_000])
             }
         };
@@ -190,6 +190,19 @@ impl Nemesis {
         }
         if scenario.kind == Kind::Reads {
             script.slow_the_reads(scenario);
+        }
+        if let Some(at_ms) = scenario.server_lost_at_ms {
+            script.add(at_ms, 0, Fault::Lose(Node::SERVER));
+        }
+        if let Some(reporting) = &scenario.reporting {
+            for &watcher in &reporting.absent {
+                let fault = match rng.within(0..=2) {
+                    0 => Fault::Pause(watcher),
+                    1 => Fault::Cut(vec![watcher], Node::REPLICAS.into()),
+                    _ => script.crash(watcher, Loss::Unflushed),
+                };
+                script.add(reporting.away_at_ms, reporting.away_ms, fault);
+            }
         }
         let planned = script.spells;
         Self {

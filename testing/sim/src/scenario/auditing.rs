@@ -14,7 +14,7 @@ use crate::world::Node;
 pub const BUYERS_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Who takes seats, and how they behave.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Auditing {
     /// Otherwise every honest watcher takes one, and takes it again if it is lost.
     pub has_no_honest_seat: bool,

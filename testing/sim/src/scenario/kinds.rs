@@ -42,6 +42,12 @@ pub enum Kind {
     Siege,
     /// Answers are audited in a run of another kind. Some auditors are absent, lazy or accomplices.
     Audits,
+    /// The honest server is lost for good, with no standby. A mob challenges every answer, and false
+    /// volunteers enrol beside the watchers.
+    Orphans,
+    /// Watchers with seats are away for longer than a challenge window, other seats report late or falsely,
+    /// and final answers are contradicted.
+    Finality,
     /// One replica at a time is half alive, for longer than a window and an allowance. No party is cut
     /// off. No seed is of this kind unless that is asked for.
     Links,
@@ -104,13 +110,15 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 20] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
         Self::Standby,
         Self::Siege,
         Self::Audits,
+        Self::Orphans,
+        Self::Finality,
         Self::Links,
         Self::Hangs,
         Self::Reads,
@@ -133,6 +141,8 @@ impl Kind {
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
         match seed % 16 {
+            1 => Self::Orphans,
+            4 => Self::Finality,
             2 | 10 => Self::Standby,
             3 | 5 | 11 => Self::Deadlines,
             7 | 15 => Self::Overload,
@@ -157,7 +167,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, restores, clock, leaders, crowd, \
-             vouches and salvages",
+             vouches, salvages, orphans and finality",
         )
     }
 }
@@ -223,7 +233,7 @@ impl Scenario {
         self.trouble_ms += rng.choose(&[0, 10_000, 30_000]);
     }
 
-    fn slow_the_model(&mut self) {
+    pub(super) fn slow_the_model(&mut self) {
         self.manifest.floor = SLOW_FLOOR;
         // Deadlines allow for a batch at the end of the context, which must not be time to spare.
         self.manifest.context = DECOY_TOKENS as u32;
@@ -233,7 +243,7 @@ impl Scenario {
         settings.max_tick_ms = 200;
     }
 
-    fn lengthen_prompts(&mut self, rng: &SharedRng) {
+    pub(super) fn lengthen_prompts(&mut self, rng: &SharedRng) {
         let tariff = self.tariff();
         for errand in self.errands.iter_mut() {
             errand.purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);

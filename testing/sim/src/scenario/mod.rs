@@ -1,5 +1,6 @@
 //! What a seed decides before its run begins.
 
+mod absences;
 mod auditing;
 mod crowd;
 mod flood;
@@ -10,7 +11,7 @@ mod shortening;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tollgate_adversary::{Cheat, Lie, Play, Plot};
+use tollgate_adversary::{Accomplice, Cheat, Lie, Play, Plot};
 use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Engine, Model, Shape, Weights};
 use tollgate_protocol::{
@@ -20,6 +21,7 @@ use tollgate_protocol::{
 use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
 
+pub use self::absences::Reporting;
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
 pub use self::crowd::Crowd;
@@ -76,6 +78,11 @@ pub struct Scenario {
     pub attack: Option<Attack>,
     pub standby: Option<Standby>,
     pub auditing: Option<Auditing>,
+    /// When an honest server with no standby is lost for good, from when the market is open.
+    pub server_lost_at_ms: Option<u64>,
+    /// One for each of the attacker's identities, in a run with no other attack.
+    pub accomplices: Vec<Accomplice>,
+    pub reporting: Option<Reporting>,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -154,6 +161,9 @@ impl Scenario {
             attack: None,
             standby: None,
             auditing: None,
+            server_lost_at_ms: None,
+            accomplices: vec![],
+            reporting: None,
             identities,
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
@@ -168,6 +178,8 @@ impl Scenario {
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
             Kind::Overload => scenario.overload_the_judge(&rng),
             Kind::Siege => scenario.lay_siege(&rng),
+            Kind::Orphans => scenario.lose_the_server(&rng),
+            Kind::Finality => scenario.send_the_watchers_away(&rng),
             Kind::Standby => scenario.name_a_standby(&rng),
         }
         scenario

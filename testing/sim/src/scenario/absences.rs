@@ -1,0 +1,86 @@
+//! Runs in which the party that an answer depends on is away: its server for good, or its watchers for
+//! longer than its window.
+
+use std::num::NonZeroUsize;
+
+use tollgate_adversary::{Accomplice, Misreport, Play};
+use tollgate_protocol::{Identity, MILLION};
+use tollgate_rules::seat_bond;
+
+use super::{Auditing, PartyMachine, Scenario};
+use crate::rng::SharedRng;
+use crate::world::Node;
+
+/// Every watcher has a seat from the start, and some are away together.
+#[derive(Clone, Debug)]
+pub struct Reporting {
+    pub absent: Vec<Node>,
+    /// From when the market is open.
+    pub away_at_ms: u64,
+    pub away_ms: u64,
+}
+
+impl Scenario {
+    pub(super) fn lose_the_server(&mut self, rng: &SharedRng) {
+        // A stalled game of many rounds would make a long run.
+        let plays = Play::ALL
+            .into_iter()
+            .filter(|&it| it != Play::LastMoment || self.genesis.settings.arity > 4);
+        let plays = Vec::from_iter(plays);
+        let volunteer = |_| Accomplice::Volunteer(rng.choose(&plays));
+        self.accomplices = (0..rng.within(0..=3)).map(volunteer).collect();
+        self.make_room_for_attackers(self.accomplices.len(), rng);
+        self.has_outages = rng.one_in(2);
+        if rng.one_in(4) {
+            self.slow_the_replays(rng);
+        }
+        self.server_lost_at_ms = Some(rng.within(self.trouble_ms / 6..=self.trouble_ms * 3 / 4));
+    }
+
+    /// A replay takes longer than half an allowance. A watcher has a core for each answer.
+    fn slow_the_replays(&mut self, rng: &SharedRng) {
+        self.slow_the_model();
+        self.manifest.floor.prefill_ns = self.manifest.floor.decode_ns;
+        self.errands.truncate(6);
+        self.lengthen_prompts(rng);
+        self.genesis.settings.response_window_ms = 2000;
+        self.genesis.settings.allowance_ms = 2400;
+        self.has_outages = false;
+        self.party_machine = Some(PartyMachine {
+            cores: NonZeroUsize::MIN.saturating_add(63),
+            percent: 100,
+            cache_bytes: 1 << 30,
+            declares: false,
+            has_cores_for_each_key: false,
+        });
+    }
+
+    pub(super) fn send_the_watchers_away(&mut self, rng: &SharedRng) {
+        let window_ms = self.genesis.settings.challenge_window_ms;
+        self.genesis.settings.allowance_ms = 3 * window_ms;
+        self.genesis.terms.audit_share_ppm = rng.choose(&[0, 0, MILLION / 3]);
+        self.genesis.terms.audit_wait_ms = 20_000;
+        self.watcher_stake += seat_bond(self.genesis.terms, &self.manifest);
+        self.auditing = Some(Auditing::default());
+        self.step_ms = 20;
+        self.has_outages = rng.one_in(2);
+        // The cheater sells right answers too, so that some of its answers become final.
+        for errand in self.errands.iter_mut().filter(|_| rng.one_in(4)) {
+            errand.purchase.servers.reverse();
+        }
+        let misreport = |_| Accomplice::Seat(rng.choose(&Misreport::ALL));
+        self.accomplices = Vec::from_iter((0..rng.choose(&[0, 1, 1, 2, 3])).map(misreport));
+        self.make_room_for_attackers(self.accomplices.len(), rng);
+        let away_at_ms = rng.within(0..=self.trouble_ms / 2);
+        let away_ms = rng.within(window_ms..=3 * window_ms);
+        self.trouble_ms += away_ms;
+        let absent = if rng.one_in(4) { vec![] } else { rng.some_of(&self.watchers) };
+        self.reporting = Some(Reporting { absent, away_at_ms, away_ms });
+    }
+
+    /// The holder of each seat that is taken before the first sale. No other is ever taken in such a run.
+    pub fn first_seats(&self) -> impl Iterator<Item = &(Node, Identity)> {
+        let sits = |node| node == Node::ATTACKER || self.watchers.contains(&node);
+        self.identities.iter().filter(move |(node, _)| self.reporting.is_some() && sits(*node))
+    }
+}
