@@ -63,6 +63,7 @@ impl Catalog {
     pub fn model(&self, name: &ModelName) -> Result<Model, Error> {
         let weights = match name {
             ModelName::Tiny => return Ok(Model::tiny()),
+            ModelName::Micro => import::seeded(self.cache()?, name, Shape::MICRO)?,
             ModelName::SevenBShape => import::seeded(self.cache()?, name, Shape::LLAMA_2_7B)?,
             ModelName::Smollm2 => import::gguf(self.cache()?, &SMOLLM2.gguf(self.cache()?)?)?,
             ModelName::Gemma3 => import::gguf(self.cache()?, &GEMMA3.gguf(self.cache()?)?)?,
@@ -75,6 +76,7 @@ impl Catalog {
     pub fn tokenizer(&self, name: &ModelName) -> Result<Tokenizer, Error> {
         match name {
             ModelName::Tiny => Ok(Tokenizer::seeded(&Shape::TINY)),
+            ModelName::Micro => Ok(Tokenizer::seeded(&Shape::MICRO)),
             ModelName::SevenBShape => Ok(Tokenizer::seeded(&Shape::LLAMA_2_7B)),
             ModelName::Smollm2 => {
                 read_tokenizer(&SMOLLM2.gguf(self.cache()?)?).map(Tokenizer::trusted)

@@ -14,6 +14,8 @@ use crate::gguf::split;
 pub enum ModelName {
     /// `tiny`: seeded weights, about a million of them.
     Tiny,
+    /// `micro`: seeded weights in one narrow layer, for very long answers.
+    Micro,
     /// `smollm2`: SmolLM2-135M-Instruct, fetched on first use.
     Smollm2,
     /// `gemma3`: Gemma 3 270M, fetched on first use. It was not tuned to chat.
@@ -38,6 +40,7 @@ impl From<String> for ModelName {
     fn from(name: String) -> Self {
         match name.as_str() {
             "tiny" => Self::Tiny,
+            "micro" => Self::Micro,
             "smollm2" => Self::Smollm2,
             "gemma3" => Self::Gemma3,
             "7b-shape" => Self::SevenBShape,
@@ -64,6 +67,7 @@ impl fmt::Display for ModelName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Tiny => formatter.write_str("tiny"),
+            Self::Micro => formatter.write_str("micro"),
             Self::Smollm2 => formatter.write_str("smollm2"),
             Self::Gemma3 => formatter.write_str("gemma3"),
             Self::SevenBShape => formatter.write_str("7b-shape"),

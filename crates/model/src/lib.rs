@@ -27,7 +27,7 @@ pub use spec::graph::{LayerNodes, Node, NodeKind};
 pub use spec::memory::{Memory, Scratch};
 pub use spec::ops::{Op, Target};
 pub use spec::sampling::Sample;
-pub use spec::shape::{MAX_CONTEXT, MAX_VOCABULARY, Shape, ShapeError};
+pub use spec::shape::{MAX_ATTENDED, MAX_VOCABULARY, Shape, ShapeError};
 pub use tollgate_kernels::Kernels;
 pub use weights::{
     Blueprint, FORMAT, ImportError, LayerTensor, Matrix, Pairing, Rope, Source, Tensor, Weights,

@@ -37,6 +37,11 @@ fn the_liar_loses_on_tiny() {
 }
 
 #[test]
+fn the_liar_loses_on_micro() {
+    assert!(the_liar_loses("micro", 2, 32) <= 12);
+}
+
+#[test]
 #[ignore = "fetches the model, and takes half a minute"]
 fn the_liar_loses_on_smollm2() {
     assert!(the_liar_loses("smollm2", 4, 32) <= 12);

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use tollgate_model::backend::{Backend, Slot};
 use tollgate_model::spec::ops::Op;
 use tollgate_model::spec::reference;
-use tollgate_model::{MAX_CONTEXT, Memory, Scratch, Shape};
+use tollgate_model::{MAX_ATTENDED, Memory, Scratch, Shape};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::caches::filled;
@@ -57,7 +57,7 @@ proptest! {
 /// With little shared memory, a lone slot's scores do not fit there, and the other kernel attends.
 #[test]
 fn every_node_far_into_a_long_context_leaves_the_reference_s_bytes() {
-    let shape = Shape { layers: 1, heads: 1, width: 32, context: MAX_CONTEXT, ..Shape::TINY };
+    let shape = Shape { layers: 1, heads: 1, width: 32, context: MAX_ATTENDED, ..Shape::TINY };
     agree(Recipe { shape, seed: 1, hostile: false }, 16_500, 6, true);
 }
 

@@ -2,7 +2,7 @@
 
 use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::{
-    Architecture, Blueprint, MAX_CONTEXT, Model, Rope, Shape, ShapeError, Windows, Yarn,
+    Architecture, Blueprint, MAX_ATTENDED, Model, Rope, Shape, ShapeError, Windows, Yarn,
 };
 
 use super::families::{Family, unsupported};
@@ -116,7 +116,7 @@ impl Settings<'_> {
 
     /// Beyond its original context, a model with a temperature lengthens its queries, which the engine cannot.
     fn longest_context(self) -> Result<usize, GgufError> {
-        let context = self.stated_context()?.min(MAX_CONTEXT);
+        let context = self.stated_context()?.min(MAX_ATTENDED);
         match self.fixed("attention.temperature_scale")? {
             Some(1..) => Ok(context.min(self.count(ORIGINAL_CONTEXT)?.unwrap_or(context))),
             _ => Ok(context),
@@ -127,7 +127,7 @@ impl Settings<'_> {
         let positions = self.count("attention.sliding_window")?.filter(|&positions| positions > 0);
         let period = self.count("attention.sliding_window_pattern")?.or(self.family.window_period);
         let windows = |(positions, period): (usize, _)| Windows {
-            positions: positions.min(MAX_CONTEXT),
+            positions: positions.min(MAX_ATTENDED),
             period,
         };
         Ok(positions.zip(period).map(windows))

@@ -10,7 +10,7 @@ use crate::spec::fixed::{
     self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
 };
 use crate::spec::layout::PANEL_ROWS;
-use crate::spec::shape::{MAX_COLUMNS, MAX_CONTEXT, Shape};
+use crate::spec::shape::{MAX_ATTENDED, MAX_COLUMNS, Shape};
 use crate::spec::tables::Tables;
 use crate::weights::{Matrix, Weights};
 
@@ -29,7 +29,7 @@ struct Total {
     high: u32,
 }
 
-const _: () = assert!(MAX_COLUMNS <= 1 << 16 && MAX_CONTEXT <= 1 << 16);
+const _: () = assert!(MAX_COLUMNS <= 1 << 16 && MAX_ATTENDED <= 1 << 16);
 
 impl Total {
     #[inline(always)]

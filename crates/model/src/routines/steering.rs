@@ -6,11 +6,10 @@
 use std::mem::offset_of;
 
 use tollgate_merkle::LEAF_BYTES;
-use tollgate_vm::{Header, MAX_STOP_TOKENS, MAX_TOKENS, Op, Segment, Token, Value};
+use tollgate_vm::{Header, MAX_STOP_TOKENS, MAX_TOKENS, Op, Scalar, Segment, Token, Value};
 
 use super::Author;
 use crate::spec::automaton::{CLASS_WORDS, DEAD, END, FIRST_CLASS, SYMBOL_BITS};
-use crate::spec::shape::MAX_CONTEXT;
 use crate::spec::spellings::{DEPTH_SHIFT, MAX_SPELLING, Spelling, TOKEN_SHIFT, trie_entries};
 use crate::spec::steering::{BANNED, LAST_RESORT, MAX_BIASES, Settings};
 
@@ -21,11 +20,8 @@ const MARKS: usize = (MAX_SPELLING + 2) * size_of::<u32>();
 /// The values of one digit of the search for the last of the `top_k`.
 const DIGITS: usize = 256;
 
-const _: () = assert!(
-    MAX_CONTEXT + size_of::<Settings>() + 2 * MAX_BIASES + CLASS_WORDS + DEAD as usize + 258
-        < MAX_TOKENS,
-    "any state's row lies within the prompt's segment"
-);
+/// A bound on how many words past the prompt a routine may read: as far as the row of any state.
+const REACH: usize = size_of::<Settings>() + 2 * MAX_BIASES + CLASS_WORDS + DEAD as usize + 258;
 
 impl<'r> Author<'r> {
     pub(super) fn steer(&self) {
@@ -94,8 +90,8 @@ impl<'r> Author<'r> {
         self.code.repeat(MAX_BIASES, || {
             self.code.when(self.code.constant(0).is_below(&left), || {
                 left.increase(-1);
-                let logit = (next.load::<Token>(0).min(&last) << 2) + &logits;
-                let biased = logit.load::<i32>(0) + next.load::<i32>(4);
+                let logit = (self.load_steering::<Token>(&next, 0).min(&last) << 2) + &logits;
+                let biased = logit.load::<i32>(0) + self.load_steering::<i32>(&next, 4);
                 logit.store::<i32>(0, self.fixed.saturate_i32(biased));
                 next.increase(8);
             });
@@ -133,8 +129,9 @@ impl<'r> Author<'r> {
         let (marks, logits) = (self.marks(), self.scratch(&self.scratch.logits));
         let zero = self.code.constant(0);
         let factor = self.setting(offset_of!(Settings, repetition_q16));
-        let presence = self.steering().load::<i32>(offset_of!(Settings, presence));
-        let frequency = self.steering().load::<i32>(offset_of!(Settings, frequency));
+        let presence = self.load_steering::<i32>(&self.steering(), offset_of!(Settings, presence));
+        let frequency =
+            self.load_steering::<i32>(&self.steering(), offset_of!(Settings, frequency));
         self.code.when(factor.equals(0), || factor.increase(1 << 16));
         self.for_each_token_so_far(|offset, _| {
             let (marked, place) = (offset + &marks, offset + &logits);
@@ -209,15 +206,19 @@ impl<'r> Author<'r> {
     }
 
     fn step(&self, automaton: &Value<'r>, state: &Value<'r>, byte: Value<'r>) -> Value<'r> {
-        self.follow(automaton, state, (byte + automaton).load::<u8>(0) + FIRST_CLASS)
+        self.follow(
+            automaton,
+            state,
+            self.load_steering::<u8>(&(byte + automaton), 0) + FIRST_CLASS,
+        )
     }
 
     fn follow(&self, automaton: &Value<'r>, state: &Value<'r>, symbol: Value<'r>) -> Value<'r> {
         let place = ((state + &symbol) << 2) + automaton;
         let next = self.code.constant(DEAD.into());
         let table = CLASS_WORDS * size_of::<u32>();
-        self.code.when(symbol.equals(place.load::<u16>(table)), || {
-            next.set(&place.load::<u16>(table + SYMBOL_BITS as usize / 8));
+        self.code.when(symbol.equals(self.load_steering::<u16>(&place, table)), || {
+            next.set(&self.load_steering::<u16>(&place, table + SYMBOL_BITS as usize / 8));
         });
         next
     }
@@ -241,7 +242,20 @@ impl<'r> Author<'r> {
     }
 
     fn setting(&self, field: usize) -> Value<'r> {
-        self.steering().load::<u32>(field)
+        self.load_steering::<u32>(&self.steering(), field)
+    }
+
+    /// Reads the steering, or the zeros that follow it. After a very long prompt those run past the end
+    /// of the segment, where a load would trap. A model with a shorter context gets no code for that.
+    fn load_steering<T: Scalar>(&self, pointer: &Value<'r>, offset: usize) -> Value<'r> {
+        if self.shape.context + REACH < MAX_TOKENS {
+            return pointer.load::<T>(offset);
+        }
+        let end = MAX_TOKENS * size_of::<Token>() - offset;
+        let is_inside = pointer.is_below(self.code.address(Segment::Prompt, end));
+        let value = self.code.constant(0);
+        self.code.when(is_inside, || value.set(&pointer.load::<T>(offset)));
+        value
     }
 
     fn marks(&self) -> Value<'r> {

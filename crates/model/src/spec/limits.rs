@@ -1,10 +1,11 @@
 //! Which shapes the engine can run.
 
 use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
+use tollgate_vm::MAX_TOKENS;
 
 use super::fixed::{EXPONENT_BITS, SCORE_BITS};
 use super::layout::{CacheLayout, WeightLayout};
-use super::shape::{MAX_COLUMNS, MAX_CONTEXT, MAX_LAYERS, MAX_VOCABULARY, Shape, ShapeError};
+use super::shape::{MAX_ATTENDED, MAX_COLUMNS, MAX_LAYERS, MAX_VOCABULARY, Shape, ShapeError};
 
 /// The most that the weights, or a full cache, may take.
 const MAX_SEGMENT_BYTES: usize = LEAF_BYTES << MAX_DEPTH;
@@ -23,7 +24,8 @@ impl Shape {
         within("head count", self.heads, MAX_COLUMNS / self.padded_head())?;
         within("key head count", self.kv_heads, self.heads)?;
         within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
-        within("context", self.context, MAX_CONTEXT)?;
+        let longest_context = if self.has_global_layer() { MAX_ATTENDED } else { MAX_TOKENS };
+        within("context", self.context, longest_context)?;
         let finest = (SCORE_BITS - EXPONENT_BITS) as usize;
         within(
             "precision of scores",
@@ -31,7 +33,7 @@ impl Shape {
             finest,
         )?;
         if let Some(windows) = self.architecture.windows {
-            within("sliding window", windows.positions, MAX_CONTEXT)?;
+            within("sliding window", windows.positions, MAX_ATTENDED)?;
             within("period of sliding windows", windows.period, MAX_LAYERS)?;
         }
         if !self.heads.is_multiple_of(self.kv_heads) {

@@ -9,9 +9,9 @@ use super::fixed::SCORE_BITS;
 /// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
 pub const PANEL_ROWS: usize = 32;
 
-/// The longest context. Attention shares 16 bits of weight among all positions, and beyond this
-/// an even share would round to nothing.
-pub const MAX_CONTEXT: usize = 1 << 15;
+/// The most positions that one query may see. Attention shares 16 bits of weight among them, and beyond
+/// this an even share would round to nothing. Only a model without global layers has a longer context.
+pub const MAX_ATTENDED: usize = 1 << 15;
 
 /// The largest vocabulary, which is Gemma 3's. Sampling's sums fit 64 bits only because a token's weight
 /// is a little under 2^30.
@@ -90,6 +90,22 @@ impl Shape {
         score_bits: SCORE_BITS,
         tied_output: false,
         architecture: Architecture::LLAMA,
+    };
+
+    /// The built-in `micro`: one narrow local layer, so that a position costs the same however long the
+    /// answer is. Its tokens do not fit 16 bits, as those of most real models do not.
+    pub const MICRO: Self = Self {
+        layers: 1,
+        width: 32,
+        hidden: 32,
+        heads: 1,
+        vocabulary: 66_560,
+        context: 131_072,
+        architecture: Architecture {
+            windows: Some(Windows { positions: 64, period: 2 }),
+            ..Architecture::LLAMA
+        },
+        ..Self::TINY
     };
 
     /// Llama-2-7B, with its context doubled.
@@ -173,12 +189,17 @@ impl Shape {
 
     /// The most positions that a query of `layer` sees.
     pub fn window(&self, layer: usize) -> usize {
-        self.windows_at(layer).map_or(MAX_CONTEXT, |windows| windows.positions)
+        self.windows_at(layer).map_or(MAX_ATTENDED, |windows| windows.positions)
     }
 
     /// The earliest position that a query of `layer` at `position` sees.
     pub fn first_seen(&self, layer: usize, position: usize) -> usize {
         (position + 1).saturating_sub(self.window(layer))
+    }
+
+    /// Whether any layer sees every position.
+    pub fn has_global_layer(&self) -> bool {
+        (0..self.layers).any(|layer| self.windows_at(layer).is_none())
     }
 
     fn windows_at(&self, layer: usize) -> Option<Windows> {

@@ -7,7 +7,7 @@ use tollgate_model::fixed::{
     self, ACTIVATION_BITS, GAIN_BITS, SCORE_BITS, SIGMOID_BITS, TABLE_BITS,
 };
 use tollgate_model::spec::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
-use tollgate_model::{Activation, MAX_CONTEXT, MAX_VOCABULARY, Rope, Yarn};
+use tollgate_model::{Activation, MAX_ATTENDED, MAX_VOCABULARY, Rope, Yarn};
 
 fn extremes() -> impl Strategy<Value = i32> {
     prop_oneof![Just(i32::MIN), Just(i32::MAX), any::<(i32, u8)>().prop_map(|(x, s)| x >> (s % 32))]
@@ -69,7 +69,7 @@ fn the_exponential_never_grows() {
 #[test]
 fn even_attention_has_a_reciprocal_at_every_length() {
     let weight = fixed::attention_weight(Tables::get(), 0, 0, SCORE_BITS);
-    for positions in 1..=MAX_CONTEXT as u32 {
+    for positions in 1..=MAX_ATTENDED as u32 {
         let shift = fixed::attention_shift(weight as u64 * u64::from(positions));
         let sum = fixed::narrow(weight, shift) as u32 * positions;
         assert!(sum >= 1 << 14 && fixed::attention_reciprocal(sum) > 0, "{positions}");

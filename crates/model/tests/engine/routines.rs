@@ -13,7 +13,8 @@ use tollgate_model::spec::steering::{Settings, Steering};
 use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape, Weights};
 use tollgate_model_import::Catalog;
 use tollgate_vm::{
-    MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, Task, describe_step,
+    MAX_PROOF_BYTES, MAX_TOKENS, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, Task,
+    describe_step,
 };
 
 use crate::cases::{
@@ -155,7 +156,8 @@ fn compare_and_prove_at_full_context(model: Model) {
 
 fn compare_and_prove_last_position(model: &Arc<Model>, steering: &[u32]) {
     let shape = *model.shape();
-    let (tokens, position) = (prompt(1, shape.context - 1, shape.vocabulary), shape.context - 2);
+    let prompt_len = (shape.context - 1).min(MAX_TOKENS - steering.len());
+    let (tokens, position) = (prompt(1, prompt_len, shape.vocabulary), prompt_len - 1);
     let (task, input) = steered(task(&tokens, NUCLEUS, 1), &tokens, steering);
     let mut memory = Memory::start(&shape, task, input);
     memory.task.stop = vec![0, 1];
@@ -205,6 +207,22 @@ fn every_node_of_a_whole_tiny_run_leaves_the_engine_s_bytes() {
 #[test]
 fn every_instruction_of_tiny_can_be_proved_at_full_context() {
     compare_and_prove_at_full_context(Model::tiny());
+}
+
+#[test]
+fn every_instruction_of_micro_can_be_proved_at_full_context() {
+    let model = Arc::new(Model::new(Weights::seeded(Shape::MICRO, 0).unwrap()).unwrap());
+    // The last two end early, so that their biases and their automaton lie beyond the prompt's segment.
+    for steering in [vec![], every_steering(), vec![0, 0, 0, 0, 0, 300, 1], vec![80_000]] {
+        compare_and_prove_last_position(&model, &steering);
+    }
+}
+
+#[test]
+fn only_a_model_without_global_layers_may_have_micro_s_context() {
+    assert!(Model::check_shape(&Shape::MICRO).is_ok());
+    assert!(Model::check_shape(&Shape { layers: 2, ..Shape::MICRO }).is_err());
+    assert!(Model::check_shape(&Shape { context: MAX_TOKENS + 1, ..Shape::MICRO }).is_err());
 }
 
 #[test]
