@@ -5,7 +5,7 @@
 
 use serde_json::Value;
 
-use super::shape::{Document, Shape, types};
+use super::shape::{Document, Fit, Shape, types};
 use crate::error::Error;
 
 /// Past so many narrowed shapes, only one way of differing is kept for each.
@@ -127,7 +127,7 @@ fn has_constant_outside<'a>(
     for shape in ours {
         let Some(constants) = constants(document, shape)? else { return Ok(false) };
         for value in constants {
-            is_found = is_found || !document.admits(theirs, value, 0)?;
+            is_found = is_found || !document.admits(theirs, value, Fit::Possibly, 0)?;
         }
     }
     Ok(is_found)
@@ -139,9 +139,10 @@ fn are_disjoint<'a>(document: &Document<'a>, a: &Shape<'a>, b: &Shape<'a>) -> Re
         return Ok(true);
     }
     for (listing, other) in [(a, b), (b, a)] {
-        if let Some(constants) = constants(document, listing)? {
+        if let Some(constants) = constants_that_fit(document, listing, Fit::Possibly)? {
             let mut each = constants.into_iter();
-            return each.try_fold(true, |all, it| Ok(all && !document.fits(other, it, 0)?));
+            return each
+                .try_fold(true, |all, it| Ok(all && !document.fits(other, it, Fit::Possibly, 0)?));
         }
     }
     Ok(false)
@@ -152,6 +153,14 @@ pub fn constants<'a>(
     document: &Document<'a>,
     shape: &Shape<'a>,
 ) -> Result<Option<Vec<&'a Value>>, Error> {
+    constants_that_fit(document, shape, Fit::Surely)
+}
+
+fn constants_that_fit<'a>(
+    document: &Document<'a>,
+    shape: &Shape<'a>,
+    how: Fit,
+) -> Result<Option<Vec<&'a Value>>, Error> {
     static WORDS: [Value; 3] = [Value::Null, Value::Bool(true), Value::Bool(false)];
     let listed = match shape.constant_lists().next() {
         Some(listed) => listed?,
@@ -161,7 +170,7 @@ pub fn constants<'a>(
     let mut constants = Vec::new();
     for value in listed {
         document.spend(shape.size())?;
-        constants.extend(document.fits(shape, value, 0)?.then_some(value));
+        constants.extend(document.fits(shape, value, how, 0)?.then_some(value));
     }
     Ok(Some(constants))
 }

@@ -53,6 +53,16 @@ const MAX_CACHED_PATTERNS: usize = 16;
 
 pub type Part = Map<String, Value>;
 
+/// Which way a test of a value may err. A format's pattern has only its usual spellings, so a string
+/// outside the pattern may have the format or not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fit {
+    /// For a value that is to be written.
+    Surely,
+    /// For a value that is to be kept out.
+    Possibly,
+}
+
 #[derive(Clone)]
 pub struct Shape<'a> {
     pub types: u8,
@@ -286,17 +296,26 @@ impl<'a> Document<'a> {
         &self,
         schemas: &[&'a Value],
         value: &Value,
+        how: Fit,
         depth: usize,
     ) -> Result<bool, Error> {
         if depth > MAX_INDIRECTIONS {
             return Err(Error::schema("recursion that never reaches an array or an object"));
         }
         let shapes = self.shapes(schemas)?;
-        shapes.iter().try_fold(false, |fits, shape| Ok(fits || self.fits(shape, value, depth)?))
+        shapes
+            .iter()
+            .try_fold(false, |fits, shape| Ok(fits || self.fits(shape, value, how, depth)?))
     }
 
     /// Whether `value` fits `shape`, under the same condition.
-    pub fn fits(&self, shape: &Shape<'a>, value: &Value, depth: usize) -> Result<bool, Error> {
+    pub fn fits(
+        &self,
+        shape: &Shape<'a>,
+        value: &Value,
+        how: Fit,
+        depth: usize,
+    ) -> Result<bool, Error> {
         let kind = type_of(value);
         let mut fits = shape.types & kind != 0;
         for listed in shape.constant_lists() {
@@ -309,7 +328,13 @@ impl<'a> Document<'a> {
         }
         fits = fits
             && match value {
-                Value::String(text) => self.strings(shape)?.contain(text)?,
+                Value::String(text) => {
+                    let mut strings = self.strings(shape)?;
+                    if how == Fit::Surely {
+                        strings.patterns.extend(self.formats(shape)?);
+                    }
+                    strings.contain(text)?
+                }
                 Value::Number(number) => {
                     let divides = |step: &Value| {
                         step.as_f64().is_none_or(|step| (float(number) / step).fract() == 0.0)
@@ -321,8 +346,11 @@ impl<'a> Document<'a> {
                 }
                 _ => true,
             };
+        let opposite = if how == Fit::Surely { Fit::Possibly } else { Fit::Surely };
         let mut excluded = shape.excluded.iter();
-        excluded.try_fold(fits, |fits, other| Ok(fits && !self.admits(&[other], value, depth + 1)?))
+        excluded.try_fold(fits, |fits, other| {
+            Ok(fits && !self.admits(&[other], value, opposite, depth + 1)?)
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use serde_json::Value;
 
 use super::pattern::{MAX_PATTERNS, Pattern};
-use super::shape::{self, Document, KEYWORDS, Part, Shape, types};
+use super::shape::{self, Document, Fit, KEYWORDS, Part, Shape, types};
 use super::{exclusion, string};
 use crate::error::{Deadline, Error};
 use crate::nfa::{Nfa, State};
@@ -339,7 +339,9 @@ impl<'a> Writer<'_, 'a> {
         let (mut later, mut finish) = (self.nfa.dead, close);
         for &name in named.iter().rev() {
             let mut member = self.nfa.dead;
-            if !shape.omitted.contains(&name) && self.document.admits(&of_names, &name.into(), 0)? {
+            if !shape.omitted.contains(&name)
+                && self.document.admits(&of_names, &name.into(), Fit::Surely, 0)?
+            {
                 let comma =
                     self.nfa.punctuation(",", if is_single { self.nfa.dead } else { later })?;
                 let after = self.nfa.either([comma, finish])?;
@@ -364,7 +366,7 @@ impl<'a> Writer<'_, 'a> {
         for shape in &shapes {
             for value in exclusion::constants(self.document, shape)?.unwrap_or_default() {
                 let is_excluded = unlike.iter().try_fold(false, |any, (_, schemas)| {
-                    Ok::<_, Error>(any || self.document.admits(schemas, value, 0)?)
+                    Ok::<_, Error>(any || self.document.admits(schemas, value, Fit::Possibly, 0)?)
                 })?;
                 options.extend((!is_excluded).then(|| self.constant(value, next)).transpose()?);
             }

@@ -201,3 +201,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_constant_is_written_only_if_it_has_its_format() {
+    let days = json!(["2027-01-31", "2027-02-30", "soon", 7]);
+    let date = json!({"format": "date"});
+    for condition in [date.clone(), json!({"not": {"not": date}})] {
+        assert_takes(&json!({"enum": days, "allOf": [condition]}), &[r#""2027-01-31""#, "7"]);
+    }
+    let names = json!({"propertyNames": date, "properties": {"2027-01-31": {"const": 1}, "soon": {"const": 1}}});
+    assert_takes(&names, &[r#"{"2027-01-31":1}"#]);
+    assert!(compile(Constraint::Schema(json!({"const": "soon", "format": "date"}))).is_err());
+}
+
+/// A format's pattern has only its usual spellings, so a text outside it may still be valid.
+#[test]
+fn an_unusual_spelling_does_not_escape_an_excluded_format() {
+    let schema = json!({"enum": ["2027-01-31t12:00:00z", 7], "not": {"type": "string", "format": "date-time"}});
+    assert_takes(&schema, &["7"]);
+}
