@@ -180,6 +180,12 @@ impl Buyer {
         Self { queue: Queue::new(longest_wait).into(), ..self }
     }
 
+    /// A buyer of another model, with a queue of its own. The two keep their signed tokens together.
+    pub fn for_model(&self, manifest: Manifest) -> Self {
+        let queue = Queue::new(self.queue.longest_wait).into();
+        Self { manifest: manifest.into(), queue, ..self.clone() }
+    }
+
     /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds
     /// servers to those that an earlier buyer left there for any of `users`.
     pub fn remember_in(

@@ -27,7 +27,7 @@ pub type Place = OwnedSemaphorePermit;
 /// By default nothing waits in it.
 #[derive(Default)]
 pub struct Queue {
-    longest_wait: Duration,
+    pub longest_wait: Duration,
     lines: Mutex<BTreeMap<PartyKey, Arc<Semaphore>>>,
 }
 

@@ -51,8 +51,8 @@ pub async fn content(
         )
     };
     let tokens = transcript.ok_or_else(gone)?.output;
-    let is_this_model = view.model == gateway.buyer.manifest().root();
-    let text = gateway.tokenizer.decode(&tokens).ok().filter(|_| is_this_model);
+    let model = gateway.models.iter().find(|model| model.manifest().root() == view.model);
+    let text = model.and_then(|model| model.tokenizer.decode(&tokens).ok());
     Ok(Json(
         json!({"id": view.receipt.id, "object": "answer.content", "status": view.status.to_string(),
         "text": text, "tokens": tokens}),

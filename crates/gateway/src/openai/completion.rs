@@ -24,6 +24,7 @@ use super::hang_up::HangUp;
 use super::idempotency::UnderWay;
 use super::input::Input;
 use super::logprobs::Echo;
+use super::models::Model;
 use super::payer::Payer;
 use super::reply::{self, Ending, Reply};
 use super::request::{Endpoint, Prompt, Request};
@@ -38,6 +39,7 @@ const RETRY_FOR: Duration = Duration::from_secs(1);
 /// A purchase under way.
 pub struct Completion {
     gateway: Arc<Gateway>,
+    model: Arc<Model>,
     dispatch: Arc<Dispatch>,
     /// Why nothing can be ordered for a retry that finds no answer.
     unorderable: Option<ApiError>,
@@ -84,14 +86,15 @@ impl Completion {
         dispatch: Arc<Dispatch>,
         permit: Place,
     ) -> Result<Self, ApiError> {
+        let model = gateway.models.named(&request.model)?.clone();
         let ticket = &dispatch.ticket;
         let user = payer.user().clone();
         let mut shortage = None;
-        let routed = route(&gateway, &request, &mut payer, lengths, &mut shortage).await;
+        let routed = route(&gateway, &model, &request, &mut payer, lengths, &mut shortage).await;
         let (servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
-            Err(error) if ticket.is_retry => (gateway.directory.no_route(lengths), Some(error)),
+            Err(error) if ticket.is_retry => (model.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
@@ -107,13 +110,13 @@ impl Completion {
         let echo = request.echo.then(|| Echo {
             text: match &request.prompt {
                 Prompt::Text(text) => text.clone(),
-                _ => gateway.tokenizer.decode(&prompt).unwrap_or_default(),
+                _ => model.tokenizer.decode(&prompt).unwrap_or_default(),
             },
             tokens: prompt.clone(),
         });
         let (hang_up, is_abandoned) = HangUp::new();
         let requested =
-            RequestedStops { strings: request.stop.clone(), tokenizer: gateway.tokenizer.clone() };
+            RequestedStops { strings: request.stop.clone(), tokenizer: model.tokenizer.clone() };
         let stops = requested.search();
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
@@ -130,7 +133,7 @@ impl Completion {
                 top_p_q16,
                 seed: seed.unwrap_or(ticket.seed(&user)),
             },
-            stop: stop_tokens(&gateway, &request),
+            stop: stop_tokens(&model, &request),
             max_tokens: lengths.output,
             early_end,
             logprobs: request.logprobs,
@@ -140,7 +143,7 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             user,
         };
-        let reply = Reply::new(&request, gateway.buyer.id(&purchase), purchase.prompt.len());
+        let reply = Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len());
         let waiting = Arc::new(());
         Ok(Self {
             stop_tokens: purchase.stop.clone(),
@@ -148,12 +151,12 @@ impl Completion {
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
+                model.clone(),
                 purchase,
                 payer,
                 ticket.is_retry,
                 Arc::downgrade(&waiting),
-                ticket.begin(),
-                permit,
+                (ticket.begin(), permit),
             )),
             _waiting: waiting,
             hides_output: request.hides_output,
@@ -162,6 +165,7 @@ impl Completion {
             hang_up,
             echo,
             gateway,
+            model,
             dispatch,
             unorderable,
             shortage,
@@ -257,7 +261,7 @@ impl Completion {
     fn text(&mut self, tokens: &[Token]) -> String {
         let mut text = std::mem::take(&mut self.unsent);
         for &token in tokens.iter().filter(|_| !self.hides_output) {
-            text += &self.stops.push_token(&self.gateway.tokenizer, &mut self.decoder, token);
+            text += &self.stops.push_token(&self.model.tokenizer, &mut self.decoder, token);
         }
         text
     }
@@ -270,12 +274,11 @@ impl Completion {
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
         // A constrained run also stops where its model cannot spell what must come next.
         let pieces = bought.output.iter().filter(|token| !self.stop_tokens.contains(token));
-        let text =
-            pieces.flat_map(|&token| self.gateway.tokenizer.piece(token).unwrap_or_default());
+        let text = pieces.flat_map(|&token| self.model.tokenizer.piece(token).unwrap_or_default());
         let fits = tollgate_constraints::fits(&self.steering, text.copied());
         let is_complete = has_stopped && fits && !self.hides_output;
-        let provider = self.gateway.directory.name(bought.server);
-        let tokenizer = &self.gateway.tokenizer;
+        let provider = self.model.directory.name(bought.server);
+        let tokenizer = &self.model.tokenizer;
         let shown = bought.logprobs.len().saturating_sub(self.hides_output.into());
         let scored = &bought.logprobs[..shown];
         let logprobs = (!bought.logprobs.is_empty()).then(|| match self.reply.heading.endpoint {
@@ -290,12 +293,13 @@ impl Completion {
 /// The servers that the request allows and its user can afford. It notes a balance that rules any out.
 async fn route(
     gateway: &Gateway,
+    model: &Model,
     request: &Request,
     payer: &mut Payer,
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
-    let pricing = Pricing::new(gateway, request).await;
+    let pricing = Pricing::new(gateway, model, request).await;
     let Quote { mut servers, audit, least, most } = pricing.quote(lengths)?;
     if payer.reservation.is_none() {
         payer.reservation = payer.set_aside(&gateway.purchase_log, least, most).await?;
@@ -304,7 +308,7 @@ async fn route(
         servers = servers.within(reservation.credits - audit.min(reservation.credits));
     }
     let user = payer.user().key();
-    let ceiling = gateway.directory.highest_price(lengths) + audit;
+    let ceiling = model.directory.highest_price(lengths) + audit;
     let available = match payer.share {
         None => pricing.short_balance(user, least, ceiling).await,
         share => share,
@@ -323,14 +327,14 @@ async fn route(
 
 async fn buy(
     gateway: Arc<Gateway>,
+    model: Arc<Model>,
     purchase: Purchase<Lottery>,
     payer: Payer,
     is_retry: bool,
     waiting: Weak<()>,
-    buying: UnderWay,
-    _permit: Place,
+    (buying, _permit): (UnderWay, Place),
 ) -> (AnswerId, Result<Bought, Failure>) {
-    let (buyer, user) = (&gateway.buyer, purchase.user.key());
+    let (buyer, user) = (&model.buyer, purchase.user.key());
     let prompt_tokens = purchase.prompt.len() as u32;
     payer.note_order(&gateway.purchase_log, buyer.id(&purchase));
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
@@ -352,8 +356,8 @@ async fn buy(
 
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// ends by itself, and no order need be shortened.
-fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
-    let tokenizer = &gateway.tokenizer;
+fn stop_tokens(model: &Model, request: &Request) -> Vec<Token> {
+    let tokenizer = &model.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
         // A control token has no text in which its name could be found later. Bytes are compared, since

@@ -10,6 +10,7 @@ use tollgate_protocol::{Credits, Economics, Lengths, PartyKey};
 use super::error::ApiError;
 use super::idempotency::Ticket;
 use super::input::Prepared;
+use super::models::Model;
 use super::payer::Payer;
 use super::request::Request;
 use super::{Gateway, budget};
@@ -19,6 +20,7 @@ use crate::directory::Lottery;
 /// Prices the purchases of one request.
 pub struct Pricing<'a> {
     gateway: &'a Gateway,
+    model: &'a Model,
     request: &'a Request,
     /// Only for a request that orders an audit.
     terms: Option<Economics>,
@@ -33,14 +35,14 @@ pub struct Quote {
 }
 
 impl<'a> Pricing<'a> {
-    pub async fn new(gateway: &'a Gateway, request: &'a Request) -> Self {
+    pub async fn new(gateway: &'a Gateway, model: &'a Model, request: &'a Request) -> Self {
         let overview = request.audit.then(|| timeout(budget::TIMEOUT, gateway.client.overview()));
         let terms = OptionFuture::from(overview).await.and_then(Result::ok).map(|it| it.terms);
-        Self { gateway, request, terms }
+        Self { gateway, model, request, terms }
     }
 
     pub fn quote(&self, lengths: Lengths) -> Result<Quote, ApiError> {
-        let Gateway { buyer, directory, .. } = self.gateway;
+        let Model { buyer, directory, .. } = self.model;
         let servers = directory.route(self.request.only.as_deref(), lengths)?;
         let audit = self.terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
         let audit = audit.unwrap_or_default();
@@ -112,7 +114,8 @@ pub async fn fund_choices(
     prepared: &Prepared,
     tickets: &[&Ticket],
 ) -> Result<Vec<Payer>, ApiError> {
-    let pricing = Pricing::new(gateway, prepared.request()).await;
+    let model = gateway.models.named(&prepared.request().model)?;
+    let pricing = Pricing::new(gateway, model, prepared.request()).await;
     let all = Vec::from_iter((0..tickets.len()).map(|choice| prepared.lengths(choice)));
     let refusal = match pricing.fund(payer, &all).await {
         Ok(payers) => return Ok(payers),

@@ -17,6 +17,7 @@ mod headers;
 mod idempotency;
 mod input;
 mod logprobs;
+mod models;
 mod payer;
 mod reply;
 mod request;
@@ -41,8 +42,8 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
-use tollgate_model_import::Tokenizer;
-use tollgate_protocol::{Identity, Lengths, PartyKey, Tariff};
+use tollgate_protocol::{Identity, PartyKey};
+use tollgate_wire::market::Sellers;
 
 use self::budget::Budgets;
 use self::completion::Completion;
@@ -52,11 +53,12 @@ use self::error::{ApiError, KEY_REUSED};
 use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{keyed_nonce, table as retry_table};
 use self::input::{Input, Prepared};
+pub use self::models::ModelConfig;
+use self::models::Models;
 use self::payer::Payer;
 use self::request::{Endpoint, Request};
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
-use crate::directory::Directory;
 use crate::disk;
 use crate::purchase_log::{PurchaseLog, Webhook};
 
@@ -72,14 +74,12 @@ pub type Observer = Box<dyn Fn(&Result<Bought, Failure>) + Send + Sync>;
 
 /// All that a gateway is made of.
 pub struct Config {
-    /// Buys the one model that it offers.
-    pub buyer: Buyer,
-    /// That model's.
-    pub tokenizer: Tokenizer,
+    /// The models that it offers: at least one, and no two of one name.
+    pub models: Vec<ModelConfig>,
+    /// Reaches their servers.
+    pub sellers: Arc<dyn Sellers>,
     /// Each API key, and the user whose credits it spends.
     pub users: ApiKeys,
-    /// The most that it pays.
-    pub ceiling: Tariff,
     /// How long a request waits for an audit.
     pub audit_timeout: Duration,
     /// Random, and new at each start.
@@ -92,10 +92,10 @@ pub struct Config {
 /// unfinished requests that had no `Idempotency-Key`, and the signed tokens of answers with no claim yet.
 pub struct Gateway {
     client: Client,
+    /// For what all the models' buyers have in common.
     buyer: Buyer,
-    tokenizer: Arc<Tokenizer>,
+    models: Models,
     api_keys: ApiKeys,
-    directory: Directory,
     idempotency: Idempotency,
     purchase_log: PurchaseLog,
     budgets: Budgets,
@@ -110,9 +110,10 @@ pub struct Gateway {
 impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
-        let Config { buyer, tokenizer, users, ceiling, audit_timeout, seed, on_purchase } = config;
+        let Config { models, sellers, users, audit_timeout, seed, on_purchase } = config;
+        let buyer = Buyer::new(client.clone(), sellers, models[0].manifest.clone());
         let buyer = buyer.with_queue(LONGEST_QUEUE_WAIT);
-        let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
+        let models = Models::open(&client, &buyer, models, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(seed);
         tokio::spawn(idempotency.keep_time());
@@ -126,8 +127,7 @@ impl Gateway {
             is_stopping: AtomicBool::new(false),
             client,
             buyer,
-            tokenizer: tokenizer.into(),
-            directory,
+            models,
             audit_timeout,
             on_purchase,
         })
@@ -193,14 +193,14 @@ impl Gateway {
             .with_state(self)
     }
 
-    /// How many servers offer its model, and answer.
+    /// How many servers offer its models, and answer.
     pub fn servers(&self) -> usize {
-        self.directory.answering()
+        self.models.iter().map(|model| model.directory.answering()).sum()
     }
 
-    /// How many seats its model's audits have.
+    /// How many seats its models' audits have.
     pub fn auditors(&self) -> u32 {
-        self.directory.auditors()
+        self.models.iter().map(|model| model.directory.auditors()).sum()
     }
 
     /// How many requests are under way.
@@ -241,25 +241,6 @@ impl Gateway {
         });
         read.await.map_err(|_| ApiError::stopping())?
     }
-
-    fn describe(&self, name: &str) -> Result<Value, ApiError> {
-        let manifest = self.buyer.manifest();
-        if name != manifest.name {
-            let message = format!("this gateway offers only the model `{}`", manifest.name);
-            let error = ApiError::bad("model", "model_not_found", message);
-            return Err(ApiError { status: StatusCode::NOT_FOUND, ..error });
-        }
-        // As on OpenRouter, but in credits: the least that a server asks for a token.
-        let price = |prompt, output| {
-            let servers = self.directory.route(None, Lengths::plain(prompt, output)).ok()?;
-            Some(servers.lowest_price()?.0.to_string())
-        };
-        Ok(json!({"id": name, "object": "model", "created": 0, "owned_by": "tollgate",
-            "root": manifest.root().to_string(), "context_length": manifest.context,
-            "max_model_len": manifest.context,
-            "pricing": {"prompt": price(1, 0), "completion": price(0, 1), "unit": "credits"},
-            "auditors": self.auditors()}))
-    }
 }
 
 async fn complete(
@@ -269,8 +250,8 @@ async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let payer = Payer::new(auth::api_key(&gateway.api_keys, &headers)?, &headers);
-    let user = payer.user();
+    let key = auth::api_key(&gateway.api_keys, &headers)?;
+    let user = &key.user;
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
@@ -290,11 +271,12 @@ async fn complete(
     let text = body.clone();
     let read = gateway.read(owner, move |gateway| {
         let request = Request::parse(endpoint, &text)?;
-        gateway.describe(&request.model)?;
-        let manifest = gateway.buyer.manifest();
-        Prepared::new(request, &gateway.tokenizer, manifest.context, manifest.vocabulary)
+        let model = gateway.models.named(&request.model)?;
+        let manifest = model.manifest();
+        Prepared::new(request, &model.tokenizer, manifest.context, manifest.vocabulary)
     });
     let prepared = read.await?;
+    let payer = Payer::new(key.clone(), &headers, &prepared.request().model);
     if prepared.choices() > 1 {
         let first = (arrival, permit);
         return purchase_each(&gateway, &payer, first, (&headers, &body), tab, prepared).await;
@@ -401,7 +383,8 @@ async fn models(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     gateway.user(&headers)?;
-    Ok(Json(json!({"object": "list", "data": [gateway.describe(&gateway.buyer.manifest().name)?]})))
+    let data = Vec::from_iter(gateway.models.iter().map(|model| model.describe()));
+    Ok(Json(json!({"object": "list", "data": data})))
 }
 
 async fn model(
@@ -410,7 +393,7 @@ async fn model(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     gateway.user(&headers)?;
-    gateway.describe(&name).map(Json)
+    Ok(Json(gateway.models.named(&name)?.describe()))
 }
 
 fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {

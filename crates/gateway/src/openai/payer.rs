@@ -24,11 +24,15 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap) -> Self {
+    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap, model: &str) -> Self {
         let request_id =
             headers.get(REQUEST_ID).and_then(|id| id.to_str().ok()).unwrap_or_default();
-        let origin =
-            Origin { spender: spender(&key), request_id: request_id.to_owned(), created: unix_s() };
+        let origin = Origin {
+            spender: spender(&key),
+            request_id: request_id.to_owned(),
+            created: unix_s(),
+            model: model.to_owned(),
+        };
         Self { key, origin, reservation: None, share: None }
     }
 

@@ -22,7 +22,7 @@ use crate::purchase_log::{Answer, Claim, Origin};
 
 const DEFAULT_PAGE: u32 = 20;
 const LONGEST_PAGE: u32 = 1000;
-const COLUMNS: &str = "id,created,key_name,request_id,server,prompt_tokens,completion_tokens,price,refunded,overturned\r\n";
+const COLUMNS: &str = "id,created,key_name,request_id,server,prompt_tokens,completion_tokens,price,refunded,overturned,model\r\n";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -96,11 +96,12 @@ pub async fn export(
 fn add_row(mut text: String, Answer { claim, origin }: &Answer) -> String {
     let Claim { id, server, prompt_tokens, completion_tokens, price, refunded, overturned, .. } =
         claim;
-    let Origin { spender, request_id, created } = origin;
+    let Origin { spender, request_id, created, model } = origin;
     let created = jiff::Timestamp::from_second(*created).unwrap_or_default();
-    let [key_name, request_id] = [&spender.key_name, request_id].map(|text| cell(text));
+    let [key_name, request_id, model] =
+        [&spender.key_name, request_id, model].map(|text| cell(text));
     _ = write!(text, "{id},{created},{key_name},{request_id},{server},{prompt_tokens},");
-    _ = write!(text, "{completion_tokens},{},{refunded},{overturned}\r\n", price.0);
+    _ = write!(text, "{completion_tokens},{},{refunded},{overturned},{model}\r\n", price.0);
     text
 }
 

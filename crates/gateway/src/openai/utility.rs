@@ -43,18 +43,20 @@ async fn health(State(gateway): State<Arc<Gateway>>) -> Outcome {
         return Err(ApiError::stopping());
     }
     if gateway.servers() == 0 {
-        return Err(ApiError::unavailable("no_servers", "no server of this model answers"));
+        return Err(ApiError::unavailable(
+            "no_servers",
+            "no server of this gateway's models answers",
+        ));
     }
     Ok(Json(json!({"status": "ok"})))
 }
 
 async fn tokenize(State(gateway): State<Arc<Gateway>>, headers: HeaderMap, body: Body) -> Outcome {
     answer(&gateway, &headers, body, |gateway, body| {
-        let manifest = gateway.buyer.manifest();
-        let mut request = Request::to_tokenize(&manifest.name, body)?;
-        gateway.describe(&request.model)?;
-        let tokens = prompt_tokens(&request.prompt.clone(), &mut request, &gateway.tokenizer)?;
-        Ok(json!({"count": tokens.len(), "max_model_len": manifest.context, "tokens": tokens}))
+        let mut request = Request::to_tokenize(&gateway.models.first().manifest().name, body)?;
+        let model = gateway.models.named(&request.model)?;
+        let tokens = prompt_tokens(&request.prompt.clone(), &mut request, &model.tokenizer)?;
+        Ok(json!({"count": tokens.len(), "max_model_len": model.manifest().context, "tokens": tokens}))
     })
     .await
 }
@@ -66,8 +68,8 @@ async fn detokenize(
 ) -> Outcome {
     answer(&gateway, &headers, body, |gateway, body| {
         let (model, tokens) = request::to_detokenize(body)?;
-        model.map(|model| gateway.describe(&model)).transpose()?;
-        let text = gateway.tokenizer.decode(&tokens);
+        let model = model.map_or(Ok(gateway.models.first()), |name| gateway.models.named(&name))?;
+        let text = model.tokenizer.decode(&tokens);
         Ok(json!({"prompt": text.map_err(|why| ApiError::bad("tokens", "invalid_value", why))?}))
     })
     .await
@@ -80,8 +82,8 @@ async fn count_tokens(
 ) -> Outcome {
     answer(&gateway, &headers, body, |gateway, body| {
         let mut request = Request::parse(Endpoint::Messages, body)?;
-        gateway.describe(&request.model)?;
-        Ok(json!({"input_tokens": prompt_tokens(&request.prompt.clone(), &mut request, &gateway.tokenizer)?.len()}))
+        let model = gateway.models.named(&request.model)?;
+        Ok(json!({"input_tokens": prompt_tokens(&request.prompt.clone(), &mut request, &model.tokenizer)?.len()}))
     })
     .await
 }

@@ -13,14 +13,14 @@ pub const SCHEMA: &str = "
 -- Orders that have no claim yet, as far as the gateway knows.
 CREATE TABLE IF NOT EXISTS orders (
     id BLOB PRIMARY KEY, user BLOB NOT NULL, key_name TEXT NOT NULL, request_id TEXT NOT NULL,
-    created_s INTEGER NOT NULL, look_at_s INTEGER NOT NULL
+    created_s INTEGER NOT NULL, look_at_s INTEGER NOT NULL, model TEXT NOT NULL
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS answers (
     id BLOB NOT NULL UNIQUE, user BLOB NOT NULL, key_name TEXT NOT NULL, request_id TEXT NOT NULL,
     created_s INTEGER NOT NULL, number INTEGER NOT NULL, server BLOB NOT NULL,
     prompt_tokens INTEGER NOT NULL, completion_tokens INTEGER NOT NULL, price INTEGER NOT NULL,
     refunded INTEGER NOT NULL, overturned INTEGER NOT NULL, webhook_due INTEGER NOT NULL,
-    serial INTEGER PRIMARY KEY
+    model TEXT NOT NULL, serial INTEGER PRIMARY KEY
 );
 CREATE INDEX IF NOT EXISTS answers_of_key ON answers (user, key_name);
 CREATE INDEX IF NOT EXISTS overturned_of_key ON answers (user, key_name) WHERE overturned;
@@ -46,6 +46,7 @@ pub struct Origin {
     pub request_id: String,
     /// Seconds since 1970.
     pub created: i64,
+    pub model: String,
 }
 
 /// What the judge has of an answer.
@@ -74,12 +75,12 @@ pub struct Answer {
 
 /// Does nothing if the order or its answer is known.
 pub fn add_order(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
-    let Origin { spender: Spender { user, key_name }, request_id, created } = origin;
+    let Origin { spender: Spender { user, key_name }, request_id, created, model } = origin;
     let mut insert = db.prepare_cached(
-        "INSERT INTO orders SELECT ?1, ?2, ?3, ?4, ?5, ?6 WHERE NOT EXISTS (SELECT 1 FROM answers WHERE id = ?1)
+        "INSERT INTO orders SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7 WHERE NOT EXISTS (SELECT 1 FROM answers WHERE id = ?1)
          ON CONFLICT DO UPDATE SET created_s = ?5, look_at_s = ?6",
     )?;
-    insert.execute(params![id.0, user.0, key_name, request_id, created, look_at_s]).map(drop)
+    insert.execute(params![id.0, user.0, key_name, request_id, created, look_at_s, model]).map(drop)
 }
 
 /// Puts off the next look at an order. With none, it forgets the order.
@@ -104,8 +105,8 @@ pub fn orders_due(db: &Connection, now_s: i64, most: i64) -> Result<Vec<(AnswerI
 /// None unless the answer was ordered here.
 pub fn origin(db: &Connection, id: AnswerId) -> Result<Option<Origin>> {
     let mut select = db.prepare_cached(
-        "SELECT id, user, key_name, request_id, created_s FROM answers WHERE id = ?1 UNION ALL
-         SELECT id, user, key_name, request_id, created_s FROM orders WHERE id = ?1",
+        "SELECT id, user, key_name, request_id, created_s, model FROM answers WHERE id = ?1 UNION ALL
+         SELECT id, user, key_name, request_id, created_s, model FROM orders WHERE id = ?1",
     )?;
     select.query_row([id.0], read_origin).optional()
 }
@@ -129,9 +130,9 @@ pub fn note_claim(
     claim.price = claim.price.max(known.as_ref().map_or(Credits::ZERO, |it| it.claim.price));
     let is_news = claim.overturned && !was_overturned;
     let origin = known.map_or(origin, |it| it.origin);
-    let Origin { spender: Spender { user, key_name }, request_id, created } = &origin;
+    let Origin { spender: Spender { user, key_name }, request_id, created, model } = &origin;
     let mut insert = db.prepare_cached(
-        "INSERT INTO answers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?10, ?11, ?12, ?13, NULL) ON CONFLICT (id)
+        "INSERT INTO answers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?10, ?11, ?12, ?13, ?14, NULL) ON CONFLICT (id)
          DO UPDATE SET price = ?10, refunded = ?11, overturned = ?12, webhook_due = webhook_due OR ?13",
     )?;
     insert.execute(params![
@@ -148,6 +149,7 @@ pub fn note_claim(
         claim.refunded,
         claim.overturned,
         is_news && has_webhook,
+        model,
     ])?;
     let mut charge = db.prepare_cached(
         "INSERT INTO spending VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET credits = credits + ?3",
@@ -221,7 +223,7 @@ pub fn prune(db: &Connection) -> Result<()> {
 
 fn read_origin(row: &Row) -> Result<Origin> {
     let spender = Spender { user: PartyKey(row.get(1)?), key_name: row.get(2)? };
-    Ok(Origin { spender, request_id: row.get(3)?, created: row.get(4)? })
+    Ok(Origin { spender, request_id: row.get(3)?, created: row.get(4)?, model: row.get("model")? })
 }
 
 fn read_answer(row: &Row) -> Result<Answer> {

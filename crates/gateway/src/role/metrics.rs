@@ -20,8 +20,8 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
         let gateway = gateway.clone();
         probes.gauge(name, help, move || read(&gateway));
     };
-    gauge("servers", "Servers that offer the model and answer", |it| it.servers() as f64);
-    gauge("auditors", "Seats for the model's audits", |it| it.auditors().into());
+    gauge("servers", "Servers that offer one of the models and answer", |it| it.servers() as f64);
+    gauge("auditors", "Seats for the models' audits", |it| it.auditors().into());
     gauge("requests", "Requests under way", |it| it.requests() as f64);
     probes.gauge(
         "api_keys_faulty",

@@ -23,8 +23,7 @@ use tollgate_wire::read_key;
 
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
-use crate::buyer::Buyer;
-use crate::openai::{Config, Gateway};
+use crate::openai::{Config, Gateway, ModelConfig};
 use crate::purchase_log::{LaterFormat, Webhook};
 
 /// A gateway's settings.
@@ -44,15 +43,16 @@ pub struct Args {
     /// and log time waits for its contradictions [default: one of its users' keys]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The model to offer: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// A model to offer. Repeat it for more: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    #[arg(long, required = true)]
+    model: Vec<ModelName>,
+    /// What the judge calls it, if the operator registered it with --name. Give one for each --model
     #[arg(long)]
-    model: ModelName,
-    /// What the judge calls it, if the operator registered it with --name
-    #[arg(long)]
-    name: Option<String>,
-    /// The most that a server may ask for a token [default: 20 times the least that the judge lists]
+    name: Vec<String>,
+    /// The most that a server may ask for a token. Give one for all models, or one for each
+    /// [default: 20 times the least that the judge lists]
     #[arg(long, value_name = "CREDITS")]
-    max_price: Option<u64>,
+    max_price: Vec<u64>,
     // Lets the gateway buy from servers on a private network; there is no gain to measure. It is
     // off by default because any server could otherwise have the gateway dial into the buyer's
     // network. Name only the networks where your servers are. The nearest journal entry is
@@ -94,6 +94,7 @@ fn some_time(text: &str) -> anyhow::Result<Duration> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let is_one_port = args.listen == args.http && args.listen.port() != 0;
     ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
+    let wanted = WantedModel::all(&args)?;
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
     // A user's account is enough to keep it out of the line in which addresses wait.
@@ -108,19 +109,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
     tollgate_service::run_probed(args.http, async |probes, stop| {
         reload_at_sighup(api_keys.clone(), certificate.clone())?;
-        let model = args.model.clone();
-        let tokenizer = move || Catalog::from_env().tokenizer(&model);
-        let tokenizer = tokio::task::spawn_blocking(tokenizer).await??;
+        let files = args.model.clone();
+        let read = move || files.iter().map(|it| Catalog::from_env().tokenizer(it)).collect();
+        let tokenizers: Result<Vec<_>, _> = tokio::task::spawn_blocking(read).await?;
+        let tokenizers = tokenizers?;
         let client = Client::follow(&directory);
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
         let api = tollgate_service::listen(args.listen)?;
-        let manifest = registered_model(&client, &args, &tokenizer).await?;
-        let title = manifest.name.clone();
+        let registered = client.models().await;
+        let terms = client.overview().await.terms;
+        let titles = Vec::from_iter(wanted.iter().map(|it| &*it.title)).join(", ");
+        let models = wanted.iter().zip(tokenizers);
+        let models = models.map(|(wanted, tokenizer)| wanted.find(&registered, terms, tokenizer));
         let config = Config {
-            ceiling: ceiling(args.max_price, client.overview().await.terms, &manifest)?,
-            buyer: Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest),
-            tokenizer,
+            models: models.collect::<anyhow::Result<_>>()?,
+            sellers: Arc::new(Connections::new(reach)),
             users: api_keys.clone(),
             audit_timeout: args.audit_timeout,
             seed: tollgate_wire::random(),
@@ -130,7 +134,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
         use_cache(&gateway, args.listen)?;
         metrics::publish(probes, &gateway, api_keys, client);
-        tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
+        tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
         let stop = stop.map(move |()| gateway.wind_down());
         let serving = match certificate {
@@ -157,22 +161,53 @@ fn reload_at_sighup(api_keys: ApiKeys, certificate: Option<Arc<Certificate>>) ->
     Ok(())
 }
 
-/// A gateway has no weights and so no root. The name says which model to buy, and that model's
-/// manifest says which tokenizer is its own.
-async fn registered_model(
-    client: &Client,
-    args: &Args,
-    tokenizer: &Tokenizer,
-) -> anyhow::Result<Manifest> {
-    let title = args.name.clone().unwrap_or_else(|| args.model.title());
-    let manifest = client.models().await.into_iter().find(|manifest| manifest.name == title);
-    let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
-    ensure!(
-        manifest.tokenizer == Some(tokenizer.digest()),
-        "the judge's {title} has another tokenizer or chat template; \
-         use the file that the operator registered"
-    );
-    Ok(manifest)
+/// What the flags say of one model.
+struct WantedModel {
+    title: String,
+    max_price: Option<u64>,
+}
+
+impl WantedModel {
+    fn all(Args { model, name, max_price, .. }: &Args) -> anyhow::Result<Vec<Self>> {
+        ensure!(
+            [0, model.len()].contains(&name.len()),
+            "give one --name for each --model, or none"
+        );
+        ensure!(
+            [0, 1, model.len()].contains(&max_price.len()),
+            "give one --max-price for all the models, or one for each --model"
+        );
+        let mut all: Vec<Self> = Vec::new();
+        for (index, model) in model.iter().enumerate() {
+            let title = name.get(index).cloned().unwrap_or_else(|| model.title());
+            let is_new = all.iter().all(|other| other.title != title);
+            ensure!(is_new, "two models are called {title}; give each --model its --name");
+            all.push(Self {
+                title,
+                max_price: max_price.get(index).or(max_price.first()).copied(),
+            });
+        }
+        Ok(all)
+    }
+
+    /// A gateway has no weights and so no root. The name says which model to buy, and that model's
+    /// manifest says which tokenizer is its own.
+    fn find(
+        &self,
+        registered: &[Manifest],
+        terms: Economics,
+        tokenizer: Tokenizer,
+    ) -> anyhow::Result<ModelConfig> {
+        let title = &self.title;
+        let manifest = registered.iter().find(|manifest| manifest.name == *title).cloned();
+        let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
+        ensure!(
+            manifest.tokenizer == Some(tokenizer.digest()),
+            "the judge's {title} has another tokenizer or chat template; \
+             use the file that the operator registered"
+        );
+        Ok(ModelConfig { ceiling: ceiling(self.max_price, terms, &manifest)?, manifest, tokenizer })
+    }
 }
 
 /// The most that the gateway pays. By default that is about ten times a server's default tariff.
@@ -185,7 +220,8 @@ fn ceiling(
     let needed = least.prompt_token.max(least.output_token);
     ensure!(
         max_price.is_none_or(|price| Credits(price) >= needed),
-        "no server can meet --max-price: the judge lists none that asks under {needed} for a token"
+        "no server of {} can meet --max-price: the judge lists none that asks under {needed} for a token",
+        manifest.name
     );
     let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
     Ok(Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) })

@@ -24,10 +24,9 @@ pub struct Reply {
 
 pub async fn gateway(square: &Square, user: &Identity) -> Router {
     let config = Config {
-        buyer: square.buyer.clone(),
-        tokenizer: Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap(),
+        models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
+        sellers: square.endpoints.clone(),
         users: [("sk-test".to_owned(), user.clone())].into(),
-        ceiling: TARIFF,
         audit_timeout: std::time::Duration::from_secs(2),
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),

@@ -9,8 +9,10 @@ use tempfile::TempDir;
 use tokio::sync::OnceCell;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
+use tollgate_gateway::openai::ModelConfig;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Kernels, Model, Run};
+use tollgate_model_import::Tokenizer;
 use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
@@ -74,6 +76,11 @@ impl Square {
     /// A buyer that shares no memory with any other, as after a restart.
     pub fn new_buyer(&self) -> Buyer {
         Buyer::new(self.client.clone(), self.endpoints.clone(), self.manifest.clone())
+    }
+
+    /// Its model, as a gateway offers it.
+    pub fn offered_with(&self, tokenizer: Tokenizer) -> ModelConfig {
+        ModelConfig { manifest: self.manifest.clone(), tokenizer, ceiling: TARIFF }
     }
 
     /// The operator puts no price on work, so that answers may be given away.

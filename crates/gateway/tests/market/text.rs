@@ -8,7 +8,7 @@ use tollgate_protocol::{Delivery, Logprob, Token};
 
 use crate::hostile::post;
 use crate::specimen::{F32, Specimen};
-use crate::square::{PLENTY, Square, TARIFF};
+use crate::square::{PLENTY, Square};
 
 const START: Token = 1;
 const END: Token = 2;
@@ -32,10 +32,9 @@ async fn choice(output: &'static [Token], extra: Value) -> Value {
     });
     server.await;
     let config = Config {
-        buyer: square.buyer.clone(),
-        tokenizer: Specimen::new(F32).on_disk().tokenizer().unwrap(),
+        models: vec![square.offered_with(Specimen::new(F32).on_disk().tokenizer().unwrap())],
+        sellers: square.endpoints.clone(),
         users: [("sk".to_owned(), square.party(PLENTY).await)].into(),
-        ceiling: TARIFF,
         audit_timeout: Duration::ZERO,
         seed: [0; 32],
         on_purchase: Box::new(|_| {}),

@@ -20,7 +20,7 @@ use tower::ServiceExt;
 
 use crate::hostile::post;
 use crate::rogue::Deal;
-use crate::square::{PLENTY, PRICE, Square, TARIFF, eventually};
+use crate::square::{PLENTY, PRICE, Square, eventually};
 
 fn write_secret(path: &Path, text: &str) {
     std::fs::write(path, text).unwrap();
@@ -37,10 +37,9 @@ async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
         &json!({"limited": limited, "free": "user.key"}).to_string(),
     );
     let config = Config {
-        buyer: square.new_buyer(),
-        tokenizer: Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap(),
+        models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
+        sellers: square.endpoints.clone(),
         users: ApiKeys::open(&dir.join("keys.json")).unwrap(),
-        ceiling: TARIFF,
         audit_timeout: Duration::from_secs(3),
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),
@@ -125,7 +124,7 @@ async fn a_key_lists_and_exports_its_own_answers_and_no_others() {
     let rows = Vec::from_iter(csv.lines().skip(1).map(|line| Vec::from_iter(line.split(','))));
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row[0])), ids);
     assert_eq!(rows[0][2], r#""'=1+""ci""""#);
-    assert_eq!(rows[0][5..], ["4", "12", "28", "false", "false"]);
+    assert_eq!(rows[0][5..], ["4", "12", "28", "false", "false", "\"tiny\""]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

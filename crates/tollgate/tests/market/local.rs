@@ -56,13 +56,20 @@ pub fn signal(pid: u32, signal: Signal) {
 
 /// Buys a short chat completion, and returns the body of the gateway's response.
 pub fn chat(roster: &Roster, server: &str) -> Value {
-    let Roster { gateway, api_key, model, .. } = roster;
     let messages = json!([{"role": "user", "content": "What is the capital of France?"}]);
-    let request = json!({"model": model, "messages": messages, "max_tokens": 12,
+    let request = json!({"model": roster.model, "messages": messages, "max_tokens": 12,
             "temperature": 0, "provider": {"only": [server]}});
-    let post = agent().post(format!("{gateway}/chat/completions"));
-    let response =
-        post.header("Authorization", format!("Bearer {api_key}")).send(request.to_string());
+    api(roster, "chat/completions", Some(request))
+}
+
+/// The gateway's response at `path` under `/v1`. The request is a POST if it has a `body`.
+fn api(Roster { gateway, api_key, .. }: &Roster, path: &str, body: Option<Value>) -> Value {
+    let url = format!("{gateway}/{path}");
+    let bearer = format!("Bearer {api_key}");
+    let response = match body {
+        Some(body) => agent().post(url).header("Authorization", bearer).send(body.to_string()),
+        None => agent().get(url).header("Authorization", bearer).call(),
+    };
     serde_json::from_str(&response.unwrap().body_mut().read_to_string().unwrap()).unwrap()
 }
 
@@ -114,6 +121,10 @@ impl<'a> Local<'a> {
         let output = self.run(&format!("{arguments} --json"));
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    pub fn api(&self, path: &str, body: Option<Value>) -> Value {
+        api(&self.roster, path, body)
     }
 
     pub fn chat(&self, server: &str) -> Value {

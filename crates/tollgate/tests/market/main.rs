@@ -28,6 +28,7 @@ mod resent;
 mod restores;
 mod sdks;
 mod seats;
+mod several_models;
 mod soundness;
 mod standbys;
 mod up;
