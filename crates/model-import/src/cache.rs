@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::Error;
+use crate::error::Error;
 
 const LOCK: &str = "lock";
 
@@ -34,7 +34,7 @@ impl Entry {
         if let Ok(opened) = open(&self.file) {
             return Ok(opened);
         }
-        let _lock = self.lock().map_err(|cause| self.error(cause))?;
+        let _lock = lock(&self.directory.join(LOCK)).map_err(|cause| self.error(cause))?;
         if let Ok(opened) = open(&self.file) {
             return Ok(opened);
         }
@@ -46,13 +46,6 @@ impl Entry {
 
     pub fn error(&self, cause: io::Error) -> Error {
         Error::Cache { directory: self.directory.clone(), cause }
-    }
-
-    fn lock(&self) -> io::Result<File> {
-        fs::create_dir_all(&self.directory)?;
-        let lock = File::create(self.directory.join(LOCK))?;
-        lock.lock()?;
-        Ok(lock)
     }
 
     /// Removes other versions, which their readers keep until they close them, and whatever a
@@ -74,6 +67,14 @@ impl Entry {
         File::open(draft)?.sync_all()?;
         fs::rename(draft, &self.file)
     }
+}
+
+/// Waits for the lock at `path`, which is held until the file is closed.
+pub(crate) fn lock(path: &Path) -> io::Result<File> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    let lock = File::create(path)?;
+    lock.lock()?;
+    Ok(lock)
 }
 
 #[cfg(test)]

@@ -5,35 +5,40 @@ use std::path::{Path, PathBuf};
 
 use tollgate_model::ShapeError;
 
-use crate::{CACHE_VARIABLE, GgufError};
+use crate::refusal::Refusal;
+
+pub(crate) const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
 
 /// Why a model or its tokenizer could not be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The name is neither built in nor a file.
     #[error(
-        "there is no model {0}; use tiny, smollm2, gemma3, 7b-shape or the path of a GGUF file"
+        "there is no model {0}; use tiny, micro, smollm2, gemma3, 7b-shape or the path of a GGUF file or of a folder of safetensors, or hf:ORG/NAME"
     )]
     Unknown(PathBuf),
-    /// The file cannot be imported.
-    #[error("cannot use {path}: {cause}")]
-    Gguf {
-        /// The file.
-        path: PathBuf,
+    /// What follows `hf:` is no repository's name.
+    #[error("hf:{0} names no repository; write hf:ORG/NAME or hf:ORG/NAME@REVISION")]
+    BadRepository(String),
+    /// The model cannot be imported.
+    #[error("cannot use {model}: {cause}")]
+    Refused {
+        /// The model, or the one of its files that is at fault.
+        model: String,
         /// What is wrong with it.
-        cause: GgufError,
+        cause: Refusal,
     },
     /// The model is beyond what the machine can prove steps of.
     #[error(transparent)]
     Shape(#[from] ShapeError),
-    /// A built-in model could be neither fetched nor found.
+    /// A model could be neither fetched nor found.
     #[error("cannot get {name} ({cause}); {advice}")]
     Download {
         /// The model.
-        name: &'static str,
+        name: String,
         /// What went wrong.
-        cause: io::Error,
-        /// How to supply it by hand.
+        cause: String,
+        /// What to do about it.
         advice: String,
     },
     /// The environment names no place for the cache.
@@ -50,12 +55,16 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn in_file(path: &Path, cause: GgufError) -> Self {
+    pub(crate) fn unreadable(path: &Path, cause: io::Error) -> Self {
+        Self::Refused { model: path.display().to_string(), cause: cause.into() }
+    }
+
+    pub(crate) fn in_file(path: &Path, cause: Refusal) -> Self {
         match cause {
-            GgufError::Unreadable(error) if error.kind() == io::ErrorKind::NotFound => {
+            Refusal::Unreadable(error) if error.kind() == io::ErrorKind::NotFound => {
                 Self::Unknown(path.to_owned())
             }
-            cause => Self::Gguf { path: path.to_owned(), cause },
+            cause => Self::Refused { model: path.display().to_string(), cause },
         }
     }
 }

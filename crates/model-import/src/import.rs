@@ -1,4 +1,4 @@
-//! Weights from the cache, quantised into it first if they are not there.
+//! A model's tokenizer, and its weights from the cache, quantised into it first if they are not there.
 
 use std::fs::Metadata;
 use std::io;
@@ -9,16 +9,25 @@ use std::sync::LazyLock;
 use tollgate_model::{Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Shape, Weights};
 
 use crate::cache::Entry;
+use crate::folder::config::Config;
+use crate::folder::files::{Files, Local};
+use crate::folder::shards::Shards;
 use crate::gguf::Gguf;
-use crate::reader::ImportFailure;
+use crate::hub::snapshot::Snapshot;
+use crate::reader::{ImportFailure, Outline, Reader};
+use crate::refusal::Refusal;
 use crate::sample::Sample;
-use crate::{Error, ModelName, Tokenizer, progress, read_model, sample};
+use crate::{Error, ModelName, Tokenizer, progress, sample};
 
 /// Raise this when the same GGUF file would hand the engine other numbers.
 const READER_VERSION: u32 = 1;
 /// Raise this when a file that used to be imported would be refused. An import is kept only if it
 /// passed the checks, and its name says which, so one that predates a check is never opened.
 const CHECKS_VERSION: u32 = 2;
+
+/// The files of a folder, besides its weights, on which the root may depend.
+const SETTINGS_FILES: [&str; 4] =
+    ["config.json", "special_tokens_map.json", "tokenizer.json", "tokenizer_config.json"];
 
 pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Weights, Error> {
     let entry = Entry::new(cache, &name.to_string(), &version(&format!("{shape:?}")));
@@ -29,27 +38,98 @@ pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Wei
 }
 
 pub(crate) fn gguf(cache: &Path, path: &Path) -> Result<Weights, Error> {
-    let in_file = |cause| Error::in_file(path, cause);
-    let gguf = Gguf::open(path).map_err(in_file)?;
-    let reader = read_model(&gguf, path).map_err(in_file)?;
-    let full_path = path.canonicalize().map_err(|cause| in_file(cause.into()))?;
-    let name = format!("gguf-{}", digest(full_path.as_os_str().as_encoded_bytes()));
+    let refuse = |cause| Error::in_file(path, cause);
+    let gguf = Gguf::open(path).map_err(refuse)?;
+    let reader = read_gguf(&gguf, path).map_err(refuse)?;
     let stamps: Vec<_> = gguf.statuses().map(stamp).collect();
-    let source = format!("{stamps:?} {CHECKS_VERSION} {FITTING_VERSION} {}", sample::TEXT);
-    let entry = Entry::new(cache, &name, &version(&source));
+    let entry = entry(cache, &format!("gguf-{}", digest_of_path(path)?), &format!("{stamps:?}"));
     entry.open_or_make(open, |draft| {
-        let tokenizer =
-            Tokenizer::from_gguf(&gguf, reader.blueprint.shape.context).map_err(in_file)?;
-        let sample = Sample::new(&tokenizer).map_err(in_file)?;
-        let bar = progress::bar("importing the model".into());
-        let spellings = tokenizer.pieces().to_vec();
-        let blueprint = Blueprint { spellings, ..reader.blueprint.clone() };
-        match Model::import(draft, &blueprint, &reader, &sample.text, &bar) {
-            Ok(model) => sample.check(model).map_err(in_file),
-            Err(ImportFailure::Reading(cause)) => Err(in_file(cause)),
-            Err(ImportFailure::Writing(cause)) => Err(entry.error(into_io(cause))),
-        }
+        let context = reader.outline.blueprint.shape.context;
+        let tokenizer = Tokenizer::from_gguf(&gguf, context).map_err(refuse)?;
+        quantise(&reader, &tokenizer, draft).map_err(|failure| explain(failure, &entry, refuse))
     })
+}
+
+pub(crate) fn gguf_tokenizer(path: &Path) -> Result<Tokenizer, Error> {
+    let read = || {
+        let gguf = Gguf::open(path)?;
+        Tokenizer::from_gguf(&gguf, read_gguf(&gguf, path)?.outline.blueprint.shape.context)
+    };
+    read().map_err(|cause| Error::in_file(path, cause))
+}
+
+fn read_gguf<'a>(gguf: &'a Gguf, path: &Path) -> Result<Reader<'a>, Refusal> {
+    let reader = Reader::of_gguf(gguf)?;
+    reader.outline.warn_of_a_cut_context(&path.to_string_lossy());
+    Ok(reader)
+}
+
+pub(crate) fn folder(cache: &Path, path: &Path) -> Result<Weights, Error> {
+    let files = &Local(path);
+    let config = read_config(files)?;
+    let shards = Shards::names(files)?;
+    let names = SETTINGS_FILES.into_iter().chain(shards.iter().map(String::as_str));
+    let stamps =
+        Vec::from_iter(names.map(|name| path.join(name).metadata().ok().as_ref().map(stamp)));
+    let entry = entry(cache, &format!("folder-{}", digest_of_path(path)?), &format!("{stamps:?}"));
+    safetensors(&entry, files, &config)
+}
+
+pub(crate) fn snapshot(cache: &Path, snapshot: &Snapshot) -> Result<Weights, Error> {
+    let entry = entry(cache, &format!("hf-{}", digest(snapshot.pinned_name().as_bytes())), "");
+    safetensors(&entry, snapshot, &read_config(snapshot)?)
+}
+
+pub(crate) fn folder_tokenizer(files: &dyn Files) -> Result<Tokenizer, Error> {
+    let config = read_config(files)?;
+    let outline =
+        Outline::of_config(&config, config.may_tie_output).map_err(|cause| files.refuse(cause))?;
+    let tokenizer = Tokenizer::from_folder(files, &config, outline.blueprint.shape.context)?;
+    outline.warn_of_a_cut_context(&files.model());
+    Ok(tokenizer)
+}
+
+fn read_config(files: &dyn Files) -> Result<Config, Error> {
+    Config::new(files.required_json("config.json")?).map_err(|cause| files.refuse(cause))
+}
+
+fn safetensors(entry: &Entry, files: &dyn Files, config: &Config) -> Result<Weights, Error> {
+    let refuse = |cause| files.refuse(cause);
+    let outline = Outline::of_config(config, config.may_tie_output).map_err(refuse)?;
+    let weights = entry.open_or_make(open, |draft| {
+        // All that can be refused without the weights is refused before they are downloaded.
+        let shards = Shards::read_headers(files)?;
+        let read = |opened| Reader::of_safetensors(config, shards.tensors(opened)?);
+        read(&[]).map_err(refuse)?;
+        let tokenizer = Tokenizer::from_folder(files, config, outline.blueprint.shape.context)?;
+        let opened = shards.open(files)?;
+        let reader = read(&opened).map_err(refuse)?;
+        quantise(&reader, &tokenizer, draft).map_err(|failure| explain(failure, entry, refuse))
+    })?;
+    outline.warn_of_a_cut_context(&files.model());
+    Ok(weights)
+}
+
+/// Writes the engine's weights to `draft`, and tries them on a sample.
+fn quantise(reader: &Reader, tokenizer: &Tokenizer, draft: &Path) -> Result<(), ImportFailure> {
+    let sample = Sample::new(tokenizer)?;
+    let bar = progress::bar("importing the model".into());
+    let spellings = tokenizer.pieces().to_vec();
+    let blueprint = Blueprint { spellings, ..reader.outline.blueprint.clone() };
+    Ok(sample.check(Model::import(draft, &blueprint, reader, &sample.text, &bar)?)?)
+}
+
+fn explain(failure: ImportFailure, entry: &Entry, refuse: impl Fn(Refusal) -> Error) -> Error {
+    match failure {
+        ImportFailure::Reading(cause) => refuse(cause),
+        ImportFailure::Writing(cause) => entry.error(into_io(cause)),
+    }
+}
+
+/// Where the import of a trained model is kept. `stamps` change whenever its files do.
+fn entry(cache: &Path, name: &str, stamps: &str) -> Entry {
+    let source = format!("{stamps} {CHECKS_VERSION} {FITTING_VERSION} {}", sample::TEXT);
+    Entry::new(cache, name, &version(&source))
 }
 
 /// Whoever opens weights stakes credits on them, and is about to read them all anyway. So they
@@ -71,6 +151,11 @@ fn version(source: &str) -> String {
 fn stamp(status: &Metadata) -> String {
     let times = [status.mtime(), status.mtime_nsec(), status.ctime(), status.ctime_nsec()];
     format!("{} {} {times:?}", status.ino(), status.len())
+}
+
+fn digest_of_path(path: &Path) -> Result<String, Error> {
+    let full_path = path.canonicalize().map_err(|cause| Error::unreadable(path, cause))?;
+    Ok(digest(full_path.as_os_str().as_encoded_bytes()))
 }
 
 fn digest(bytes: &[u8]) -> String {

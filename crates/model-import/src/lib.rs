@@ -10,106 +10,143 @@
 #![deny(clippy::float_arithmetic, clippy::disallowed_types)]
 
 mod cache;
-mod download;
 mod error;
+mod fingerprint;
+mod folder;
 mod gguf;
+mod hub;
 mod import;
+mod legacy;
 mod name;
 mod progress;
 mod reader;
+mod refusal;
 mod sample;
 mod tokenizer;
 
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 pub use tollgate_model::spec::spellings::MAX_SPELLING;
 use tollgate_model::{Model, Shape};
 
-use crate::download::{GEMMA3, SMOLLM2};
+use crate::error::CACHE_VARIABLE;
 pub use crate::error::Error;
-use crate::gguf::Gguf;
-pub use crate::gguf::GgufError;
+use crate::folder::files::Local;
+use crate::hub::client::Client;
+use crate::hub::snapshot::Snapshot;
+use crate::legacy::Legacy;
 pub use crate::name::ModelName;
-use crate::reader::Reader;
+pub use crate::refusal::Refusal;
 pub use crate::tokenizer::{
     CallFormat, Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
     isolate_templates,
 };
 
-const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
+const SMOLLM2: &str =
+    "HuggingFaceTB/SmolLM2-135M-Instruct@12fd25f77366fa6b3b4b768ec3050bf629380bac";
+const GEMMA3: &str = "google/gemma-3-270m@9b0cfec892e2bc2afd938c98eabe4e4a7b1e0ca1";
 
 /// The models that this machine can open.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Catalog {
     cache: Option<PathBuf>,
+    hub: Client,
+    /// The copies of legacy files that variables name, by variable.
+    supplied: HashMap<&'static str, PathBuf>,
+}
+
+/// Where a model's numbers come from.
+enum Origin<'a> {
+    Seeded(Shape),
+    Gguf(PathBuf),
+    Folder(&'a Path),
+    Hub(Snapshot<'a>),
 }
 
 impl Catalog {
     /// Keeps models in `$TOLLGATE_CACHE`, or else in `tollgate` under the user's cache directory.
     pub fn from_env() -> Self {
-        let variable = |name| std::env::var_os(name).filter(|v| !v.is_empty()).map(PathBuf::from);
-        let user_cache = variable("XDG_CACHE_HOME").filter(|path| path.is_absolute());
+        Self::from_variables(|name| std::env::var_os(name))
+    }
+
+    /// The same, with `variable` in place of the environment.
+    pub fn from_variables(variable: impl Fn(&str) -> Option<OsString>) -> Self {
+        let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
+        let path = |name| variable(name).map(PathBuf::from);
+        let user_cache = path("XDG_CACHE_HOME").filter(|path| path.is_absolute());
         let user_cache = user_cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
-        Self { cache: variable(CACHE_VARIABLE).or_else(|| Some(user_cache?.join("tollgate"))) }
+        let legacy_variables = [legacy::SMOLLM2.variable, legacy::GEMMA3.variable].into_iter();
+        Self {
+            hub: Client::new(&variable, user_cache.as_deref()),
+            cache: path(CACHE_VARIABLE).or_else(|| Some(user_cache?.join("tollgate"))),
+            supplied: legacy_variables.filter_map(|name| Some((name, path(name)?))).collect(),
+        }
     }
 
     /// Keeps models in `cache`, which is made when it is first needed.
     pub fn at(cache: impl Into<PathBuf>) -> Self {
-        Self { cache: Some(cache.into()) }
+        Self { cache: Some(cache.into()), ..Self::from_env() }
     }
 
-    /// The model's weights and program, imported first if need be. Any number of processes may
-    /// ask at once: one imports while the rest wait, and all then map the same file.
+    /// The model's weights and program, fetched and imported first if need be. Any number of processes
+    /// may ask at once: one does the work while the rest wait, and all then map the same file.
     pub fn model(&self, name: &ModelName) -> Result<Model, Error> {
-        let weights = match name {
-            ModelName::Tiny => return Ok(Model::tiny()),
-            ModelName::Micro => import::seeded(self.cache()?, name, Shape::MICRO)?,
-            ModelName::SevenBShape => import::seeded(self.cache()?, name, Shape::LLAMA_2_7B)?,
-            ModelName::Smollm2 => import::gguf(self.cache()?, &SMOLLM2.gguf(self.cache()?)?)?,
-            ModelName::Gemma3 => import::gguf(self.cache()?, &GEMMA3.gguf(self.cache()?)?)?,
-            ModelName::Gguf(path) => import::gguf(self.cache()?, path)?,
+        let weights = match self.origin(name)? {
+            Origin::Seeded(Shape::TINY) => return Ok(Model::tiny()),
+            Origin::Seeded(shape) => import::seeded(self.cache()?, name, shape)?,
+            Origin::Gguf(path) => import::gguf(self.cache()?, &path)?,
+            Origin::Folder(path) => import::folder(self.cache()?, path)?,
+            Origin::Hub(snapshot) => import::snapshot(self.cache()?, &snapshot)?,
         };
         Ok(Model::new(weights)?)
     }
 
-    /// The model's tokenizer and chat template. Reads no weights.
+    /// The model's tokenizer and chat template. Neither fetches nor reads any weights.
     pub fn tokenizer(&self, name: &ModelName) -> Result<Tokenizer, Error> {
-        match name {
-            ModelName::Tiny => Ok(Tokenizer::seeded(&Shape::TINY)),
-            ModelName::Micro => Ok(Tokenizer::seeded(&Shape::MICRO)),
-            ModelName::SevenBShape => Ok(Tokenizer::seeded(&Shape::LLAMA_2_7B)),
-            ModelName::Smollm2 => {
-                read_tokenizer(&SMOLLM2.gguf(self.cache()?)?).map(Tokenizer::trusted)
-            }
-            ModelName::Gemma3 => {
-                read_tokenizer(&GEMMA3.gguf(self.cache()?)?).map(Tokenizer::with_transcripts)
-            }
-            ModelName::Gguf(path) => read_tokenizer(path),
-        }
+        let tokenizer = match self.origin(name)? {
+            Origin::Seeded(shape) => Tokenizer::seeded(&shape),
+            Origin::Gguf(path) => import::gguf_tokenizer(&path)?,
+            Origin::Folder(path) => import::folder_tokenizer(&Local(path))?,
+            Origin::Hub(snapshot) => import::folder_tokenizer(&snapshot)?,
+        };
+        Ok(match name {
+            ModelName::Smollm2 | ModelName::LegacySmollm2 => tokenizer.trusted(),
+            ModelName::Gemma3 | ModelName::LegacyGemma3 => tokenizer.with_transcripts(),
+            _ => tokenizer,
+        })
+    }
+
+    /// What `name` means on this machine: a legacy file, if a variable supplies one for it.
+    pub fn resolve(&self, name: &ModelName) -> ModelName {
+        let is_supplied = name.legacy().is_some_and(|it| self.supplied.contains_key(it.variable));
+        if is_supplied { name.before_the_hub() } else { name.clone() }
     }
 
     /// The folder that it keeps models in.
     pub fn cache(&self) -> Result<&Path, Error> {
         self.cache.as_deref().ok_or(Error::NoCache)
     }
-}
 
-fn read_tokenizer(path: &Path) -> Result<Tokenizer, Error> {
-    let read = || {
-        let gguf = Gguf::open(path)?;
-        Tokenizer::from_gguf(&gguf, read_model(&gguf, path)?.blueprint.shape.context)
-    };
-    read().map_err(|cause| Error::in_file(path, cause))
-}
-
-fn read_model<'a>(gguf: &'a Gguf, path: &Path) -> Result<Reader<'a>, GgufError> {
-    let reader = Reader::new(gguf)?;
-    let (stated, context) = (reader.stated_context, reader.blueprint.shape.context);
-    if stated > context {
-        progress::warn_once(format!(
-            "{} has a context of {stated} tokens, which is cut to the {context} that the engine can hold",
-            path.display()
-        ));
+    fn origin<'a>(&'a self, name: &'a ModelName) -> Result<Origin<'a>, Error> {
+        let hub = |name| Snapshot::open(&self.hub, self.cache()?, name).map(Origin::Hub);
+        let legacy = |file: Legacy| {
+            let supplied = self.supplied.get(file.variable).map(PathBuf::as_path);
+            file.gguf(self.cache()?, supplied).map(Origin::Gguf)
+        };
+        let is_supplied = self.resolve(name) != *name;
+        match name {
+            ModelName::Tiny => Ok(Origin::Seeded(Shape::TINY)),
+            ModelName::Micro => Ok(Origin::Seeded(Shape::MICRO)),
+            ModelName::SevenBShape => Ok(Origin::Seeded(Shape::LLAMA_2_7B)),
+            ModelName::Smollm2 if !is_supplied => hub(SMOLLM2),
+            ModelName::Gemma3 if !is_supplied => hub(GEMMA3),
+            ModelName::Smollm2 | ModelName::LegacySmollm2 => legacy(legacy::SMOLLM2),
+            ModelName::Gemma3 | ModelName::LegacyGemma3 => legacy(legacy::GEMMA3),
+            ModelName::Hub(repository) => hub(repository),
+            ModelName::Gguf(path) if path.is_dir() => Ok(Origin::Folder(path)),
+            ModelName::Gguf(path) => Ok(Origin::Gguf(path.clone())),
+        }
     }
-    Ok(reader)
 }

@@ -1,14 +1,16 @@
 //! What a user writes for `MODEL`.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tollgate_merkle::Root;
 
 use crate::gguf::split;
+use crate::legacy::{self, Legacy};
 
-/// A built-in model, or a file to import. In settings and on the command line it is one string.
+/// A built-in model, or one to import. In settings and on the command line it is one string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub enum ModelName {
@@ -18,22 +20,72 @@ pub enum ModelName {
     Micro,
     /// `smollm2`: SmolLM2-135M-Instruct, fetched on first use.
     Smollm2,
-    /// `gemma3`: Gemma 3 270M, fetched on first use. It was not tuned to chat.
+    /// `smollm2@gguf`: the 4-bit file that earlier releases called `smollm2`.
+    LegacySmollm2,
+    /// `gemma3`: Gemma 3 270M, fetched on first use. It is gated, and was not tuned to chat.
     Gemma3,
+    /// `gemma3@gguf`: the 4-bit file that earlier releases called `gemma3`.
+    LegacyGemma3,
     /// `7b-shape`: seeded weights in the shapes of Llama-2-7B.
     SevenBShape,
-    /// Anything else: the path of a GGUF file, or of the first of several.
+    /// `hf:ORG/NAME` or `hf:ORG/NAME@REVISION`, of which this holds what follows the colon.
+    Hub(String),
+    /// Anything else: the path of a folder of safetensors, of a GGUF file, or of the first of several.
     Gguf(PathBuf),
 }
 
 impl ModelName {
-    /// What the judge and the OpenAI API call it: a file goes by its stem, wherever it is kept.
+    /// What the judge and the OpenAI API call it. That has no revision, and a file goes by its stem,
+    /// wherever it is kept.
     pub fn title(&self) -> String {
-        let Self::Gguf(path) = self else { return self.to_string() };
-        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-        let stem = split::of_first_part(&stem).map_or(&*stem, |(name, _)| name);
-        stem[..stem.floor_char_boundary(64)].to_owned()
+        let mut title = match self {
+            Self::Gguf(path) => title_of_path(path),
+            _ => self.to_string().split('@').take(1).collect(),
+        };
+        title.truncate(title.floor_char_boundary(64));
+        title
     }
+
+    /// What this name meant to the releases that fetched no model from the hub.
+    pub fn before_the_hub(&self) -> Self {
+        match self {
+            Self::Smollm2 => Self::LegacySmollm2,
+            Self::Gemma3 => Self::LegacyGemma3,
+            other => other.clone(),
+        }
+    }
+
+    /// What this name means in a market that has registered models of these names and roots. A name
+    /// keeps the meaning that the market was founded with.
+    pub fn in_market<'a>(&self, registered: impl IntoIterator<Item = (&'a str, Root)>) -> Self {
+        let Some(legacy) = self.legacy() else { return self.clone() };
+        let registered = Vec::from_iter(registered);
+        let is_legacy = |(_, root): &(&str, Root)| root.to_string() == legacy.root;
+        let keeps_legacy = match registered.iter().find(|(name, _)| *name == legacy.name) {
+            Some(namesake) => is_legacy(namesake),
+            None => registered.iter().any(is_legacy),
+        };
+        if keeps_legacy { self.before_the_hub() } else { self.clone() }
+    }
+
+    /// The file that this name stands for, or once did.
+    pub(crate) fn legacy(&self) -> Option<&'static Legacy> {
+        match self {
+            Self::Smollm2 | Self::LegacySmollm2 => Some(&legacy::SMOLLM2),
+            Self::Gemma3 | Self::LegacyGemma3 => Some(&legacy::GEMMA3),
+            _ => None,
+        }
+    }
+}
+
+fn title_of_path(path: &Path) -> String {
+    if path.is_dir() {
+        // A path such as `.` has no name of its own.
+        let full = path.canonicalize().unwrap_or_default();
+        return path.file_name().or(full.file_name()).unwrap_or_default().to_string_lossy().into();
+    }
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    split::of_first_part(&stem).map_or(&*stem, |(name, _)| name).to_owned()
 }
 
 impl From<String> for ModelName {
@@ -44,7 +96,12 @@ impl From<String> for ModelName {
             "smollm2" => Self::Smollm2,
             "gemma3" => Self::Gemma3,
             "7b-shape" => Self::SevenBShape,
-            _ => Self::Gguf(name.into()),
+            "smollm2@gguf" => Self::LegacySmollm2,
+            "gemma3@gguf" => Self::LegacyGemma3,
+            other => match other.strip_prefix("hf:") {
+                Some(repository) => Self::Hub(repository.to_owned()),
+                None => Self::Gguf(name.into()),
+            },
         }
     }
 }
@@ -71,6 +128,9 @@ impl fmt::Display for ModelName {
             Self::Smollm2 => formatter.write_str("smollm2"),
             Self::Gemma3 => formatter.write_str("gemma3"),
             Self::SevenBShape => formatter.write_str("7b-shape"),
+            Self::LegacySmollm2 => formatter.write_str("smollm2@gguf"),
+            Self::LegacyGemma3 => formatter.write_str("gemma3@gguf"),
+            Self::Hub(repository) => write!(formatter, "hf:{repository}"),
             Self::Gguf(path) => path.display().fmt(formatter),
         }
     }

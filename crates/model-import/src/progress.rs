@@ -20,6 +20,14 @@ pub(crate) fn warn_once(message: String) {
     }
 }
 
+/// A line that stays, so that a long wait is explained where there is no terminal too.
+pub(crate) fn note(message: &str) {
+    match tracing::enabled!(tracing::Level::ERROR) {
+        true => tracing::info!("{message}"),
+        false => _ = writeln!(io::stderr(), "{message}"),
+    }
+}
+
 /// A bar, as a function to call with how much is done, out of how much.
 pub(crate) fn bar(message: String) -> impl Fn(u64, u64) + Sync {
     let bar = styled(ProgressBar::new(1), "{msg} {bar:40} {percent}%").with_message(message);
@@ -29,8 +37,11 @@ pub(crate) fn bar(message: String) -> impl Fn(u64, u64) + Sync {
     }
 }
 
-pub(crate) fn spinner(message: String) -> ProgressBar {
-    styled(ProgressBar::no_length(), "{msg} {spinner} {elapsed}").with_message(message)
+/// A bar for a file of so many `bytes`, as a function to call with how many have come.
+pub(crate) fn download(name: &str, bytes: u64) -> impl Fn(u64) + use<> {
+    let template = "{msg} {bar:30} {decimal_bytes} of {decimal_total_bytes}, {eta} left";
+    let bar = styled(ProgressBar::new(bytes), template).with_message(name.to_owned());
+    move |done| bar.set_position(done)
 }
 
 fn styled(bar: ProgressBar, template: &str) -> ProgressBar {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tollgate_model::{Engine, Kernels, Model};
 use tollgate_vm::Token;
 
-use crate::{GgufError, Message, Tokenizer};
+use crate::{Message, Refusal, Tokenizer};
 
 /// Prose, digits, code and other scripts, since each excites other channels.
 pub(crate) const TEXT: &str = "The ferry left at 7:45, and by noon the keeper had counted 1,293 \
@@ -28,9 +28,9 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
-    pub fn new(tokenizer: &Tokenizer) -> Result<Self, GgufError> {
+    pub fn new(tokenizer: &Tokenizer) -> Result<Self, Refusal> {
         let mut text = (tokenizer.encode(TEXT)).map_err(|error| {
-            GgufError::Damaged(format!("the tokenizer fails on a sample: {error}"))
+            Refusal::Damaged(format!("the tokenizer fails on a sample: {error}"))
         })?;
         let question = Message::new("user", "Why is the sky blue?");
         let mut chat = tokenizer.encode_chat(&[question]).unwrap_or_default();
@@ -41,16 +41,16 @@ impl Sample {
     }
 
     /// Gives the same result on every machine, as the engine does.
-    pub fn check(&self, model: Model) -> Result<(), GgufError> {
+    pub fn check(&self, model: Model) -> Result<(), Refusal> {
         let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
         let engine = Engine::new(Arc::new(model), Kernels::best(), threads);
         let mut saturation = engine.weights_saturation();
         for prompt in [&self.text, &self.chat].into_iter().filter(|prompt| !prompt.is_empty()) {
             (engine.score(prompt, &mut saturation, |_, _| {})).map_err(|error| {
-                GgufError::Damaged(format!("the model fails on a sample: {error}"))
+                Refusal::Damaged(format!("the model fails on a sample: {error}"))
             })?;
         }
         let Some(format) = saturation.first_saturated() else { return Ok(()) };
-        Err(GgufError::Saturated { format, tally: saturation.of(format) })
+        Err(Refusal::Saturated { format, tally: saturation.of(format) })
     }
 }

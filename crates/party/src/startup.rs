@@ -26,13 +26,32 @@ pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
 
 /// The model called `name`, and the judge's manifest of it.
 pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model>, Manifest)> {
-    let model = weights(name).await?;
+    let model = weights(client, name).await?;
     let manifest = registered(client, &model).await?;
     Ok((model, manifest))
 }
 
-/// The model called `name`.
-pub async fn weights(name: ModelName) -> anyhow::Result<Arc<Model>> {
+/// What `name` means in a market that has registered these `models`.
+pub fn name_among<'a>(
+    name: &ModelName,
+    models: impl IntoIterator<Item = &'a Manifest>,
+) -> ModelName {
+    name.in_market(models.into_iter().map(|manifest| (manifest.name.as_str(), manifest.root())))
+}
+
+/// What `name` means in the market of `client`, or for its one model with this `title`. Only a name that
+/// has had two meanings waits for the judge.
+pub async fn name_in_market(client: &Client, name: &ModelName, title: Option<&str>) -> ModelName {
+    if name.before_the_hub() == *name {
+        return name.clone();
+    }
+    let models = client.models().await;
+    name_among(name, models.iter().filter(|model| title.is_none_or(|title| model.name == title)))
+}
+
+/// The model that is called `name` in the market of `client`.
+pub async fn weights(client: &Client, name: ModelName) -> anyhow::Result<Arc<Model>> {
+    let name = name_in_market(client, &name, None).await;
     // It can take minutes, and must not keep a request to stop waiting.
     Ok(spawn_blocking(move || Catalog::from_env().model(&name)).await??.into())
 }

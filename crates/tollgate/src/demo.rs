@@ -23,7 +23,7 @@ const CHALLENGE_WINDOW: Duration = Duration::from_secs(15);
 pub struct Args {
     #[command(flatten)]
     place: Place,
-    /// tiny, smollm2, gemma3, or the path of a GGUF file [default: smollm2, if it can be fetched]
+    /// tiny, smollm2, gemma3, hf:ORG/NAME, a folder of safetensors, or a GGUF file [default: smollm2, if it can be fetched]
     #[arg(long)]
     model: Option<ModelName>,
 }

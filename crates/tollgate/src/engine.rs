@@ -14,7 +14,7 @@ use crate::device::DeviceArg;
 /// Which model to run, and on what. Only the model can change a result.
 #[derive(clap::Args)]
 pub struct EngineArgs {
-    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file
     #[arg(long)]
     model: ModelName,
 

@@ -47,9 +47,19 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     let catalog = Catalog::from_env();
     let open =
         |name: &ModelName| anyhow::Ok((catalog.model(name)?.into(), catalog.tokenizer(name)?));
+    let mut models = Vec::new();
+    for name in &args.model {
+        // It asks no judge which meaning a name has here, so it opens each that it can.
+        let legacy = Some(name.before_the_hub()).filter(|legacy| legacy != name);
+        let legacy = legacy.and_then(|legacy| open(&legacy).ok());
+        match open(name) {
+            Err(error) if legacy.is_none() => return Err(error),
+            current => models.extend(current.into_iter().chain(legacy)),
+        }
+    }
     let config = Config {
         mirror: args.mirror,
-        models: args.model.iter().map(open).collect::<Result<_, _>>()?,
+        models,
         watchers: args.watcher.into_iter().collect(),
         gateway: args.gateway,
     };

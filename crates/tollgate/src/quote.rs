@@ -17,7 +17,7 @@ use crate::output::{Output, rough_span};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file
     #[arg(long)]
     model: ModelName,
     /// The length of the prompt

@@ -48,7 +48,7 @@ fn the_liar_loses_on_smollm2() {
 }
 
 #[test]
-#[ignore = "fetches the model, and takes a minute"]
+#[ignore = "needs HF_TOKEN or TOLLGATE_GEMMA3, and takes a minute"]
 fn the_liar_loses_on_gemma3() {
     assert!(the_liar_loses("gemma3", 4, 32) <= 12);
 }

@@ -17,6 +17,7 @@ use tollgate_client::Client;
 use tollgate_listener::http;
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_party::link;
+use tollgate_party::startup::name_in_market;
 use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff};
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
@@ -43,7 +44,7 @@ pub struct Args {
     /// and log time waits for its contradictions [default: one of its users' keys]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// A model to offer. Repeat it for more: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// A model to offer. Repeat it for more: tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file
     #[arg(long, required = true)]
     model: Vec<ModelName>,
     /// What the judge calls it, if the operator registered it with --name. Give one for each --model
@@ -109,13 +110,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
     tollgate_service::run_probed(args.http, async |probes, stop| {
         reload_at_sighup(api_keys.clone(), certificate.clone())?;
-        let files = args.model.clone();
-        let read = move || files.iter().map(|it| Catalog::from_env().tokenizer(it)).collect();
-        let tokenizers: Result<Vec<_>, _> = tokio::task::spawn_blocking(read).await?;
-        let tokenizers = tokenizers?;
         let client = Client::follow(&directory);
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
+        let mut tokenizers = Vec::new();
+        for (model, wanted) in args.model.iter().zip(&wanted) {
+            let model = name_in_market(&client, model, Some(&wanted.title)).await;
+            let read = move || Catalog::from_env().tokenizer(&model);
+            tokenizers.push(tokio::task::spawn_blocking(read).await??);
+        }
         let api = tollgate_service::listen(args.listen)?;
         let registered = client.models().await;
         let terms = client.overview().await.terms;

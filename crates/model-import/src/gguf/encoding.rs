@@ -20,9 +20,9 @@ pub(crate) struct Encoding {
 type DecodeBlock = fn(&[u8], &mut [i64]) -> Option<()>;
 
 static ENCODINGS: [Encoding; 14] = [
-    Encoding::new(0, 1, 4, single),
-    Encoding::new(1, 1, 2, half),
-    Encoding::new(30, 1, 2, brain),
+    Encoding::F32,
+    Encoding::F16,
+    Encoding::BF16,
     Encoding::new(2, 32, 18, q4_0),
     Encoding::new(3, 32, 20, q4_1),
     Encoding::new(6, 32, 22, q5_0),
@@ -37,6 +37,10 @@ static ENCODINGS: [Encoding; 14] = [
 ];
 
 impl Encoding {
+    pub const F32: Self = Self::new(0, 1, 4, single);
+    pub const F16: Self = Self::new(1, 1, 2, half);
+    pub const BF16: Self = Self::new(30, 1, 2, brain);
+
     const fn new(type_id: u32, block_values: u32, block_bytes: u32, decode: DecodeBlock) -> Self {
         Self { type_id, block_values, block_bytes, decode_block: decode }
     }

@@ -1,53 +1,30 @@
 //! The part of a GGUF file before the tensors' data: metadata, then a table of tensors.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read};
-use std::ops::Range;
 
-use super::GgufError;
+use super::metadata::{Element, Metadata, Value};
+use crate::refusal::Refusal;
 
 // Llama 3, with the largest vocabulary among its kind, has 8 MiB, 40 keys and 540,000 elements.
 const MAX_HEADER_BYTES: u64 = 64 << 20;
 const MAX_KEYS: u64 = 1 << 12;
 const MAX_ELEMENTS: u64 = 1 << 21;
+const MAX_NESTING: u32 = 16;
 const MAX_TENSORS: u64 = 1 << 14;
 const MAX_NAME_BYTES: u64 = 256;
 const MAX_TEXT_BYTES: u64 = 1 << 20;
 
-const TYPE_I32: u32 = 5;
-const TYPE_F32: u32 = 6;
+const TYPE_I32: u32 = Element::I32 as u32;
+const TYPE_F32: u32 = Element::F32 as u32;
 const TYPE_FLAG: u32 = 7;
-const TYPE_TEXT: u32 = 8;
+const TYPE_TEXT: u32 = Element::Text as u32;
 const TYPE_ARRAY: u32 = 9;
 
 pub(super) struct Header {
-    pub metadata: BTreeMap<String, Value>,
+    pub metadata: Metadata,
     pub tensors: Vec<TensorEntry>,
     pub end: u64,
-}
-
-pub(super) enum Value {
-    Integer(i128),
-    FloatBits(u32),
-    Flag(bool),
-    Text(String),
-    /// Only the tokenizer needs the elements, so they are left in the file.
-    Array {
-        element_type: u32,
-        len: u32,
-        place: Range<u64>,
-    },
-    Unused,
-}
-
-/// What a list in the metadata holds.
-#[derive(Clone, Copy)]
-#[repr(u32)]
-pub(crate) enum Element {
-    I32 = TYPE_I32,
-    F32 = TYPE_F32,
-    Text = TYPE_TEXT,
 }
 
 pub(super) struct TensorEntry {
@@ -59,7 +36,7 @@ pub(super) struct TensorEntry {
 }
 
 impl Header {
-    pub fn read(file: &File, file_bytes: u64) -> Result<Self, GgufError> {
+    pub fn read(file: &File, file_bytes: u64) -> Result<Self, Refusal> {
         let mut reader = Reader {
             source: BufReader::with_capacity(1 << 16, file),
             position: 0,
@@ -69,11 +46,11 @@ impl Header {
         reader.preamble()?;
         let tensor_count = reader.len(MAX_TENSORS, "the table of tensors")?;
         let key_count = reader.len(MAX_KEYS, "the metadata")?;
-        let mut metadata = BTreeMap::new();
+        let mut metadata = Metadata::default();
         for _ in 0..key_count {
             let key = reader.text(MAX_NAME_BYTES)?;
             if metadata.insert(key.clone(), reader.value()?).is_some() {
-                return Err(GgufError::Damaged(format!("the key {key:?} appears twice")));
+                return Err(Refusal::Damaged(format!("the key {key:?} appears twice")));
             }
         }
         let tensors = (0..tensor_count).map(|_| reader.tensor()).collect::<Result<_, _>>()?;
@@ -89,20 +66,20 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn preamble(&mut self) -> Result<(), GgufError> {
+    fn preamble(&mut self) -> Result<(), Refusal> {
         if self.file_bytes < 4 || self.bytes()? != *b"GGUF" {
-            return Err(GgufError::Foreign);
+            return Err(Refusal::Foreign);
         }
         match self.u32()? {
             2 | 3 => Ok(()),
-            version => Err(GgufError::Unsupported {
+            version => Err(Refusal::Unsupported {
                 what: format!("GGUF version {version}"),
                 advice: "use a little-endian file of version 2 or 3",
             }),
         }
     }
 
-    fn value(&mut self) -> Result<Value, GgufError> {
+    fn value(&mut self) -> Result<Value, Refusal> {
         Ok(match self.u32()? {
             0 => Value::Integer(u8::from_le_bytes(self.bytes()?).into()),
             1 => Value::Integer(i8::from_le_bytes(self.bytes()?).into()),
@@ -115,7 +92,7 @@ impl Reader<'_> {
             TYPE_F32 => Value::FloatBits(self.u32()?),
             TYPE_FLAG => Value::Flag(self.bytes()? != [0]),
             TYPE_TEXT => Value::Text(self.text(MAX_TEXT_BYTES)?),
-            TYPE_ARRAY => self.array()?,
+            TYPE_ARRAY => self.array(1)?,
             other => {
                 self.skip(scalar_bytes(other)?)?;
                 Value::Unused
@@ -123,7 +100,13 @@ impl Reader<'_> {
         })
     }
 
-    fn array(&mut self) -> Result<Value, GgufError> {
+    fn array(&mut self, depth: u32) -> Result<Value, Refusal> {
+        if depth > MAX_NESTING {
+            return Err(Refusal::Unsupported {
+                what: format!("an array that is nested more than {MAX_NESTING} deep"),
+                advice: "remove its key with gguf-new-metadata",
+            });
+        }
         let element_type = self.u32()?;
         let len = self.len(self.elements_left, "an array")?;
         self.elements_left -= len;
@@ -133,15 +116,19 @@ impl Reader<'_> {
                 let bytes = self.len(MAX_TEXT_BYTES, "a string")?;
                 self.skip(bytes)?;
             }
+        } else if element_type == TYPE_ARRAY {
+            for _ in 0..len {
+                self.array(depth + 1)?;
+            }
         } else {
             self.skip(len * scalar_bytes(element_type)?)?;
         }
         Ok(Value::Array { element_type, len: len as u32, place: start..self.position })
     }
 
-    fn tensor(&mut self) -> Result<TensorEntry, GgufError> {
+    fn tensor(&mut self) -> Result<TensorEntry, Refusal> {
         let name = self.text(MAX_NAME_BYTES)?;
-        let misshapen = || GgufError::Damaged(format!("{name} has an impossible shape"));
+        let misshapen = || Refusal::Damaged(format!("{name} has an impossible shape"));
         let rank = self.u32()?;
         if !(1..=4).contains(&rank) {
             return Err(misshapen());
@@ -155,60 +142,59 @@ impl Reader<'_> {
         Ok(TensorEntry { name, columns, rows, type_id: self.u32()?, offset: self.u64()? })
     }
 
-    fn text(&mut self, max_bytes: u64) -> Result<String, GgufError> {
+    fn text(&mut self, max_bytes: u64) -> Result<String, Refusal> {
         let len = self.len(max_bytes, "a string")?;
         self.advance(len)?;
         let mut bytes = vec![0; len as usize];
         self.source.read_exact(&mut bytes)?;
-        String::from_utf8(bytes).map_err(|_| GgufError::Damaged("a string is not UTF-8".into()))
+        String::from_utf8(bytes).map_err(|_| Refusal::Damaged("a string is not UTF-8".into()))
     }
 
-    fn len(&mut self, max: u64, of: &str) -> Result<u64, GgufError> {
+    fn len(&mut self, max: u64, of: &str) -> Result<u64, Refusal> {
         match self.u64()? {
             len if len <= max => Ok(len),
-            len => Err(GgufError::Damaged(format!("{of} claims a length of {len}"))),
+            len => Err(Refusal::Damaged(format!("{of} claims a length of {len}"))),
         }
     }
 
-    fn u32(&mut self) -> Result<u32, GgufError> {
+    fn u32(&mut self) -> Result<u32, Refusal> {
         self.bytes().map(u32::from_le_bytes)
     }
 
-    fn u64(&mut self) -> Result<u64, GgufError> {
+    fn u64(&mut self) -> Result<u64, Refusal> {
         self.bytes().map(u64::from_le_bytes)
     }
 
-    fn bytes<const N: usize>(&mut self) -> Result<[u8; N], GgufError> {
+    fn bytes<const N: usize>(&mut self) -> Result<[u8; N], Refusal> {
         self.advance(N as u64)?;
         let mut bytes = [0; N];
         self.source.read_exact(&mut bytes)?;
         Ok(bytes)
     }
 
-    fn skip(&mut self, len: u64) -> Result<(), GgufError> {
+    fn skip(&mut self, len: u64) -> Result<(), Refusal> {
         self.advance(len)?;
         Ok(self.source.seek_relative(len as i64)?)
     }
 
-    fn advance(&mut self, len: u64) -> Result<(), GgufError> {
+    fn advance(&mut self, len: u64) -> Result<(), Refusal> {
         self.position += len;
         if self.position > self.file_bytes {
-            Err(GgufError::Truncated)
+            Err(Refusal::Truncated)
         } else if self.position > MAX_HEADER_BYTES {
-            Err(GgufError::Damaged("the header is longer than any model's".into()))
+            Err(Refusal::Damaged("the header is longer than any model's".into()))
         } else {
             Ok(())
         }
     }
 }
 
-/// Refuses arrays of arrays too. No model has them, and a recursive parser overflows its stack.
-fn scalar_bytes(type_id: u32) -> Result<u64, GgufError> {
+fn scalar_bytes(type_id: u32) -> Result<u64, Refusal> {
     match type_id {
         0 | 1 | 7 => Ok(1),
         2 | 3 => Ok(2),
         4..=6 => Ok(4),
         10..=12 => Ok(8),
-        _ => Err(GgufError::Damaged(format!("the metadata has a value of type {type_id}"))),
+        _ => Err(Refusal::Damaged(format!("the metadata has a value of type {type_id}"))),
     }
 }

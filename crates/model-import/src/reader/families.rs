@@ -4,7 +4,7 @@
 use tollgate_model::{Activation, Architecture, Pairing};
 
 use super::metadata::Known;
-use crate::gguf::GgufError;
+use crate::refusal::Refusal;
 
 /// What a name in `general.architecture` stands for, beyond what a file's own keys say.
 pub(super) struct Family {
@@ -12,7 +12,10 @@ pub(super) struct Family {
     pub name: &'static str,
     /// What its layers are made of, but for their windows.
     pub layers: Architecture,
+    /// As its GGUF files have it. In safetensors, every family pairs halves.
     pub pairing: Pairing,
+    /// Whether its safetensors hold each of a norm's gains less one.
+    pub has_centred_gains: bool,
     /// The distance between global layers in a file that has sliding windows and does not state it.
     pub window_period: Option<usize>,
     /// Whether an embedding is multiplied by the square root of its length.
@@ -28,6 +31,7 @@ const LLAMA: Family = Family {
     name: "llama",
     layers: Architecture::LLAMA,
     pairing: Pairing::Adjacent,
+    has_centred_gains: false,
     window_period: None,
     scales_embedding: false,
     layers_with_nominal_heads: None,
@@ -57,6 +61,7 @@ const FAMILIES: &[Family] = &[
             ..Architecture::LLAMA
         },
         pairing: Pairing::Halves,
+        has_centred_gains: true,
         window_period: Some(6),
         scales_embedding: true,
         layers_with_nominal_heads: Some(62),
@@ -77,14 +82,14 @@ const FAMILIES: &[Family] = &[
 ];
 
 impl Family {
-    pub fn named(name: &str) -> Result<&'static Self, GgufError> {
+    pub fn named(name: &str) -> Result<&'static Self, Refusal> {
         let family = FAMILIES.iter().find(|family| family.name == name);
         family.ok_or_else(|| unsupported(format!("the architecture {:.64}", name)))
     }
 }
 
 /// Refuses `what`, and names every family.
-pub(super) fn unsupported(what: String) -> GgufError {
+pub(super) fn unsupported(what: String) -> Refusal {
     let names: Vec<_> = FAMILIES.iter().map(|family| family.name).collect();
-    GgufError::UnsupportedModel { what, supported: names.join(", ") }
+    Refusal::UnsupportedModel { what, supported: names.join(", ") }
 }

@@ -1,10 +1,12 @@
 //! Every metadata key that a file may have.
 //!
-//! A key that nobody here has heard of may change what the model computes or how text is split.
-//! To ignore it would sell another model's answers under this one's name, so it is refused.
+//! An unknown key of the model's family or of its tokenizer may change what the model computes or how
+//! text is split. To ignore it would sell another model's answers under this one's name, so it is refused.
+//! Keys in other namespaces, such as a publisher's own, only describe the file.
 
 use crate::gguf::float::{FRACTION_BITS, from_f32};
-use crate::gguf::{Gguf, GgufError};
+use crate::gguf::metadata::Metadata;
+use crate::refusal::Refusal;
 
 /// What is known of a key.
 #[derive(Clone, Copy)]
@@ -21,8 +23,9 @@ pub(super) enum Known {
     OnlyOne,
 }
 
-/// Families of keys that only describe the file. The few in `general` that matter are read.
-const HARMLESS_PREFIXES: [&str; 3] = ["general.", "quantize.imatrix.", "tokenizer.chat_template."];
+/// The namespaces, besides the family's, in which a key can change a model. The few keys in `general`
+/// that matter are read.
+const GUARDED_PREFIXES: [&str; 2] = ["adapter.", "tokenizer."];
 
 fn known(key: &str, family: &str, own_keys: &[(&str, Known)]) -> Option<Known> {
     if let Some(name) = key.strip_prefix(family).and_then(|rest| rest.strip_prefix('.')) {
@@ -33,10 +36,11 @@ fn known(key: &str, family: &str, own_keys: &[(&str, Known)]) -> Option<Known> {
         return known_of_tokenizer(name);
     }
     match key {
-        "split.count" | "split.no" | "tokenizer.chat_template" => Some(Known::Read),
-        "tokenizer.chat_template.tool_use" => Some(Known::Read),
-        "split.tensors.count" | "tokenizer.chat_templates" => Some(Known::Harmless),
-        _ => HARMLESS_PREFIXES.iter().any(|p| key.starts_with(p)).then_some(Known::Harmless),
+        "tokenizer.chat_template" | "tokenizer.chat_template.tool_use" => Some(Known::Read),
+        "tokenizer.chat_templates" | "tokenizer.huggingface.json" => Some(Known::Harmless),
+        _ if key.starts_with("tokenizer.chat_template.") => Some(Known::Harmless),
+        _ if GUARDED_PREFIXES.iter().any(|prefix| key.starts_with(prefix)) => None,
+        _ => Some(Known::Harmless),
     }
 }
 
@@ -81,38 +85,43 @@ fn known_of_tokenizer(name: &str) -> Option<Known> {
         | "padding_token_id" | "prefix_token_id" | "seperator_token_id" | "suffix_token_id" => {
             Known::Harmless
         }
-        "add_eos_token" | "add_sep_token" | "remove_extra_whitespaces" => Known::OnlyFlag(false),
+        // Ollama's list of the tokens that end a turn, which are found here by their texts.
+        "eos_token_ids" => Known::Harmless,
+        "add_eos_token"
+        | "add_mask_token"
+        | "add_padding_token"
+        | "add_unknown_token"
+        | "add_sep_token"
+        | "remove_extra_whitespaces" => Known::OnlyFlag(false),
         _ => return None,
     })
 }
 
 /// Refuses the first key, in alphabetical order, that is not known to be handled rightly.
 pub(super) fn check(
-    gguf: &Gguf,
+    metadata: &Metadata,
     family: &str,
     own_keys: &[(&str, Known)],
-) -> Result<(), GgufError> {
-    for key in gguf.keys() {
+) -> Result<(), Refusal> {
+    for key in metadata.keys() {
         let Some(known) = known(key, family, own_keys) else {
-            return Err(GgufError::Unsupported {
+            return Err(Refusal::Unsupported {
                 what: format!("the metadata key {}", key.escape_debug()),
                 advice: "if it changes nothing in the model, remove it with gguf-new-metadata",
             });
         };
         let (is_handled, only) = match known {
             Known::Read | Known::Harmless => continue,
-            Known::OnlyFlag(only) => (gguf.flag(key)? == Some(only), only.to_string()),
-            Known::OnlyZero => (gguf.count(key)? == Some(0), "0".into()),
-            Known::OnlyOne => {
-                (gguf.float_bits(key)?.and_then(from_f32) == Some(1 << FRACTION_BITS), "1".into())
-            }
+            Known::OnlyFlag(only) => (metadata.flag(key)? == Some(only), only.to_string()),
+            Known::OnlyZero => (metadata.count(key)? == Some(0), "0".into()),
+            Known::OnlyOne => (
+                metadata.float_bits(key)?.and_then(from_f32) == Some(1 << FRACTION_BITS),
+                "1".into(),
+            ),
         };
         if !is_handled {
             let what = format!("any value of {key} but {only}");
-            return Err(GgufError::Unsupported {
-                what,
-                advice: "use a model that does not set it",
-            });
+            return Err(Refusal::Unsupported { what, advice: "use a model that does not set it" });
         }
     }
     Ok(())

@@ -7,7 +7,8 @@ use tollgate_model::{
 
 use super::families::{Family, unsupported};
 use crate::gguf::float::{FRACTION_BITS, from_f32};
-use crate::gguf::{Gguf, GgufError};
+use crate::gguf::metadata::Metadata;
+use crate::refusal::{Refusal, missing, out_of_range};
 
 const ONE: u64 = 1 << FRACTION_BITS;
 const ORIGINAL_CONTEXT: &str = "rope.scaling.original_context_length";
@@ -15,7 +16,7 @@ const ORIGINAL_CONTEXT: &str = "rope.scaling.original_context_length";
 /// The keys of a file that begin with its family's name.
 #[derive(Clone, Copy)]
 pub(super) struct Settings<'a> {
-    pub gguf: &'a Gguf,
+    pub metadata: &'a Metadata,
     pub family: &'static Family,
 }
 
@@ -24,10 +25,49 @@ enum Stretch {
     /// Every wavelength is multiplied by this.
     Linear(u64),
     Yarn(Yarn),
+    Llama3(Llama3),
 }
 
-impl Settings<'_> {
-    pub fn shape(self, vocabulary: usize, tied_output: bool) -> Result<Shape, GgufError> {
+/// Llama 3.1's stretch, as `config.json` states it. A GGUF file has the factors worked out, in a tensor.
+#[derive(Clone, Copy)]
+struct Llama3 {
+    stretch_q32: u64,
+    original_context: u64,
+    /// A pair that made fewer turns than this within that context is slowed by the whole stretch.
+    slow_turns_q32: u64,
+    /// A pair that made more keeps its frequency.
+    fast_turns_q32: u64,
+}
+
+impl Llama3 {
+    /// What the frequency of `pair` is divided by. Between the slow pairs and the fast ones, the
+    /// frequency is a straight mix of the stretched one and the old one.
+    fn factor_q32(self, rope: &Rope, pair: usize) -> u64 {
+        let turns_q32 = u64::from(rope.frequency(pair)) * self.original_context;
+        let span = self.fast_turns_q32 - self.slow_turns_q32;
+        let past_slow = turns_q32.saturating_sub(self.slow_turns_q32).min(span);
+        let kept = (u128::from(past_slow) << FRACTION_BITS) / u128::from(span);
+        let stretch = u128::from(self.stretch_q32);
+        let speed_up = u128::from(ONE) - kept + ((kept * stretch) >> FRACTION_BITS);
+        ((stretch << FRACTION_BITS) / speed_up) as u64
+    }
+}
+
+impl<'a> Settings<'a> {
+    /// Refuses a model that is not a dense one of a known family.
+    pub fn new(metadata: &'a Metadata) -> Result<Self, Refusal> {
+        let family = Family::named(metadata.text("general.architecture")?.unwrap_or("unnamed"))?;
+        let settings = Self { metadata, family };
+        if settings.count("expert_count")?.is_some_and(|experts| experts > 0) {
+            return Err(unsupported("a mixture of experts".into()));
+        }
+        match metadata.text("general.type")?.filter(|&kind| kind != "model") {
+            Some(other) => Err(unsupported(format!("a file of the type {other:.64}"))),
+            None => Ok(settings),
+        }
+    }
+
+    pub fn shape(self, vocabulary: usize, tied_output: bool) -> Result<Shape, Refusal> {
         const EPSILON: &str = "attention.layer_norm_rms_epsilon";
         let width = self.required("embedding_length")?;
         let heads = self.required("attention.head_count")?;
@@ -63,9 +103,9 @@ impl Settings<'_> {
     }
 
     /// `factors_q32` are those of the file's own tensor, if it has one: one for each rotated pair.
-    pub fn blueprint(self, shape: Shape, factors_q32: Vec<u64>) -> Result<Blueprint, GgufError> {
+    pub fn blueprint(self, shape: Shape, factors_q32: Vec<u64>) -> Result<Blueprint, Refusal> {
         let dimensions = self.rotated_dimensions(&shape)?;
-        let base = |name| Ok::<_, GgufError>(self.fixed(name)?.unwrap_or(10_000 * ONE));
+        let base = |name| Ok::<_, Refusal>(self.fixed(name)?.unwrap_or(10_000 * ONE));
         let plain =
             Rope { theta_q32: base("rope.freq_base")?, dimensions, factors_q32: Vec::new() };
         let stretch = self.stretch(&shape, dimensions)?;
@@ -73,6 +113,7 @@ impl Settings<'_> {
             let stretch = match stretch {
                 Stretch::Linear(stretch) => stretch,
                 Stretch::Yarn(yarn) => yarn.factor_q32(&plain, pair),
+                Stretch::Llama3(llama3) => llama3.factor_q32(&plain, pair),
             };
             times(factors_q32.get(pair).copied().unwrap_or(ONE), stretch, "a RoPE factor")
         };
@@ -89,19 +130,20 @@ impl Settings<'_> {
                 true => ((shape.width as u128) << (2 * FRACTION_BITS)).isqrt() as u64,
                 false => ONE,
             },
-            score_divisor: if has_nominal_heads {
-                shape.width / shape.heads
-            } else {
-                shape.head_size
+            // Only `config.json` states it.
+            score_divisor: match self.count("attention.score_divisor")? {
+                Some(stated) => stated,
+                None if has_nominal_heads => shape.width / shape.heads,
+                None => shape.head_size,
             },
             score_factor_q32: match stretch {
-                Stretch::Linear(_) => ONE,
+                Stretch::Linear(_) | Stretch::Llama3(_) => ONE,
                 Stretch::Yarn(yarn) => self.score_factor(yarn)?,
             },
         })
     }
 
-    pub fn rotated_dimensions(self, shape: &Shape) -> Result<usize, GgufError> {
+    pub fn rotated_dimensions(self, shape: &Shape) -> Result<usize, Refusal> {
         const DIMENSIONS: &str = "rope.dimension_count";
         let dimensions = self.count(DIMENSIONS)?.unwrap_or(shape.head_size);
         match dimensions <= shape.head_size && dimensions.is_multiple_of(2) {
@@ -110,20 +152,23 @@ impl Settings<'_> {
         }
     }
 
-    pub fn stated_context(self) -> Result<usize, GgufError> {
+    pub fn stated_context(self) -> Result<usize, Refusal> {
         self.required("context_length")
     }
 
     /// Beyond its original context, a model with a temperature lengthens its queries, which the engine cannot.
-    fn longest_context(self) -> Result<usize, GgufError> {
-        let context = self.stated_context()?.min(MAX_ATTENDED);
+    fn longest_context(self) -> Result<usize, Refusal> {
+        // Only `config.json` states the windows of a family that has none here, as for the first Mistral.
+        // Up to their length the model is the same without them.
+        let window = self.count("attention.shortest_window")?.unwrap_or(MAX_ATTENDED);
+        let context = self.stated_context()?.min(MAX_ATTENDED).min(window);
         match self.fixed("attention.temperature_scale")? {
             Some(1..) => Ok(context.min(self.count(ORIGINAL_CONTEXT)?.unwrap_or(context))),
             _ => Ok(context),
         }
     }
 
-    fn windows(self) -> Result<Option<Windows>, GgufError> {
+    fn windows(self) -> Result<Option<Windows>, Refusal> {
         let positions = self.count("attention.sliding_window")?.filter(|&positions| positions > 0);
         let period = self.count("attention.sliding_window_pattern")?.or(self.family.window_period);
         let windows = |(positions, period): (usize, _)| Windows {
@@ -133,14 +178,14 @@ impl Settings<'_> {
         Ok(positions.zip(period).map(windows))
     }
 
-    fn stretch(self, shape: &Shape, dimensions: usize) -> Result<Stretch, GgufError> {
+    fn stretch(self, shape: &Shape, dimensions: usize) -> Result<Stretch, Refusal> {
         let factor = self.fixed("rope.scaling.factor")?.or(self.fixed("rope.scale_linear")?);
         let stretch_q32 = factor.filter(|&factor| factor > 0).unwrap_or(ONE);
         // YaRN's magnitude goes into the scores of every layer and every dimension.
         let suits_yarn = dimensions == shape.head_size
             && shape.architecture.windows.is_none()
             && stretch_q32 >= ONE;
-        match self.gguf.text(&self.key("rope.scaling.type"))?.unwrap_or("linear") {
+        match self.metadata.text(&self.key("rope.scaling.type"))?.unwrap_or("linear") {
             "none" => Ok(Stretch::Linear(ONE)),
             "linear" => Ok(Stretch::Linear(stretch_q32)),
             "yarn" if suits_yarn => Ok(Stretch::Yarn(Yarn {
@@ -150,7 +195,8 @@ impl Settings<'_> {
                 fast_turns_q32: self.fixed("rope.scaling.yarn_beta_fast")?.unwrap_or(32 * ONE),
                 slow_turns_q32: self.fixed("rope.scaling.yarn_beta_slow")?.unwrap_or(ONE),
             })),
-            other => Err(GgufError::Unsupported {
+            "llama3" if stretch_q32 >= ONE => self.llama3(stretch_q32).map(Stretch::Llama3),
+            other => Err(Refusal::Unsupported {
                 what: format!(
                     "this model's RoPE scaling by {:.64}",
                     other.escape_debug().to_string()
@@ -160,8 +206,20 @@ impl Settings<'_> {
         }
     }
 
+    fn llama3(self, stretch_q32: u64) -> Result<Llama3, Refusal> {
+        const FAST: &str = "rope.scaling.high_freq_factor";
+        let turns = |name| self.fixed(name)?.ok_or_else(|| missing(&self.key(name)));
+        let slow_turns_q32 = turns("rope.scaling.low_freq_factor")?;
+        let fast_turns_q32 = turns(FAST)?;
+        if fast_turns_q32 <= slow_turns_q32 {
+            return Err(out_of_range(&self.key(FAST)));
+        }
+        let original_context = self.required(ORIGINAL_CONTEXT)? as u64;
+        Ok(Llama3 { stretch_q32, original_context, slow_turns_q32, fast_turns_q32 })
+    }
+
     /// Queries and keys are both lengthened, so a score gets the square.
-    fn score_factor(self, yarn: Yarn) -> Result<u64, GgufError> {
+    fn score_factor(self, yarn: Yarn) -> Result<u64, Refusal> {
         let cancelled =
             yarn.magnitude_q32(self.fixed("rope.scaling.yarn_log_multiplier")?.unwrap_or(0));
         let magnitude =
@@ -173,33 +231,25 @@ impl Settings<'_> {
         format!("{}.{name}", self.family.name)
     }
 
-    pub fn count(self, name: &str) -> Result<Option<usize>, GgufError> {
-        Ok(self.gguf.count(&self.key(name))?.map(|count| count as usize))
+    pub fn count(self, name: &str) -> Result<Option<usize>, Refusal> {
+        Ok(self.metadata.count(&self.key(name))?.map(|count| count as usize))
     }
 
-    fn required(self, name: &str) -> Result<usize, GgufError> {
+    fn required(self, name: &str) -> Result<usize, Refusal> {
         self.count(name)?.ok_or_else(|| missing(&self.key(name)))
     }
 
     /// A setting that is stored as a float and cannot be negative, in Q32.
-    fn fixed(self, name: &str) -> Result<Option<u64>, GgufError> {
+    fn fixed(self, name: &str) -> Result<Option<u64>, Refusal> {
         let key = self.key(name);
         let convert = |bits| from_f32(bits).and_then(|value| value.try_into().ok());
-        let bits = self.gguf.float_bits(&key)?;
+        let bits = self.metadata.float_bits(&key)?;
         bits.map(|bits| convert(bits).ok_or_else(|| out_of_range(&key))).transpose()
     }
 }
 
 /// The product of two numbers in Q32, which must be more than zero.
-fn times(a: u64, b: u64, what: &str) -> Result<u64, GgufError> {
+fn times(a: u64, b: u64, what: &str) -> Result<u64, Refusal> {
     let product = u64::try_from((u128::from(a) * u128::from(b)) >> FRACTION_BITS).ok();
     product.filter(|&product| product > 0).ok_or_else(|| out_of_range(what))
-}
-
-pub(super) fn missing(what: &str) -> GgufError {
-    GgufError::Damaged(format!("{what} is missing"))
-}
-
-pub(super) fn out_of_range(what: &str) -> GgufError {
-    GgufError::Damaged(format!("{what} is out of range"))
 }

@@ -7,6 +7,8 @@ mod decoder;
 mod digest;
 mod escaping;
 mod foreign;
+mod from_folder;
+mod from_gguf;
 mod json;
 mod merge;
 #[cfg(test)]
@@ -33,6 +35,11 @@ pub use self::foreign::isolate_templates;
 pub use self::json::Json;
 use self::tools::ToolSupport;
 use self::trained::TrainedEncoder;
+use crate::error::Error;
+use crate::folder::config::Config;
+use crate::folder::files::Files;
+use crate::gguf::Gguf;
+use crate::refusal::Refusal;
 
 /// Why a tokenizer cannot take some text or tokens.
 #[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -119,6 +126,19 @@ enum Encoder {
 }
 
 impl Tokenizer {
+    pub(crate) fn from_gguf(gguf: &Gguf, context: usize) -> Result<Self, Refusal> {
+        Self::trained(from_gguf::describe(gguf)?, context)
+    }
+
+    pub(crate) fn from_folder(
+        files: &dyn Files,
+        config: &Config,
+        context: usize,
+    ) -> Result<Self, Error> {
+        Self::trained(from_folder::describe(files, config)?, context)
+            .map_err(|cause| files.refuse(cause))
+    }
+
     /// What a manifest knows it by. Two tokenizers with one digest give the same tokens for every text
     /// and chat, the same text for all tokens, and the same stop tokens.
     pub fn digest(&self) -> Root {

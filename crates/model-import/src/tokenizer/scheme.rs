@@ -4,7 +4,8 @@
 //! another name, add its rules here. A test in `references` then asks for its test vectors.
 
 use super::words::{self, Pattern};
-use crate::gguf::{Gguf, GgufError};
+use crate::gguf::metadata::Metadata;
+use crate::refusal::Refusal;
 
 /// What is done to text before its bytes are merged.
 pub(super) struct PreTokenizer {
@@ -58,12 +59,33 @@ pub(super) const PRE_TOKENIZERS: [PreTokenizer; 6] = [
 #[derive(Clone, Copy)]
 pub(super) enum Algorithm {
     /// Tokens are text, with `▁` for a space and `<0x0A>` for a lone byte: Llama 2, Gemma 3.
-    SentencePiece {
-        /// Whether each stretch of text begins with a space that nobody wrote.
-        adds_space: bool,
-    },
+    SentencePiece { prefix: SpacePrefix },
     /// Tokens have one printable character for each byte, as GPT-2's do: Llama 3, Qwen, SmolLM.
     BytePairs(&'static PreTokenizer),
+}
+
+/// Which stretches of text between control tokens begin with a space that nobody wrote. The numbers are
+/// in the tokenizer's digest.
+#[derive(Clone, Copy)]
+pub(super) enum SpacePrefix {
+    Never = 0,
+    Always = 1,
+    /// Each that does not begin with a space already.
+    IfAbsent = 2,
+    /// The same, but only at the very start of the text.
+    IfAbsentAtStart = 3,
+}
+
+impl SpacePrefix {
+    pub fn applies_to(self, stretch: &str, is_at_start: bool) -> bool {
+        let is_absent = !stretch.starts_with([' ', '▁']);
+        match self {
+            Self::Never => false,
+            Self::Always => true,
+            Self::IfAbsent => is_absent,
+            Self::IfAbsentAtStart => is_absent && is_at_start,
+        }
+    }
 }
 
 /// How a file's text is to be tokenized.
@@ -81,13 +103,18 @@ impl PreTokenizer {
 }
 
 impl Scheme {
-    pub fn read(gguf: &Gguf) -> Result<Self, GgufError> {
-        let pre = gguf.text("tokenizer.ggml.pre")?.unwrap_or("default");
-        let adds_space = gguf.flag("tokenizer.ggml.add_space_prefix")?;
-        let model = gguf.text("tokenizer.ggml.model")?.unwrap_or("none");
+    pub fn read(metadata: &Metadata) -> Result<Self, Refusal> {
+        let pre = metadata.text("tokenizer.ggml.pre")?.unwrap_or("default");
+        let adds_space = metadata.flag("tokenizer.ggml.add_space_prefix")?;
+        let model = metadata.text("tokenizer.ggml.model")?.unwrap_or("none");
         let (algorithm, adds_start) = match (model, PreTokenizer::named(pre)) {
             ("llama", _) if pre == "default" => {
-                (Algorithm::SentencePiece { adds_space: adds_space.unwrap_or(true) }, true)
+                let prefix = if adds_space == Some(false) {
+                    SpacePrefix::Never
+                } else {
+                    SpacePrefix::Always
+                };
+                (Algorithm::SentencePiece { prefix }, true)
             }
             ("gpt2", Some(_)) if adds_space == Some(true) => {
                 let kind = "tokenizer.ggml.add_space_prefix with the pre-tokenizer";
@@ -98,17 +125,17 @@ impl Scheme {
             (other, _) => return Err(unsupported("the tokenizer", other)),
         };
         // llama.cpp goes by this name to strip the space after each control token.
-        let name = gguf.text("general.name")?.unwrap_or_default().to_lowercase();
+        let name = metadata.text("general.name")?.unwrap_or_default().to_lowercase();
         if name.contains("phi-3") || name.contains("phi3") {
             return Err(unsupported("the tokenizer of", "Phi-3"));
         }
-        let adds_start = gguf.flag("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_start);
+        let adds_start = metadata.flag("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_start);
         Ok(Self { algorithm, adds_start })
     }
 }
 
-fn unsupported(kind: &str, name: &str) -> GgufError {
-    GgufError::Unsupported {
+pub(super) fn unsupported(kind: &str, name: &str) -> Refusal {
+    Refusal::Unsupported {
         what: format!("{kind} {:.64}", name.escape_debug().to_string()),
         advice: "use a model with the tokenizer of Llama 2 or 3, Qwen 2 to 3, Gemma 3, Mistral, \
                  SmolLM, StarCoder, Command R or DeepSeek Coder",

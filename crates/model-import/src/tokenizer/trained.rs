@@ -1,4 +1,4 @@
-//! The tokenizer in a GGUF file: find the control tokens, cut the rest into words, and merge each.
+//! A trained model's tokenizer: find the control tokens, cut the rest into words, and merge each.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -9,11 +9,11 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::foreign::ForeignTemplate;
 use super::merge::{Merge, Merger, Symbol};
-use super::scheme::{Algorithm, PreTokenizer, Scheme};
+use super::scheme::{Algorithm, PreTokenizer, Scheme, SpacePrefix};
 use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, byte_characters, damaged};
 use super::words::Cutter;
 use super::{Encoder, Template, TextError, Tokenizer};
-use crate::gguf::{Gguf, GgufError};
+use crate::refusal::Refusal;
 
 /// Places in a text are 32-bit numbers, and SentencePiece writes a space as three bytes.
 const MAX_TEXT_BYTES: usize = 1 << 30;
@@ -36,8 +36,10 @@ enum Rules {
 }
 
 struct SentencePiece {
-    adds_space: bool,
+    prefix: SpacePrefix,
+    /// The rank of each token. If there are none, only `pairs` are joined.
     ranks: Vec<u32>,
+    pairs: HashMap<(Token, Token), Merge>,
     byte_tokens: Vec<Option<Token>>,
 }
 
@@ -49,22 +51,29 @@ struct BytePairs {
     pairs: HashMap<(Token, Token), Merge>,
 }
 
+/// What a model's files say of its tokenizer. Every token in it is inside the vocabulary.
+pub(super) struct Description {
+    pub scheme: Scheme,
+    pub vocabulary: Vocabulary,
+    pub start: Option<Token>,
+    pub end: Token,
+    /// The other tokens that end an answer.
+    pub other_ends: Vec<Token>,
+    pub template: Option<String>,
+    pub tool_template: Option<String>,
+}
+
 impl Tokenizer {
-    pub(crate) fn from_gguf(gguf: &Gguf, context: usize) -> Result<Self, GgufError> {
-        let Scheme { algorithm, adds_start } = Scheme::read(gguf)?;
-        let vocabulary = Vocabulary::read(gguf, algorithm)?;
-        let named = |name| named_token(gguf, name, &vocabulary);
-        // Other programs each have their own guess at one that is missing.
-        let missing = |name| damaged(format!("tokenizer.ggml.{name}_token_id is missing"));
-        let start = named("bos")?.ok_or_else(|| missing("bos"))?;
-        let end = named("eos")?.ok_or_else(|| missing("eos"))?;
+    pub(super) fn trained(description: Description, context: usize) -> Result<Self, Refusal> {
+        let Description { scheme, vocabulary, start, end, other_ends, template, tool_template } =
+            description;
+        let Scheme { algorithm, adds_start } = scheme;
         let encoder = TrainedEncoder::new(&vocabulary, algorithm)?;
 
         let turn_ends = TURN_ENDS.iter().filter_map(|&text| {
             Some(encoder.literal_tokens[encoder.literal_texts.iter().rposition(|it| it == text)?])
         });
-        let mut stop: Vec<_> =
-            turn_ends.chain([end]).chain(named("eot")?).chain(named("eom")?).collect();
+        let mut stop: Vec<_> = turn_ends.chain([end]).chain(other_ends).collect();
         stop.sort_unstable();
         stop.dedup();
         if stop.len() > MAX_STOP_TOKENS {
@@ -72,17 +81,15 @@ impl Tokenizer {
         }
 
         let text = |token: Token| &vocabulary.texts[token as usize];
-        let foreign = |source: &str| {
+        let foreign = |source| {
             Template::Foreign(ForeignTemplate {
-                source: source.to_owned(),
-                start_text: text(start).clone(),
+                source,
+                start_text: start.map(text).cloned().unwrap_or_default(),
                 end_text: text(end).clone(),
             })
         };
-        let template = gguf.text("tokenizer.chat_template")?;
-        let tool_template = gguf.text("tokenizer.chat_template.tool_use")?;
         let digest = (vocabulary.digest(algorithm))
-            .numbers(&[start, end, adds_start.into()])
+            .numbers(&[start.unwrap_or(Token::MAX), end, adds_start.into()])
             .numbers(&stop)
             .texts(template.as_slice())
             .texts(tool_template.as_slice());
@@ -90,7 +97,7 @@ impl Tokenizer {
             encoder: Encoder::Trained(Box::new(encoder)),
             pieces: vocabulary.pieces(algorithm),
             context: context as u32,
-            start: adds_start.then_some(start),
+            start: start.filter(|_| adds_start),
             stop,
             turn_ends: Vec::new(),
             template: template
@@ -102,17 +109,8 @@ impl Tokenizer {
     }
 }
 
-fn named_token(gguf: &Gguf, name: &str, of: &Vocabulary) -> Result<Option<Token>, GgufError> {
-    match gguf.count(&format!("tokenizer.ggml.{name}_token_id"))? {
-        Some(token) if token as usize >= of.texts.len() => {
-            Err(damaged(format!("its {name} token is outside the vocabulary")))
-        }
-        token => Ok(token),
-    }
-}
-
 impl TrainedEncoder {
-    pub fn new(vocabulary: &Vocabulary, algorithm: Algorithm) -> Result<Self, GgufError> {
+    pub fn new(vocabulary: &Vocabulary, algorithm: Algorithm) -> Result<Self, Refusal> {
         let is_literal = |&(token, text): &(Token, &String)| {
             matches!(vocabulary.kinds[token as usize], Kind::Control | Kind::Literal)
                 && !text.is_empty()
@@ -132,10 +130,15 @@ impl TrainedEncoder {
             .map_err(damaged)?;
         let mut index = vocabulary.index();
         let token = |text: String| index.get(text.as_str()).copied();
-        let mut rules = match algorithm {
-            Algorithm::SentencePiece { adds_space } => Rules::SentencePiece(SentencePiece {
-                adds_space,
+        // A control token that is taken as plain text must not be put together again from its parts.
+        let is_plain = |token: Token| vocabulary.kinds[token as usize] != Kind::Control;
+        let mut pairs = vocabulary.pairs(&index)?;
+        pairs.retain(|_, merge| is_plain(merge.token));
+        let rules = match algorithm {
+            Algorithm::SentencePiece { prefix } => Rules::SentencePiece(SentencePiece {
+                prefix,
                 ranks: vocabulary.ranks(),
+                pairs,
                 byte_tokens: (0..256).map(|byte| token(format!("<0x{byte:02X}>"))).collect(),
             }),
             Algorithm::BytePairs(pre) => Rules::BytePairs(Box::new(BytePairs {
@@ -143,15 +146,10 @@ impl TrainedEncoder {
                 cutter: Cutter::new(pre.patterns),
                 characters: byte_characters(),
                 byte_tokens: byte_characters().map(|character| token(character.into())),
-                pairs: vocabulary.pairs(&index)?,
+                pairs,
             })),
         };
-        // A control token that is taken as plain text must not be put together again from its parts.
-        let is_plain = |token: Token| vocabulary.kinds[token as usize] != Kind::Control;
         index.retain(|_, token| is_plain(*token));
-        if let Rules::BytePairs(rules) = &mut rules {
-            rules.pairs.retain(|_, merge| is_plain(merge.token));
-        }
         Ok(Self { literals, literal_tokens, literal_texts, index, rules })
     }
 
@@ -212,9 +210,10 @@ impl Encoding<'_> {
         Ok(())
     }
 
-    /// Begins with characters, and joins any two neighbours that spell a token.
+    /// Begins with characters, and joins neighbours that spell a token.
     fn push_sentence(&mut self, rules: &SentencePiece, text: &str) -> Result<(), TextError> {
-        let text = [if rules.adds_space { " " } else { "" }, text].concat().replace(' ', "▁");
+        let adds_space = rules.prefix.applies_to(text, self.tokens.is_empty());
+        let text = [if adds_space { " " } else { "" }, text].concat().replace(' ', "▁");
         let part = |start: u32, end: u32| &text[start as usize..end as usize];
         let token = |start, end| self.index.get(part(start, end)).copied();
         let characters = text.char_indices().map(|(start, character)| {
@@ -222,6 +221,9 @@ impl Encoding<'_> {
             Symbol { start, end, token: token(start, end) }
         });
         let join = |left: Symbol, right: Symbol| {
+            if rules.ranks.is_empty() {
+                return rules.pairs.get(&(left.token?, right.token?)).copied();
+            }
             let token = token(left.start, right.end)?;
             Some(Merge { rank: rules.ranks[token as usize], token })
         };

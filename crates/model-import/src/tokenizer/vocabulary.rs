@@ -1,4 +1,4 @@
-//! The lists in a GGUF file that say what its tokens are.
+//! The lists that say what a model's tokens are.
 
 use std::collections::HashMap;
 
@@ -7,7 +7,8 @@ use tollgate_vm::Token;
 use super::digest::Digest;
 use super::merge::Merge;
 use super::scheme::Algorithm;
-use crate::gguf::{Element, Gguf, GgufError};
+use crate::gguf::{Element, Gguf};
+use crate::refusal::Refusal;
 
 /// Control tokens that end a turn. Files often name only the one that ends a document, and often
 /// fail to mark the others as control tokens.
@@ -29,15 +30,15 @@ pub(super) enum Kind {
 pub(super) struct Vocabulary {
     pub texts: Vec<String>,
     pub kinds: Vec<Kind>,
-    /// For SentencePiece: the bits of a float for each token. The highest is merged first.
+    /// For SentencePiece in GGUF: the bits of a float for each token. The highest is merged first.
     pub scores: Vec<u32>,
-    /// For byte pairs: two tokens with a space between them. The first is merged first.
+    /// Where there are no scores: two tokens with a space between them. The first is merged first.
     pub merges: Vec<String>,
 }
 
 impl Vocabulary {
-    pub fn read(gguf: &Gguf, algorithm: Algorithm) -> Result<Self, GgufError> {
-        let missing = |name| GgufError::Damaged(format!("tokenizer.ggml.{name} is missing"));
+    pub fn read(gguf: &Gguf, algorithm: Algorithm) -> Result<Self, Refusal> {
+        let missing = |name| Refusal::Damaged(format!("tokenizer.ggml.{name} is missing"));
         let texts = gguf.texts("tokenizer.ggml.tokens")?.ok_or_else(|| missing("tokens"))?;
         let types = gguf.words("tokenizer.ggml.token_type", Element::I32)?;
         let types = types.ok_or_else(|| missing("token_type"))?;
@@ -68,8 +69,8 @@ impl Vocabulary {
     pub fn digest(&self, algorithm: Algorithm) -> Digest {
         let Self { texts, kinds, scores, merges } = self;
         let digest = match algorithm {
-            Algorithm::SentencePiece { adds_space } => {
-                Digest::of("sentencepiece").numbers(&[adds_space.into()])
+            Algorithm::SentencePiece { prefix } => {
+                Digest::of("sentencepiece").numbers(&[prefix as u32])
             }
             Algorithm::BytePairs(pre) => Digest::of("byte pairs").text(pre.names[0]),
         };
@@ -83,6 +84,10 @@ impl Vocabulary {
         let piece = |(text, kind): (&String, &Kind)| {
             let piece = match (kind, algorithm) {
                 (Kind::Control, _) => Some(Vec::new()),
+                // `tokenizer.json` writes spaces as `▁` even in these, where GGUF has real ones.
+                (Kind::Literal, Algorithm::SentencePiece { .. }) if self.scores.is_empty() => {
+                    Some(text.replace('▁', " ").into_bytes())
+                }
                 (Kind::Literal, _) => None,
                 (Kind::Byte, _) => (text.strip_prefix("<0x"))
                     .and_then(|digits| hex::decode(digits.strip_suffix('>')?).ok()),
@@ -112,7 +117,7 @@ impl Vocabulary {
     pub fn pairs(
         &self,
         index: &HashMap<Box<str>, Token>,
-    ) -> Result<HashMap<(Token, Token), Merge>, GgufError> {
+    ) -> Result<HashMap<(Token, Token), Merge>, Refusal> {
         let mut pairs = HashMap::with_capacity(self.merges.len());
         for (rank, merge) in (0..).zip(&self.merges) {
             let token = |text: &str| index.get(text).copied();
@@ -136,6 +141,6 @@ pub(super) fn byte_characters() -> [char; 256] {
     })
 }
 
-pub(super) fn damaged(why: impl ToString) -> GgufError {
-    GgufError::Damaged(format!("the tokenizer is unusable: {:.200}", why.to_string()))
+pub(super) fn damaged(why: impl ToString) -> Refusal {
+    Refusal::Damaged(format!("the tokenizer is unusable: {:.200}", why.to_string()))
 }

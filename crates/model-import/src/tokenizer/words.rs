@@ -34,9 +34,16 @@ pub(super) const DEEPSEEK_CODER: &[Pattern] = &[
     only(r"[\r\n]"),
     only(r"\s?\p{L}+"),
     only(r"\s?\p{P}+"),
-    only(r"[\u0800-\u9fa5\uac00-\ud7ff]+"),
+    only("[\u{4e00}-\u{9fa5}\u{800}-\u{4e00}\u{ac00}-\u{d7ff}]+"),
     DIGIT,
 ];
+
+impl Pattern {
+    /// The expression as `tokenizer.json` has it.
+    pub fn as_published(&self) -> String {
+        [self.expression, if self.ends_in_spaces { r"|\s+(?!\S)|\s+" } else { "" }].concat()
+    }
+}
 
 const fn only(expression: &'static str) -> Pattern {
     Pattern { expression, ends_in_spaces: false }

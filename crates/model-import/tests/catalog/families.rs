@@ -6,7 +6,7 @@ use crate::hostile::assert_refused;
 use crate::specimen::{Q8_0, Specimen, Tensor, array, count, float, text};
 
 /// The small Llama under another family's name, with some more vectors in its layer.
-fn of_family(family: &str, vectors: &[(&str, u64)]) -> Specimen {
+pub fn of_family(family: &str, vectors: &[(&str, u64)]) -> Specimen {
     let mut specimen = Specimen::new(Q8_0).with("general.architecture", text(family));
     let renamed = |(key, value): (String, _)| match key.strip_prefix("llama.") {
         Some(name) => (format!("{family}.{name}"), value),
@@ -19,8 +19,9 @@ fn of_family(family: &str, vectors: &[(&str, u64)]) -> Specimen {
     vectors.iter().fold(specimen, add)
 }
 
-const BIASES: [(&str, u64); 3] = [("attn_q.bias", 32), ("attn_k.bias", 16), ("attn_v.bias", 16)];
-const HEAD_NORMS: [(&str, u64); 2] = [("attn_q_norm.weight", 16), ("attn_k_norm.weight", 16)];
+pub const BIASES: [(&str, u64); 3] =
+    [("attn_q.bias", 32), ("attn_k.bias", 16), ("attn_v.bias", 16)];
+pub const HEAD_NORMS: [(&str, u64); 2] = [("attn_q_norm.weight", 16), ("attn_k_norm.weight", 16)];
 const POST_NORMS: [(&str, u64); 2] =
     [("post_attention_norm.weight", 32), ("post_ffw_norm.weight", 32)];
 

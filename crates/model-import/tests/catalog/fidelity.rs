@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_model::{Engine, Format, Kernels, Model, Shape, ShapeError};
-use tollgate_model_import::{Error, GgufError};
+use tollgate_model_import::{Error, Refusal};
 
 use crate::hostile::{assert_refused, with};
 use crate::specimen::{
@@ -36,6 +36,7 @@ fn a_key_that_is_unknown_or_asks_for_something_else_is_refused_by_name() {
         ("llama.logit_scale", float(0.5)),
         ("llama.rope.scaling.attn_factor", float(1.2)),
         ("tokenizer.ggml.add_eos_token", flag(true)),
+        ("tokenizer.ggml.add_padding_token", flag(true)),
         ("tokenizer.ggml.precompiled_charsmap", array([count(0)])),
         ("tokenizer.ggml.remove_extra_whitespaces", flag(true)),
         ("adapter.lora.alpha", float(16.0)),
@@ -51,6 +52,13 @@ fn keys_that_ask_for_nothing_change_nothing() {
         .with("llama.attention.causal", flag(true))
         .with("llama.rope.scaling.attn_factor", float(1.0))
         .with("quantize.imatrix.entries_count", count(7))
+        .with("publisher.build", text("nightly"))
+        .with(
+            "publisher.scores",
+            array([array([text("a"), text("b")]), array([array([count(1)])])]),
+        )
+        .with("tokenizer.ggml.add_padding_token", flag(false))
+        .with("tokenizer.ggml.eos_token_ids", array([count(2)]))
         .with("tokenizer.ggml.add_eos_token", flag(false));
     let [wordy, plain] = [wordy, Specimen::new(Q8_0)].map(|file| file.on_disk().model().unwrap());
     assert_eq!(wordy.root(), plain.root());
@@ -160,7 +168,7 @@ fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
     for (expected, factors) in cases {
         let file = scaled(factors);
         match file.model().err() {
-            Some(Error::Gguf { cause: GgufError::Saturated { format, .. }, .. }) => {
+            Some(Error::Refused { cause: Refusal::Saturated { format, .. }, .. }) => {
                 assert_eq!(format, expected);
             }
             other => panic!("{expected}: {other:?}"),

@@ -23,7 +23,7 @@ fn with_tensor(name: &str, tensor: Tensor) -> OnDisk {
 #[test]
 fn a_mistyped_name_is_told_the_right_ones() {
     let error = Catalog::at("unused").model(&ModelName::Gguf("smolm2".into())).err().unwrap();
-    assert!(error.to_string().contains("use tiny, smollm2, gemma3, 7b-shape or"), "{error}");
+    assert!(error.to_string().contains("use tiny, micro, smollm2, gemma3, 7b-shape or"), "{error}");
 }
 
 #[test]
@@ -79,7 +79,8 @@ fn dimensions_that_the_tensors_do_not_have_are_refused() {
 #[test]
 fn lengths_that_would_exhaust_memory_stack_or_disk_are_refused() {
     assert_refused(with("general.name", (8, u64::MAX.to_le_bytes().into())), "claims a length");
-    assert_refused(with("general.tags", array([array([count(0)])])), "value of type 9");
+    let nested = (0..10_000).fold(count(0), |inner, _| array([inner]));
+    assert_refused(with("general.tags", nested), "nested more than 16 deep");
     let hollow = Tensor { data: Vec::new(), ..Tensor::new(32, 32, F32) };
     assert_refused(with_tensor("blk.0.attn_q.weight", hollow), "overlaps");
 }

@@ -12,7 +12,7 @@ pub const Q8_0: u32 = 8;
 /// 2^-8 in half precision.
 const Q8_SCALE: u16 = 0x1c00;
 
-const WORDS: [&str; 8] = ["<unk>", "<s>", "</s>", "▁", "h", "i", "▁h", "▁hi"];
+pub const WORDS: [&str; 8] = ["<unk>", "<s>", "</s>", "▁", "h", "i", "▁h", "▁hi"];
 pub const VOCABULARY: u64 = WORDS.len() as u64 + 256;
 
 /// A metadata value as the file holds it: its type, then its bytes.

@@ -235,7 +235,7 @@ fn every_instruction_of_every_kind_of_node_can_be_proved_and_a_whole_run_agrees(
 }
 
 #[test]
-#[ignore = "fetches gemma3"]
+#[ignore = "needs HF_TOKEN or TOLLGATE_GEMMA3"]
 fn every_node_of_a_whole_gemma3_run_leaves_the_engine_s_bytes() {
     let tokenizer = Catalog::from_env().tokenizer(&"gemma3".parse().unwrap()).unwrap();
     compare_whole_run(
@@ -246,7 +246,7 @@ fn every_node_of_a_whole_gemma3_run_leaves_the_engine_s_bytes() {
 }
 
 #[test]
-#[ignore = "fetches gemma3"]
+#[ignore = "needs HF_TOKEN or TOLLGATE_GEMMA3"]
 fn every_instruction_of_gemma3_can_be_proved_at_full_context() {
     compare_and_prove_at_full_context(built_in("gemma3"));
 }

@@ -53,7 +53,7 @@ pub struct Args {
     /// Where it keeps claims that the judge has not acknowledged yet
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The model to sell: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// The model to sell: tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file
     #[arg(long)]
     model: ModelName,
     /// What its offer calls it

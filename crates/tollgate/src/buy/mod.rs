@@ -60,7 +60,8 @@ impl Place {
     /// Where this machine should find the model that the judge calls by `manifest`'s name.
     fn model(&self, manifest: &Manifest) -> ModelName {
         let local = Plan::read(&self.dir).ok().flatten().map(|plan| plan.model);
-        local.filter(|model| model.title() == manifest.name).unwrap_or(manifest.name.clone().into())
+        let local = local.filter(|model| model.title() == manifest.name);
+        crate::party::name_among(&local.unwrap_or(manifest.name.clone().into()), [manifest])
     }
 }
 

@@ -97,6 +97,7 @@ async fn verify(
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
     let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));
+    let name = crate::party::name_among(&name, [&manifest]);
     let model = Arc::new(Catalog::from_env().model(&name)?);
     ensure!(
         model.root() == view.model,

@@ -6,13 +6,13 @@ use tollgate_model_import::ModelName;
 
 use super::Office;
 use crate::output::Output;
-use crate::party::manifest;
+use crate::party::{manifest, name_in_market};
 use crate::patience::patiently;
 
 /// Admit a model to the market, for good
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file, which will go by its name less `.gguf`
+    /// tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file, which will go by its name less `.gguf`
     #[arg(long)]
     model: ModelName,
     /// What to call it instead, if another model has that name. Its gateways then need the same --name
@@ -30,7 +30,9 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     // Before the import, which can take minutes.
     let operator = office.party()?;
     let name = args.name.unwrap_or_else(|| args.model.title());
-    let manifest = manifest(&args.model, &name)?;
+    let client = operator.client();
+    let model = patiently(client, name_in_market(client, &args.model, Some(&name))).await?;
+    let manifest = manifest(&model, &name)?;
     let root = manifest.image.root;
     patiently(operator.client(), operator.register(manifest)).await??;
     output.print(&Report { name, root: root.to_string() })

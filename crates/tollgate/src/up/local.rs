@@ -126,7 +126,7 @@ fn lay_out(
         );
     }
     // A model that cannot be had must not leave half a cluster behind.
-    let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
+    let manifest = crate::party::manifest(&plan.registered_model(), &plan.model.title())?;
     let program = std::env::current_exe()?;
     let (settings, prepare) = (wishes.settings(&manifest), || prepare_to_found(dir, plan));
     let layout = Layout::open_with(dir, program, ports, settings, Economics::default(), prepare)?;
@@ -185,7 +185,7 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
 }
 
 fn explorer(layout: &Layout, plan: &Plan, http: SocketAddr) -> anyhow::Result<Node> {
-    let node = layout.explorer(http).flag("model", &plan.model);
+    let node = layout.explorer(http).flag("model", plan.registered_model());
     (0..plan.watchers.into()).try_fold(node, |node, index| {
         let name = Role::Watcher.name(index);
         Ok(node.flag("watcher", format!("{name}={}", layout.identity(&name)?.key())))

@@ -9,13 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_adversary::Play;
-use tollgate_model_import::ModelName;
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{GameParams, Lengths, Manifest, Side};
 
 /// What was asked for. Whatever is left out stays as it was, or is the default for a new cluster.
 #[derive(Default, clap::Args)]
 pub struct Wishes {
-    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file [default: tiny]
+    /// tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file [default: tiny]
     #[arg(long)]
     pub model: Option<ModelName>,
     /// Honest servers [default: 1]
@@ -64,6 +64,10 @@ pub struct Plan {
     #[serde(default)]
     format: Format,
     pub model: ModelName,
+    /// What that name meant when the cluster was founded. Releases that fetched no model from the hub
+    /// wrote none.
+    #[serde(default)]
+    founded_on: Option<ModelName>,
     pub servers: u8,
     pub cheaters: u8,
     pub cheater_play: Option<Play>,
@@ -128,6 +132,7 @@ impl Wishes {
         let new = Plan {
             format: Format::First,
             model: model.clone().unwrap_or(ModelName::Tiny),
+            founded_on: model.as_ref().map(|model| Catalog::from_env().resolve(model)),
             servers: 1,
             cheaters: 0,
             cheater_play: None,
@@ -147,6 +152,7 @@ impl Wishes {
             cheater_play: self.cheater_play.or(old.cheater_play),
             watchers: self.watchers.unwrap_or(old.watchers),
             model: old.model,
+            founded_on: old.founded_on,
         })
     }
 }
@@ -162,6 +168,11 @@ impl Plan {
             .then(read)
             .transpose()
             .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// The model that the cluster's judge has registered, or is about to.
+    pub fn registered_model(&self) -> ModelName {
+        self.founded_on.clone().unwrap_or_else(|| self.model.before_the_hub())
     }
 
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {

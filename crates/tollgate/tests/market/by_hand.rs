@@ -48,7 +48,8 @@ impl Hand {
             party.stake(stake).await.unwrap();
             party
         });
-        let model = Catalog::from_env().model(&local.roster.model.clone().into()).unwrap();
+        let name = local.node("gateway").argv.iter().skip_while(|word| *word != "--model").nth(1);
+        let model = Catalog::from_env().model(&name.unwrap().clone().into()).unwrap();
         Self { party, model: Arc::new(model), runtime }
     }
 

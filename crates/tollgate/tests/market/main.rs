@@ -11,6 +11,7 @@ mod floods;
 mod games;
 mod gateway_settings;
 mod gpus;
+mod legacy_models;
 mod local;
 mod logs;
 mod lying_mirrors;
@@ -21,6 +22,8 @@ mod names;
 mod newcomers;
 mod obligations;
 mod people;
+#[path = "../../../model-import/tests/support/pip.rs"]
+mod pip;
 mod protocol;
 mod refunds;
 #[path = "../../../gateway/tests/market/resent.rs"]

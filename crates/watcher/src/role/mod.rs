@@ -75,7 +75,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
 
-    /// Whose answers to check: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// Whose answers to check: tiny, micro, smollm2, gemma3, 7b-shape, hf:ORG/NAME, a folder of safetensors, or a GGUF file
     #[arg(long)]
     model: ModelName,
 
@@ -189,7 +189,7 @@ async fn start(
     let party = starting.party.get_or_init(|| client.party(identity)).clone();
     let account = Account::publish(probes, &client, party.key());
     let has_file = !matches!(args.model, ModelName::Tiny);
-    let model = weights(args.model).await?;
+    let model = weights(&client, args.model).await?;
     // Games wait for these, and each round trip comes out of the allowance.
     let (manifest, overview, view) =
         tokio::join!(registered(&client, &model), client.overview(), client.account(party.key()));

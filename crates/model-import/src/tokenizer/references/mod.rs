@@ -5,6 +5,8 @@
 //! `recorded.txt`, which `record.py` writes.
 
 mod packages;
+#[path = "../../../tests/support/pip.rs"]
+mod pip;
 mod templates;
 mod tokens;
 

@@ -6,25 +6,22 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use super::pip::Packaged;
 use crate::Catalog;
 use crate::cache::Entry;
-use crate::download::Download;
 
-/// Mistral's vocabulary. It is no GGUF file, but is fetched as the built-in models are.
-pub const TEKKEN: Download = Download {
+/// Mistral's vocabulary.
+pub const TEKKEN: Packaged = Packaged {
     name: "tekken",
     parts: &[("mistral-common==1.13.1", "mistral_common/data/tekken_240911.json")],
-    variable: "TOLLGATE_TEST_TEKKEN",
     sha256: "1948e2d48b0e7377f1bb5f1210f1ae5f984934e75713fc07e2452729b8365316",
-    bytes: 19_280_963,
-    licence: "Apache-2.0",
 };
 
 const LLAMA_CPP_VERSION: &str = "0.3.38";
 const LLAMA_CPP_SHA256: &str = "0570c9736b5e2a239b651da18687238eeba7fc2369dcdfd8cbb009dc1321e23f";
 
-pub fn downloaded(download: &Download) -> Option<PathBuf> {
-    or_skip(download.gguf(Catalog::from_env().cache().unwrap()))
+pub fn downloaded(file: &Packaged) -> Option<PathBuf> {
+    or_skip(file.fetch(Catalog::from_env().cache().unwrap()))
 }
 
 /// The folder `models` of llama.cpp's source.
@@ -54,7 +51,7 @@ fn unpack_llama_cpp(draft: &Path) -> io::Result<()> {
     fs::rename(draft.with_file_name(models), draft)
 }
 
-fn or_skip<T>(fetched: Result<T, impl Display>) -> Option<T> {
+pub fn or_skip<T>(fetched: Result<T, impl Display>) -> Option<T> {
     let skip = |error: &dyn Display| {
         assert!(std::env::var_os("CI").is_none(), "{error}");
         // Past the test harness, which would swallow `eprintln!`.

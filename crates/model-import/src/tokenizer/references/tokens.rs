@@ -6,19 +6,21 @@ use base64::prelude::*;
 use serde::Deserialize;
 use tollgate_vm::Token;
 
-use super::packages::{TEKKEN, downloaded, llama_cpp_models};
+use super::packages::{TEKKEN, downloaded, llama_cpp_models, or_skip};
+use super::pip::{GEMMA3, SMOLLM2};
 use super::{cases, digest, recorded};
-use crate::download::{GEMMA3, SMOLLM2};
-use crate::gguf::{Gguf, GgufError};
+use crate::gguf::Gguf;
+use crate::refusal::Refusal;
 use crate::tokenizer::Tokenizer;
 use crate::tokenizer::scheme::{Algorithm, PRE_TOKENIZERS, PreTokenizer};
 use crate::tokenizer::trained::TrainedEncoder;
 use crate::tokenizer::vocabulary::{Kind, Vocabulary, byte_characters};
+use crate::{Catalog, ModelName};
 
 const SEPARATOR: &str = "\n__ggml_vocab_test__\n";
 
 /// One that adds no start token, as the references do not.
-fn open(path: &Path) -> Result<Tokenizer, GgufError> {
+fn open(path: &Path) -> Result<Tokenizer, Refusal> {
     Ok(Tokenizer { start: None, ..Tokenizer::from_gguf(&Gguf::open(path)?, 0)? })
 }
 
@@ -31,7 +33,7 @@ fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
         let file = inputs.with_extension("");
         let name = file.file_stem().unwrap().to_str().unwrap().replace("ggml-vocab-", "");
         let tokenizer = match open(&file) {
-            Err(GgufError::Unsupported { .. }) => continue,
+            Err(Refusal::Unsupported { .. }) => continue,
             tokenizer => tokenizer.unwrap(),
         };
         let outputs = fs::read_to_string(inputs.with_extension("out")).unwrap();
@@ -81,6 +83,13 @@ fn awkward_text_gets_the_recorded_tokens() {
         let tokenizer = open(&path).unwrap();
         assert_as_recorded(name, |text| tokenizer.encode(text).unwrap());
     }
+}
+
+#[test]
+fn smollm2s_own_tokenizer_json_gives_the_recorded_tokens() {
+    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Smollm2);
+    let Some(tokenizer) = or_skip(tokenizer) else { return };
+    assert_as_recorded("smollm", |text| tokenizer.encode(text).unwrap());
 }
 
 /// Mistral ranks tokens, and a GGUF file has every pair that spells one, in that order.

@@ -1,0 +1,297 @@
+//! `config.json`, restated in GGUF's keys.
+//!
+//! Its `model_type` names code in `transformers`, which reads a fixed set of keys and passes over the rest.
+//! So each key of that set is restated or refused here, and the notes that publishers add are ignored.
+
+use serde_json::{Map, Value as Json, json};
+
+use crate::gguf::metadata::{Metadata, Value};
+use crate::refusal::{Refusal, missing, out_of_range};
+
+/// Each `model_type`, and its name in GGUF.
+const FAMILIES: [(&str, &str); 6] = [
+    ("llama", "llama"),
+    ("mistral", "llama"),
+    ("qwen2", "qwen2"),
+    ("qwen3", "qwen3"),
+    ("gemma3_text", "gemma3"),
+    ("ministral3", "mistral3"),
+];
+
+const REQUIRED_COUNTS: [(&str, &str); 5] = [
+    ("num_hidden_layers", "block_count"),
+    ("hidden_size", "embedding_length"),
+    ("intermediate_size", "feed_forward_length"),
+    ("num_attention_heads", "attention.head_count"),
+    ("max_position_embeddings", "context_length"),
+];
+
+const OPTIONAL_COUNTS: [(&str, &str); 2] =
+    [("num_key_value_heads", "attention.head_count_kv"), ("head_dim", "attention.key_length")];
+
+const EXPERT_COUNTS: [&str; 3] = ["num_local_experts", "num_experts", "n_routed_experts"];
+
+/// Keys that ask for what the engine lacks, unless they are null or false.
+const MUST_BE_OFF: [&str; 8] = [
+    "attention_bias",
+    "attn_logit_softcapping",
+    "final_logit_softcapping",
+    "mlp_bias",
+    "per_layer_config",
+    "quantization_config",
+    "rope_interleaved",
+    "use_bidirectional_attention",
+];
+
+/// What `config.json` says of a model.
+pub(crate) struct Config {
+    pub metadata: Metadata,
+    pub vocabulary: usize,
+    /// Whether the embedding makes the logits too, if no tensor is saved for them.
+    pub may_tie_output: bool,
+    /// Its `eos_token_id`: null, a token or a list of tokens.
+    pub ends: Json,
+}
+
+impl Config {
+    pub fn new(file: Map<String, Json>) -> Result<Self, Refusal> {
+        // A multimodal model keeps its language model's keys apart.
+        let file = Json::Object(file);
+        let stated = overlaid(&[&file, &file["text_config"]]);
+        if EXPERT_COUNTS.iter().any(|&key| stated[key].as_u64() > Some(0)) {
+            return Err(unsupported("a mixture of experts".into()));
+        }
+        let kind = stated["model_type"].as_str().ok_or_else(|| missing("model_type"))?;
+        let &(_, family) = (FAMILIES.iter().find(|(known, _)| *known == kind))
+            .ok_or_else(|| unsupported(format!("the architecture {kind:.64}")))?;
+        let keys = overlaid(&[&common_defaults(), &defaults(kind), &stated]);
+        check_class(&file, kind)?;
+        check_layers(&keys, family)?;
+
+        let mut restated = Restated { family, metadata: Metadata::default() };
+        restated.metadata.insert("general.architecture".into(), Value::Text(family.into()));
+        restated.dimensions(&keys)?;
+        match family {
+            "gemma3" => restated.gemma_attention(&keys)?,
+            _ => restated.attention(&keys)?,
+        }
+        Ok(Self {
+            metadata: restated.metadata,
+            vocabulary: required(&keys, "vocab_size")? as usize,
+            may_tie_output: [&file, &keys].iter().any(|it| it["tie_word_embeddings"] == true),
+            ends: keys["eos_token_id"].clone(),
+        })
+    }
+}
+
+fn common_defaults() -> Json {
+    json!({"rms_norm_eps": 1e-6, "rope_theta": 10_000, "tie_word_embeddings": false, "hidden_act": "silu"})
+}
+
+/// What `transformers` assumes for a key that is left out.
+fn defaults(model_type: &str) -> Json {
+    match model_type {
+        "mistral" => json!({"num_key_value_heads": 8, "sliding_window": 4096}),
+        "qwen2" => json!({"use_sliding_window": false, "sliding_window": 4096}),
+        "qwen3" => json!({"use_sliding_window": false, "sliding_window": 4096, "head_dim": 128}),
+        // Its default RoPE is a whole YaRN. The null makes a file state its own.
+        "ministral3" => {
+            json!({"num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5, "rope_theta": null})
+        }
+        "gemma3_text" => json!({
+            "vocab_size": 262_208, "num_attention_heads": 8, "num_key_value_heads": 4,
+            "head_dim": 256, "max_position_embeddings": 131_072, "tie_word_embeddings": true,
+            "hidden_activation": "gelu_pytorch_tanh", "query_pre_attn_scalar": 256,
+            "rope_theta": 1_000_000, "rope_local_base_freq": 10_000,
+            "sliding_window": 4096, "sliding_window_pattern": 6,
+        }),
+        _ => Json::Null,
+    }
+}
+
+/// Refuses a model that other code runs than that of its `model_type` for generating text.
+fn check_class(file: &Json, kind: &str) -> Result<(), Refusal> {
+    let outer = file["model_type"].as_str().unwrap_or(kind);
+    if ![kind, "gemma3", "mistral3"].contains(&outer) {
+        return Err(unsupported(format!("the architecture {outer:.64}")));
+    }
+    if !file["auto_map"]["AutoModelForCausalLM"].is_null() {
+        return Err(unsupported("a model that brings its own code (auto_map)".into()));
+    }
+    let generates =
+        |class: &str| class.ends_with("ForCausalLM") || class.ends_with("ForConditionalGeneration");
+    match file["architectures"][0].as_str() {
+        Some(class) if !generates(class) => Err(unsupported(format!("the class {class:.64}"))),
+        _ => Ok(()),
+    }
+}
+
+fn check_layers(keys: &Json, family: &str) -> Result<(), Refusal> {
+    // Qwen 2 has biases, whatever its file says.
+    let is_read = |key: &&str| (family, *key) != ("qwen2", "attention_bias");
+    MUST_BE_OFF.into_iter().filter(is_read).try_for_each(|key| only(keys, key, false.into()))?;
+    only(keys, "is_causal", true.into())?;
+    only_one(keys, "partial_rotary_factor")?;
+    match family {
+        "gemma3" => only(keys, "hidden_activation", "gelu_pytorch_tanh".into()),
+        _ => only(keys, "hidden_act", "silu".into()),
+    }
+}
+
+/// The keys of one family, as a GGUF file would have them.
+struct Restated {
+    family: &'static str,
+    metadata: Metadata,
+}
+
+impl Restated {
+    fn dimensions(&mut self, keys: &Json) -> Result<(), Refusal> {
+        for (from, to) in REQUIRED_COUNTS {
+            self.set_count(to, Some(required(keys, from)?));
+        }
+        for (from, to) in OPTIONAL_COUNTS {
+            self.set_count(to, count(keys, from)?);
+        }
+        self.require_float(keys, "rms_norm_eps", "attention.layer_norm_rms_epsilon")
+    }
+
+    fn attention(&mut self, keys: &Json) -> Result<(), Refusal> {
+        let window = count(keys, "sliding_window")?.filter(|_| keys["use_sliding_window"] != false);
+        self.set_count("attention.shortest_window", window);
+        self.rope(keys, &keys["rope_parameters"])
+    }
+
+    fn gemma_attention(&mut self, keys: &Json) -> Result<(), Refusal> {
+        self.set_count("attention.sliding_window", Some(required(keys, "sliding_window")?));
+        self.set_count("attention.sliding_window_pattern", Some(window_period(keys)?));
+        self.set_count("attention.score_divisor", Some(required(keys, "query_pre_attn_scalar")?));
+        let base = json!({"rope_theta": keys["rope_local_base_freq"]});
+        let local = overlaid(&[&base, &keys["rope_parameters"]["sliding_attention"]]);
+        only(&local, "rope_type", "default".into())?;
+        self.require_float(&local, "rope_theta", "rope.freq_base_swa")?;
+        self.rope(keys, &keys["rope_parameters"]["full_attention"])
+    }
+
+    /// Version 5 of `transformers` saves `parameters`, and version 4 `rope_theta` and `rope_scaling`.
+    fn rope(&mut self, keys: &Json, parameters: &Json) -> Result<(), Refusal> {
+        let base = json!({"rope_theta": keys["rope_theta"]});
+        let scaling = &keys["rope_scaling"];
+        let rope = &overlaid(&[&base, parameters, scaling]);
+        only_one(rope, "partial_rotary_factor")?;
+        self.require_float(rope, "rope_theta", "rope.freq_base")?;
+        let original = count(rope, "original_max_position_embeddings")?;
+        self.set_count("rope.scaling.original_context_length", original);
+        self.copy_float(rope, "llama_4_scaling_beta", "attention.temperature_scale")?;
+        let kinds = [&scaling["rope_type"], &scaling["type"], &rope["rope_type"], &rope["type"]];
+        let kind = kinds.into_iter().find_map(Json::as_str).unwrap_or("default");
+        match kind {
+            "default" => return Ok(()),
+            "yarn" => self.yarn(rope)?,
+            "llama3" => {
+                self.require_float(rope, "low_freq_factor", "rope.scaling.low_freq_factor")?;
+                self.require_float(rope, "high_freq_factor", "rope.scaling.high_freq_factor")?;
+            }
+            "linear" => {}
+            other => return Err(not_handled("rope_type", &other.into())),
+        }
+        self.set("rope.scaling.type", Some(Value::Text(kind.into())));
+        self.require_float(rope, "factor", "rope.scaling.factor")
+    }
+
+    fn yarn(&mut self, rope: &Json) -> Result<(), Refusal> {
+        only(rope, "attention_factor", Json::Null)?;
+        only(rope, "truncate", true.into())?;
+        only_one(rope, "mscale")?;
+        if !rope["mscale"].is_null() {
+            self.copy_float(rope, "mscale_all_dim", "rope.scaling.yarn_log_multiplier")?;
+        }
+        self.copy_float(rope, "beta_fast", "rope.scaling.yarn_beta_fast")?;
+        self.copy_float(rope, "beta_slow", "rope.scaling.yarn_beta_slow")
+    }
+
+    fn require_float(&mut self, keys: &Json, from: &str, to: &str) -> Result<(), Refusal> {
+        if keys[from].is_null() { Err(missing(from)) } else { self.copy_float(keys, from, to) }
+    }
+
+    fn copy_float(&mut self, keys: &Json, from: &str, to: &str) -> Result<(), Refusal> {
+        self.set(to, float_bits(keys, from)?.map(Value::FloatBits));
+        Ok(())
+    }
+
+    fn set_count(&mut self, name: &str, count: Option<u32>) {
+        self.set(name, count.map(|count| Value::Integer(count.into())));
+    }
+
+    fn set(&mut self, name: &str, value: Option<Value>) {
+        if let Some(value) = value {
+            self.metadata.insert(format!("{}.{name}", self.family), value);
+        }
+    }
+}
+
+/// The distance between Gemma's global layers, which newer files give as a list of every layer's kind.
+fn window_period(keys: &Json) -> Result<u32, Refusal> {
+    let Some(kinds) = keys["layer_types"].as_array() else {
+        return required(keys, "sliding_window_pattern");
+    };
+    let period = 1 + kinds.iter().take_while(|kind| *kind == "sliding_attention").count();
+    let expected = |layer: usize| match layer.is_multiple_of(period) {
+        true => "full_attention",
+        false => "sliding_attention",
+    };
+    let is_periodic = (1..).zip(kinds).all(|(layer, kind)| kind == expected(layer));
+    match is_periodic && kinds.len() == required(keys, "num_hidden_layers")? as usize {
+        true => Ok(period as u32),
+        false => Err(not_handled("layer_types", &keys["layer_types"])),
+    }
+}
+
+/// The keys of all these objects. Of two with one name, the later counts.
+fn overlaid(objects: &[&Json]) -> Json {
+    objects.iter().filter_map(|object| object.as_object()).flat_map(Map::clone).collect()
+}
+
+/// A whole number from 1 up.
+fn count(keys: &Json, key: &str) -> Result<Option<u32>, Refusal> {
+    let count = keys[key].as_u64().and_then(|count| count.try_into().ok());
+    match count {
+        Some(1..) => Ok(count),
+        _ if keys[key].is_null() => Ok(None),
+        _ => Err(out_of_range(key)),
+    }
+}
+
+fn required(keys: &Json, key: &str) -> Result<u32, Refusal> {
+    count(keys, key)?.ok_or_else(|| missing(key))
+}
+
+/// The nearest 32-bit float, which is what a GGUF file of the same model holds.
+#[expect(clippy::disallowed_types, reason = "Rust rounds a cast alike on every platform")]
+fn float_bits(keys: &Json, key: &str) -> Result<Option<u32>, Refusal> {
+    match keys[key].as_f64() {
+        Some(number) => Ok(Some((number as f32).to_bits())),
+        None if keys[key].is_null() => Ok(None),
+        None => Err(out_of_range(key)),
+    }
+}
+
+/// Refuses a key that is set to anything but `allowed`.
+fn only(keys: &Json, key: &str, allowed: Json) -> Result<(), Refusal> {
+    let value = &keys[key];
+    if value.is_null() || *value == allowed { Ok(()) } else { Err(not_handled(key, value)) }
+}
+
+fn only_one(keys: &Json, key: &str) -> Result<(), Refusal> {
+    only(keys, key, json!(1)).or_else(|_| only(keys, key, json!(1.0)))
+}
+
+fn not_handled(key: &str, value: &Json) -> Refusal {
+    Refusal::Unsupported {
+        what: format!("{key} = {:.64}", value.to_string()),
+        advice: "use a model that does not set it so",
+    }
+}
+
+fn unsupported(what: String) -> Refusal {
+    Refusal::UnsupportedModel { what, supported: FAMILIES.map(|(kind, _)| kind).join(", ") }
+}

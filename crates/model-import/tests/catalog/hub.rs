@@ -1,0 +1,183 @@
+//! Models from a hub that is gated, changes, breaks off and damages what it sends.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Barrier;
+
+use safetensors::Dtype;
+use serde_json::json;
+use tollgate_merkle::Root;
+use tollgate_model_import::{Error, Message, ModelName};
+
+use crate::folders::saved_gemma3;
+use crate::mock_hub::Fault::{CutAfter, FlippedBit, RangeIgnored, Status};
+use crate::mock_hub::Hub;
+use crate::saved::{Saved, assert_fails};
+
+const NAME: &str = "hf:maker/model";
+const FIRST: &str = "1111111111111111111111111111111111111111";
+const SECOND: &str = "2222222222222222222222222222222222222222";
+
+fn hub() -> Hub {
+    Hub::serving(FIRST, Saved::llama().files())
+}
+
+fn name(name: &str) -> ModelName {
+    name.to_owned().into()
+}
+
+fn root(hub: &Hub, model: &str) -> Result<Root, Error> {
+    Ok(hub.catalog(&[]).model(&name(model))?.root())
+}
+
+fn root_of(saved: &Saved) -> Root {
+    saved.on_disk().model().unwrap().root()
+}
+
+#[track_caller]
+fn assert_imports(hub: &Hub) {
+    assert_eq!(root(hub, NAME).unwrap(), root_of(&Saved::llama()));
+}
+
+fn cached(hub: &Hub, file: &str) -> PathBuf {
+    hub.home.path().join(format!("hub/maker/model/files/{FIRST}/{file}"))
+}
+
+#[test]
+fn a_name_stays_on_its_first_commit_and_then_needs_no_hub() {
+    let hub = hub();
+    assert_imports(&hub);
+    let changed =
+        Saved { shards: 3, ..Saved::llama() }.with("config.json", json!({"rope_theta": 500}));
+    hub.state().commits.push((SECOND.into(), changed.files()));
+    hub.state().requests.clear();
+    assert_imports(&hub);
+    hub.catalog(&[]).tokenizer(&name(NAME)).unwrap();
+    assert_eq!(root(&hub, &format!("{NAME}@{FIRST}")).unwrap(), root_of(&Saved::llama()));
+    assert_eq!(hub.state().requests, [""; 0]);
+    assert_eq!(root(&hub, &format!("{NAME}@{SECOND}")).unwrap(), root_of(&changed));
+    assert_eq!(name(&format!("{NAME}@{SECOND}")).title(), NAME);
+}
+
+#[test]
+fn a_download_that_is_cut_off_resumes_where_it_was_however_often() {
+    let hub = hub();
+    hub.state().faults.extend([CutAfter(1000); 6].into_iter().chain([Status(503)]));
+    assert_imports(&hub);
+    assert_eq!(hub.state().downloads, [0, 1000, 2000, 3000, 4000, 5000, 6000, 6000]);
+}
+
+#[test]
+fn a_download_that_was_given_up_resumes_at_the_next_start() {
+    let hub = hub();
+    hub.state().faults.extend([CutAfter(5000)].into_iter().chain([CutAfter(0); 4]));
+    assert_fails(root(&hub, NAME), "try again, which resumes");
+    hub.state().downloads.clear();
+    assert_imports(&hub);
+    assert_eq!(hub.state().downloads, [5000]);
+}
+
+#[test]
+fn a_server_that_ignores_the_range_still_gives_the_right_file() {
+    let hub = hub();
+    hub.state().faults.extend([CutAfter(5000), RangeIgnored]);
+    assert_imports(&hub);
+    assert_eq!(hub.state().downloads, [0, 5000]);
+}
+
+#[test]
+fn a_download_with_one_bit_flipped_is_neither_imported_nor_kept() {
+    let hub = hub();
+    hub.state().faults.push_back(FlippedBit);
+    assert_fails(root(&hub, NAME), "arrived damaged");
+    assert_imports(&hub);
+    assert_eq!(hub.state().downloads, [0, 0]);
+}
+
+#[test]
+fn files_that_have_rotted_in_the_cache_are_fetched_again() {
+    let hub = hub();
+    hub.catalog(&[]).tokenizer(&name(NAME)).unwrap();
+    let config = fs::read_to_string(cached(&hub, "config.json")).unwrap();
+    fs::write(cached(&hub, "config.json"), config.replace("10000", "30000")).unwrap();
+    fs::write(cached(&hub, "model.safetensors"), [0; 9000]).unwrap();
+    fs::write(cached(&hub, "model.safetensors.partial"), [0; 7000]).unwrap();
+    assert_imports(&hub);
+    assert_eq!(hub.state().downloads, [7000, 0]);
+}
+
+#[test]
+fn of_many_who_import_at_once_only_one_asks_the_hub_for_each_thing() {
+    let [alone, crowded] = [hub(), hub()];
+    assert_imports(&alone);
+    let start = Barrier::new(12);
+    std::thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| {
+                start.wait();
+                assert_imports(&crowded);
+            });
+        }
+    });
+    assert_eq!(crowded.state().requests, alone.state().requests);
+    assert_eq!(crowded.state().downloads, [0]);
+}
+
+#[test]
+fn a_model_that_cannot_be_run_is_refused_before_its_weights_are_downloaded() {
+    let mut biased = Saved { shards: 3, ..Saved::llama() };
+    biased.tensors.insert("model.norm.bias".into(), (vec![32], vec![0.5; 32]));
+    let with = |file, keys| Saved::llama().with(file, keys);
+    for (saved, expected) in [
+        (with("config.json", json!({"num_local_experts": 32})), "a mixture of experts"),
+        (with("config.json", json!({"intermediate_size": 96})), "gate_proj.weight is 64 by 32"),
+        (with("config.json", json!({"tie_word_embeddings": false})), "lm_head.weight is missing"),
+        (with("tokenizer.json", json!({"normalizer": {"type": "NFKC"}})), "normalizer"),
+        (Saved { dtype: Dtype::I32, ..Saved::llama() }, "(I32)"),
+        (biased, "the tensor norm.bias"),
+    ] {
+        let hub = Hub::serving(FIRST, saved.files());
+        assert_fails(root(&hub, NAME), expected);
+        assert!(hub.state().downloads.is_empty(), "{expected}");
+    }
+}
+
+#[test]
+fn a_tokenizer_needs_nothing_of_the_weights() {
+    let hub = hub();
+    let tokenizer = hub.catalog(&[]).tokenizer(&name(NAME)).unwrap();
+    assert_eq!(tokenizer.digest(), Saved::llama().on_disk().tokenizer().unwrap().digest());
+    assert!(!hub.state().requests.iter().any(|path| path.contains("safetensors")));
+}
+
+#[test]
+fn gemma3_needs_a_token_from_any_standard_place_and_only_the_hub_is_shown_it() {
+    for place in ["HF_TOKEN", "HUGGING_FACE_HUB_TOKEN", "HF_TOKEN_PATH", "token"] {
+        let hub = Hub::serving("9b0cfec892e2bc2afd938c98eabe4e4a7b1e0ca1", saved_gemma3().files());
+        hub.state().token = Some("secret");
+        assert_fails(root(&hub, "gemma3"), "set HF_TOKEN");
+        let file = hub.home.path().join(place);
+        fs::write(&file, "secret\r\n").unwrap();
+        let value = if place == "HF_TOKEN_PATH" { file.to_str().unwrap() } else { "secret" };
+        let catalog = hub.catalog(&[(place, value)]);
+        assert_eq!(catalog.model(&ModelName::Gemma3).unwrap().root(), root_of(&saved_gemma3()));
+        let tokenizer = catalog.tokenizer(&ModelName::Gemma3).unwrap();
+        let chat = tokenizer.encode_chat(&[Message::new("user", "hi")]).unwrap();
+        assert_eq!(tokenizer.decode(&chat).unwrap(), " User: hi\nAssistant:");
+        assert!(hub.state().requests[0].contains("/google/gemma-3-270m/"));
+        assert_eq!(hub.state().tokens_at_the_other_host, 0);
+    }
+}
+
+#[test]
+fn a_wrong_name_is_told_what_is_wrong() {
+    let hub = hub();
+    for wrong in ["hf:", "hf:model", "hf:../model", "hf:a/b/c", "hf:a/b@", "hf:a/b@..", "hf:a/b?c"]
+    {
+        assert_fails(root(&hub, wrong), "write hf:ORG/NAME");
+    }
+    assert_fails(hub.catalog(&[("HF_HUB_OFFLINE", "1")]).model(&name(NAME)), "HF_HUB_OFFLINE");
+    assert!(hub.state().requests.is_empty());
+    assert_fails(root(&hub, "hf:maker/model@refs/pr/1"), "check the name and the revision");
+    assert_eq!(hub.state().requests, ["/api/models/maker/model/revision/refs%2Fpr%2F1"]);
+}
