@@ -12,8 +12,10 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 
-use super::early_end::{EarlyEnd, Shortening};
+use super::cost::Cost;
+use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening};
 use super::evidence::{Evidence, Lookout};
+use super::outcome::{PAUSE, rank, retry_after, service};
 use super::queue::Place;
 use super::received::Received;
 use super::unclaimed::{Excerpts, Hold, OrderFile};
@@ -29,8 +31,6 @@ const LATEST_DECLINE_MS: u64 = 20_000;
 pub(crate) const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// An answer that has been read from the judge waits no longer for its signatures.
 const SIGNATURES_PATIENCE: Duration = Duration::from_secs(5);
-/// How long to wait for a server that has not said how long.
-const PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Buying<'a, R> {
     buyer: &'a Buyer,
@@ -50,6 +50,8 @@ pub struct Buying<'a, R> {
     has_run_on: bool,
     /// The length limit of its orders. It is under the task's only if the user cannot afford that.
     limit: u32,
+    /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
+    funded: Option<u32>,
     /// Held from the front of the queue until a server has begun.
     place: Option<Place>,
 }
@@ -85,6 +87,7 @@ impl<'a, R: Route> Buying<'a, R> {
             is_in_doubt: false,
             has_run_on: false,
             limit: purchase.max_tokens,
+            funded: None,
             place: None,
         })
     }
@@ -290,7 +293,7 @@ impl<'a, R: Route> Buying<'a, R> {
         // A user who could not pay for it again has all that its balance buys, whoever shortened the order.
         if wanted.is_none()
             && early_end.fits_balance
-            && (output.len() == self.limit as usize || self.balance().await? < price)
+            && (output.len() >= self.lowest_limit() as usize || self.balance().await? < price)
         {
             wanted = Some(output);
         }
@@ -310,26 +313,37 @@ impl<'a, R: Route> Buying<'a, R> {
     /// to the longest answer that the user can pay for.
     async fn shortfall(&mut self, listing: &Listing) -> Result<Failure, Failure> {
         let available = self.balance().await?;
-        let terms = match self.purchase.audit {
-            Some(_) => Some(self.patiently(self.buyer.client.overview()).await?.terms),
-            None => None,
-        };
-        let cost = |output| {
-            let lengths = Lengths::of(&self.task, output);
-            let audit =
-                terms.map(|it| tollgate_rules::audit_price(it, &self.buyer.manifest, lengths));
-            listing.tariff.price(lengths) + audit.unwrap_or_default()
-        };
-        let needed = cost(self.limit);
+        let cost = self.cost(listing).await?;
+        let needed = cost.of(self.limit);
         if needed <= available {
             return Ok(Failure::Unserved);
         }
         if self.purchase.early_end.fits_balance {
-            let limits = Vec::from_iter(self.streamed.len().max(1) as u32..self.limit);
-            let affordable = &limits[..limits.partition_point(|&limit| cost(limit) <= available)];
-            self.limit = affordable.last().copied().unwrap_or(self.limit);
+            let limits = self.streamed.len().max(1) as u32..self.limit;
+            self.limit = cost.longest_within(available, limits).unwrap_or(self.limit);
         }
         Ok(Failure::Declined(Decline::Unfunded { needed, available }))
+    }
+
+    async fn cost(&self, listing: &Listing) -> Result<Cost<'a>, Failure> {
+        let terms = match self.purchase.audit {
+            Some(_) => Some(self.patiently(self.buyer.client.overview()).await?.terms),
+            None => None,
+        };
+        let lengths = Lengths::of(&self.task, 0);
+        Ok(Cost { manifest: &self.buyer.manifest, lengths, tariff: listing.tariff, terms })
+    }
+
+    /// Holds credits for the tokens that may follow the first `made`. Gives a lower limit, once, if they run out.
+    async fn fund_ahead(&mut self, cost: &Cost<'_>, made: usize) -> Option<u32> {
+        let held = self.purchase.early_end.credits.as_ref().filter(|_| self.funded.is_none())?;
+        let made = made.max(self.streamed.len()) as u32;
+        let ahead = self.limit.min(made + FUNDED_AHEAD_TOKENS);
+        let credits = held.grow_to(cost.of(ahead)).await;
+        if credits < cost.of(ahead) {
+            self.funded = cost.longest_within(credits, made..ahead).or(Some(made));
+        }
+        self.funded
     }
 
     /// As much of the user's balance as this purchase may take.
@@ -377,6 +391,8 @@ impl<'a, R: Route> Buying<'a, R> {
         if self.evidence.count() == 0 {
             self.patiently(client.keeping_up()).await?;
         }
+        let cost = self.purchase.early_end.fits_balance.then(|| self.cost(listing));
+        let cost = OptionFuture::from(cost).await.transpose()?;
         let ordered_at = client.now();
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
@@ -394,9 +410,15 @@ impl<'a, R: Route> Buying<'a, R> {
         let mut waiting = None;
         loop {
             let was_abandoned = early_end.is_abandoned();
+            let output = &received.output;
+            let last_funded = match &cost {
+                Some(cost) if !output.is_empty() => self.fund_ahead(cost, output.len()).await,
+                _ => None,
+            };
             let limit =
-                shortening.poll_limit(&received.output, self.streamed.len(), Instant::now());
-            if let Some(shorter) = limit.and_then(|limit| order.shortened_to(limit)) {
+                shortening.poll_limit(output, self.streamed.len(), self.funded, Instant::now());
+            if let Some(shorter) = limit.or(last_funded).and_then(|limit| order.shortened_to(limit))
+            {
                 tokio::spawn(seller.shorten(user.sign(client.cluster(), shorter)));
             }
             self.has_run_on = shortening.has_run_on(&received.output);
@@ -483,7 +505,11 @@ impl<'a, R: Route> Buying<'a, R> {
             audit: self.purchase.audit.is_some(),
             shortened_by: 0,
         };
-        full.shortened_to(self.limit).unwrap_or(full)
+        full.shortened_to(self.lowest_limit()).unwrap_or(full)
+    }
+
+    fn lowest_limit(&self) -> u32 {
+        self.funded.map_or(self.limit, |funded| funded.min(self.limit))
     }
 
     /// How long a server has for the first `output` tokens.
@@ -541,42 +567,5 @@ impl<'a, R: Route> Buying<'a, R> {
 
     async fn patiently<T>(&self, from_judge: impl Future<Output = T>) -> Result<T, Failure> {
         self.buyer.client.patiently(JUDGE_PATIENCE, from_judge).await.ok_or(Failure::JudgeAway)
-    }
-}
-
-/// Which of two servers lied, when their tokens diverge, is for a watcher to find. The one that broke
-/// off has been blamed for that already.
-fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service {
-    match result {
-        Ok(_) => Service::Sold,
-        Err(
-            Failure::JudgeAway
-            | Failure::Spent { .. }
-            | Failure::Diverged
-            | Failure::Declined(Decline::Unfunded { .. }),
-        ) => Service::Excused,
-        Err(Failure::Declined(
-            Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. },
-        )) if !has_streamed => Service::Declined,
-        Err(_) => Service::Failed,
-    }
-}
-
-fn retry_after(failure: &Failure) -> Option<Duration> {
-    match failure {
-        Failure::Unserved | Failure::Declined(Decline::Expiring { .. }) => Some(PAUSE),
-        Failure::Declined(decline) => decline.retry_after().map(|wait| wait.max(PAUSE / 10)),
-        _ => None,
-    }
-}
-
-/// Which of several servers' failures to report: first those that waiting will cure.
-fn rank(failure: &Failure) -> u8 {
-    match failure {
-        Failure::Declined(Decline::Capped { .. }) => 0,
-        Failure::Declined(Decline::Busy { .. }) => 1,
-        Failure::Declined(Decline::Unfunded { .. }) => 2,
-        Failure::Declined(_) => 3,
-        _ => 4,
     }
 }

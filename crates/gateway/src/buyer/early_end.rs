@@ -9,6 +9,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tollgate_protocol::{Credits, Task, Token};
@@ -17,6 +18,15 @@ use tollgate_protocol::{Credits, Task, Token};
 const EXCUSED_TOKENS: usize = 64;
 /// A server cannot foresee a hang-up, or a stop string that it cannot see. Tokens that come this soon after one are all excused.
 const NOTICE: Duration = Duration::from_secs(2);
+
+/// How far ahead of its output a purchase with a default limit holds credits. A shorter order has that long to arrive.
+pub const FUNDED_AHEAD_TOKENS: u32 = 128;
+
+/// The part of its user's balance that is set aside for a purchase.
+pub trait HeldCredits: Debug + Send + Sync {
+    /// Takes what it can of `total`, and says how much it now has.
+    fn grow_to(&self, total: Credits) -> BoxFuture<'_, Credits>;
+}
 
 /// Takes an output's tokens one by one, and says whether each completes a stop string.
 pub type StopScanner = Box<dyn FnMut(Token) -> bool + Send>;
@@ -46,6 +56,8 @@ pub struct EarlyEnd {
     pub fits_balance: bool,
     /// The most of the balance that such a limit may come to, if other purchases need the rest.
     pub share: Option<Credits>,
+    /// Under such a limit these grow with the output, which ends where they cannot.
+    pub credits: Option<Arc<dyn HeldCredits>>,
 }
 
 impl EarlyEnd {
@@ -121,13 +133,20 @@ impl<'a> Shortening<'a> {
     }
 
     /// A new limit to sign, if the `output` so far calls for one. The user has had `streamed` tokens, which
-    /// may be more if an earlier server sent them.
-    pub fn poll_limit(&mut self, output: &[Token], streamed: usize, now: Instant) -> Option<u32> {
+    /// may be more if an earlier server sent them. Its credits may have `funded` no more than so many.
+    pub fn poll_limit(
+        &mut self,
+        output: &[Token],
+        streamed: usize,
+        funded: Option<u32>,
+        now: Instant,
+    ) -> Option<u32> {
         let first_asked_at = self.asked.map_or(now, |(_, at)| at);
         let stop = self.stop_in(output);
         let limit = match stop {
             Some(_) => output.len(),
             None if self.early_end.is_abandoned() => output.len().max(streamed),
+            None if funded.is_some_and(|funded| output.len() > funded as usize) => output.len(),
             None => 0,
         };
         let wanted_len = match stop {

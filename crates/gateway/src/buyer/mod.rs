@@ -6,8 +6,10 @@
 
 mod audit;
 mod buying;
+mod cost;
 mod early_end;
 mod evidence;
+mod outcome;
 mod probe;
 mod queue;
 mod received;
@@ -31,7 +33,7 @@ use tollgate_wire::market::Sellers;
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
-pub use self::early_end::{EarlyEnd, StopScanner, StopStrings};
+pub use self::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings};
 use self::queue::Queue;
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;

@@ -25,7 +25,7 @@ use super::idempotency::UnderWay;
 use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
-use super::payer::Payer;
+use super::payer::{self, Payer};
 use super::reply::{self, Ending, Reply};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
@@ -123,6 +123,7 @@ impl Completion {
             is_abandoned: Some(is_abandoned),
             fits_balance: request.max_tokens.is_none(),
             share: payer.share,
+            credits: payer.hold.clone().map(|hold| hold as _),
         };
         let purchase = Purchase {
             nonce: ticket.nonce,
@@ -300,28 +301,33 @@ async fn route(
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
     let pricing = Pricing::new(gateway, model, request).await;
-    let Quote { mut servers, audit, least, most } = pricing.quote(lengths)?;
+    let whole = pricing.quote(lengths)?;
+    let need = pricing.need(lengths)?;
+    let is_funded = payer.hold.is_some() || payer.share.is_some();
     if payer.reservation.is_none() {
-        payer.reservation = payer.set_aside(&gateway.purchase_log, least, most).await?;
+        let wanted = whole.least..=whole.most;
+        let reserved = payer.set_aside(&gateway.purchase_log, need.least, wanted).await;
+        // With nothing left, a retry takes an answer that ended at the key's limit.
+        payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?;
     }
-    if let Some(reservation) = &payer.reservation {
-        servers = servers.within(reservation.credits - audit.min(reservation.credits));
+    if !is_funded {
+        payer.hold = Some(pricing.hold(payer.user().key(), need).await?);
     }
-    let user = payer.user().key();
-    let ceiling = model.directory.highest_price(lengths) + audit;
-    let available = match payer.share {
-        None => pricing.short_balance(user, least, ceiling).await,
-        share => share,
+    let balance = payer.hold.as_ref().and_then(|hold| hold.short_balance);
+    *shortage =
+        payer.share.or(balance).map(|balance| Shortage { user: payer.user().key(), balance });
+    let reserved = payer.reservation.as_ref().map(|reservation| reservation.credits);
+    let Some(available) = [payer.share, balance, reserved].into_iter().flatten().min() else {
+        return Ok(whole.servers);
     };
-    let Some(available) = available else { return Ok(servers) };
-    *shortage = Some(Shortage { user, balance: available });
-    if available >= least {
-        return Ok(servers.within(available - audit));
+    if available >= whole.least {
+        return Ok(whole.servers.within(available - whole.audit));
     }
     let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
     if available < least {
         return Err(ApiError::unfunded(least, available));
     }
+    payer.limit_to(available);
     Ok(servers.within(available - audit))
 }
 
@@ -339,7 +345,10 @@ async fn buy(
     payer.note_order(&gateway.purchase_log, buyer.id(&purchase));
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
-        gateway.budgets.doubt(user);
+        gateway.budgets.of(&gateway.client, user).doubt();
+    }
+    if let Some(hold) = &payer.hold {
+        hold.note_end(result.as_ref().ok().map(payer::cost));
     }
     match result {
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),

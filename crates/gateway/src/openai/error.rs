@@ -46,6 +46,12 @@ impl ApiError {
         Self { retry_after: Some(Duration::from_secs(1)), ..error }
     }
 
+    /// A 429 that invites a retry.
+    pub fn rate_limited(message: impl ToString) -> Self {
+        let error = Self::unavailable("rate_limit_exceeded", message);
+        Self { status: StatusCode::TOO_MANY_REQUESTS, ..error }
+    }
+
     /// A 503, for a request that has ordered nothing.
     pub fn stopping() -> Self {
         Self::unavailable("stopping", "the gateway is stopping; try again")
@@ -122,10 +128,7 @@ impl ApiError {
         let retry_after = decline.retry_after();
         match decline {
             Decline::Unfunded { .. } => Self::unavailable("unserved", decline),
-            Decline::Capped { .. } => Self {
-                retry_after,
-                ..Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", decline)
-            },
+            Decline::Capped { .. } => Self { retry_after, ..Self::rate_limited(decline) },
             Decline::Busy { .. } => {
                 Self { retry_after, ..Self::unavailable("overloaded", decline) }
             }

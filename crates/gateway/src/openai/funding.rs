@@ -3,19 +3,25 @@
 //! A response has all its choices or none. If each choice looked at the whole balance, the first few would
 //! be bought for a request that could never succeed. So they are funded together, before any is ordered.
 
+use std::sync::Arc;
+
 use futures::future::{OptionFuture, join_all};
 use tokio::time::timeout;
 use tollgate_protocol::{Credits, Economics, Lengths, PartyKey};
 
+use super::budget::{Hold, Need};
 use super::error::ApiError;
 use super::idempotency::Ticket;
 use super::input::Prepared;
 use super::models::Model;
 use super::payer::Payer;
 use super::request::Request;
-use super::{Gateway, budget};
-use crate::buyer::{Failure, JUDGE_PATIENCE};
+use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
+use crate::buyer::{FUNDED_AHEAD_TOKENS, Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
+
+/// A purchase with a default limit starts only if it and those under way can all grow this long, or if it is alone.
+const HEADROOM_TOKENS: u32 = 512;
 
 /// Prices the purchases of one request.
 pub struct Pricing<'a> {
@@ -57,17 +63,27 @@ impl<'a> Pricing<'a> {
         self.quote(Lengths { output, ..lengths })
     }
 
-    /// The balance of `user`, if it is under the `most` that a request can cost. The request needs `least`.
-    pub async fn short_balance(
-        &self,
-        user: PartyKey,
-        least: Credits,
-        most: Credits,
-    ) -> Option<Credits> {
+    /// What one purchase asks of its user's balance. A stated limit is held whole.
+    pub fn need(&self, lengths: Lengths) -> Result<Need, ApiError> {
+        let most_for = |tokens: u32| {
+            let output = self.request.max_tokens.unwrap_or(tokens).min(lengths.output);
+            self.quote(Lengths { output, ..lengths }).map(|quote| quote.most)
+        };
+        let first = most_for(FUNDED_AHEAD_TOKENS)?;
+        Ok(Need {
+            least: self.quote_shortest(lengths)?.least,
+            first,
+            headroom: most_for(HEADROOM_TOKENS)?.max(first) - first,
+            most: self.model.directory.highest_price(lengths) + self.quote(lengths)?.audit,
+        })
+    }
+
+    /// Sets credits of `user` aside, once its other requests leave enough.
+    pub async fn hold(&self, user: PartyKey, need: Need) -> Result<Arc<Hold>, ApiError> {
         let Gateway { client, budgets, .. } = self.gateway;
-        let balance =
-            async { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) };
-        budgets.limit(user, least, most, balance).await
+        let hold = timeout(LONGEST_QUEUE_WAIT, budgets.of(client, user).hold(need)).await;
+        let message = "this user's other requests may use the rest of its balance; try again";
+        hold.map(Arc::new).map_err(|_| ApiError::rate_limited(message))
     }
 
     /// A payer for each purchase of these lengths, with its part of the API key's limit and of a short balance.
@@ -81,22 +97,24 @@ impl<'a> Pricing<'a> {
         }
         let sum = |parts: &[Credits]| parts.iter().copied().sum();
         let mut payers = Vec::from_iter(all.iter().map(|_| payer.again()));
-        if let Some(mut whole) =
-            payer.set_aside(&self.gateway.purchase_log, sum(&least), most).await?
-        {
-            for (payer, part) in payers.iter_mut().zip(divide(whole.credits, &least)) {
+        let parts = |whole| divide(whole, if whole < sum(&least) { &shortest } else { &least });
+        let log = &self.gateway.purchase_log;
+        if let Some(mut whole) = payer.set_aside(log, sum(&shortest), sum(&least)..=most).await? {
+            let is_short = whole.credits < sum(&least);
+            for (payer, part) in payers.iter_mut().zip(parts(whole.credits)) {
                 payer.reservation = Some(whole.split_off(part));
+                payer.share = is_short.then_some(part);
             }
         }
-        if let Some(balance) = self.short_balance(payer.user().key(), sum(&least), most).await {
-            if balance < sum(&shortest) {
-                return Err(ApiError::unfunded(sum(&shortest), balance));
+        let need = Need { least: sum(&shortest), first: most, headroom: Credits::ZERO, most };
+        let hold = self.hold(payer.user().key(), need).await?;
+        if let Some(balance) = hold.short_balance {
+            if balance < need.least {
+                return Err(ApiError::unfunded(need.least, balance));
             }
-            let needs = if balance < sum(&least) { &shortest } else { &least };
-            for (payer, part) in payers.iter_mut().zip(divide(balance, needs)) {
-                payer.share = Some(part);
-            }
+            payers.iter_mut().zip(parts(balance)).for_each(|(payer, part)| payer.limit_to(part));
         }
+        payers.iter_mut().for_each(|payer| payer.hold = Some(hold.clone()));
         Ok(payers)
     }
 }

@@ -1,10 +1,14 @@
 //! Holding a purchase to its API key's limit, and logging it under that key.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode};
+use tokio::time::timeout;
 use tollgate_protocol::{AnswerId, Credits, Identity};
 
+use super::LONGEST_QUEUE_WAIT;
+use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
 use crate::api_keys::ApiKey;
@@ -19,7 +23,9 @@ pub struct Payer {
     origin: Origin,
     /// Its part of the key's limit, once that has been set aside.
     pub reservation: Option<Reservation>,
-    /// Its part of a balance that is short for all the choices of its request.
+    /// Its user's credits, which all the choices of a request hold together.
+    pub hold: Option<Arc<Hold>>,
+    /// The most that it may cost, if the balance or the key's limit is short.
     pub share: Option<Credits>,
 }
 
@@ -33,7 +39,7 @@ impl Payer {
             created: unix_s(),
             model: model.to_owned(),
         };
-        Self { key, origin, reservation: None, share: None }
+        Self { key, origin, reservation: None, hold: None, share: None }
     }
 
     /// For another purchase of the same request.
@@ -42,6 +48,7 @@ impl Payer {
             key: self.key.clone(),
             origin: self.origin.clone(),
             reservation: None,
+            hold: None,
             share: self.share,
         }
     }
@@ -50,28 +57,30 @@ impl Payer {
         &self.key.user
     }
 
-    /// Sets aside at least `least` of the key's limit, if it has one, and `most` if it can.
+    /// Lowers its share to `credits`.
+    pub fn limit_to(&mut self, credits: Credits) {
+        self.share = Some(self.share.map_or(credits, |share| share.min(credits)));
+    }
+
+    /// Sets aside a part of the key's limit, if it has one. See [`PurchaseLog::reserve`].
     pub async fn set_aside(
         &self,
         log: &PurchaseLog,
         least: Credits,
-        most: Credits,
+        wanted: RangeInclusive<Credits>,
     ) -> Result<Option<Reservation>, ApiError> {
         let Some(limit) = self.key.limit else { return Ok(None) };
-        match log.reserve(self.origin.spender.clone(), limit, least, most).await? {
+        let reserving = log.reserve(&self.origin.spender, limit, least, wanted);
+        let message = "this API key's other requests may use the rest of its limit; try again";
+        let reserved = timeout(LONGEST_QUEUE_WAIT, reserving).await;
+        match reserved.map_err(|_| ApiError::rate_limited(message))?? {
             Ok(reservation) => Ok(Some(reservation)),
-            Err(OverLimit::Spent(left)) => {
+            Err(OverLimit { left }) => {
                 let message = format!(
                     "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \
                      lower max_tokens, or have the limit raised"
                 );
                 Err(ApiError::new(StatusCode::PAYMENT_REQUIRED, "insufficient_quota", message))
-            }
-            Err(OverLimit::Reserved) => {
-                let message =
-                    "this API key's other requests may use the rest of its limit; try again";
-                let error = ApiError::unavailable("rate_limit_exceeded", message);
-                Err(ApiError { status: StatusCode::TOO_MANY_REQUESTS, ..error })
             }
         }
     }
@@ -81,19 +90,24 @@ impl Payer {
     }
 
     pub fn note_answer(self, log: &PurchaseLog, bought: &Bought, prompt_tokens: u32) {
-        let Bought { receipt, server, audit, .. } = bought;
+        let Bought { receipt, server, .. } = bought;
         let claim = Claim {
             id: receipt.id,
             number: receipt.answer,
             server: *server,
             prompt_tokens,
             completion_tokens: receipt.output_len,
-            price: receipt.price + audit_price(*audit),
+            price: cost(bought),
             refunded: false,
             overturned: false,
         };
         log.note_claim(self.origin, claim, self.reservation);
     }
+}
+
+/// What an answer has taken from its user's balance.
+pub fn cost(bought: &Bought) -> Credits {
+    bought.receipt.price + audit_price(bought.audit)
 }
 
 pub fn spender(key: &ApiKey) -> Spender {

@@ -9,6 +9,7 @@ mod rows;
 mod webhook;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -33,12 +34,15 @@ pub(crate) struct PurchaseLog {
     shared: Arc<Shared>,
     client: Client,
     tasks: Mutex<JoinSet<()>>,
+    /// Where each spender's requests wait for a part of its limit.
+    lines: Mutex<BTreeMap<Spender, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 struct Shared {
     db: Database,
     /// The most that each spender's requests under way can cost, if it has a limit.
     reserved: Mutex<BTreeMap<Spender, Credits>>,
+    released: Notify,
     overturned: AtomicU64,
     has_webhook: AtomicBool,
     webhook_due: Notify,
@@ -53,12 +57,9 @@ pub(crate) struct Reservation {
     pub credits: Credits,
 }
 
-/// Why a key with a limit may not buy.
-pub(crate) enum OverLimit {
-    /// Only so much is left.
-    Spent(Credits),
-    /// Its other requests may use what is left.
-    Reserved,
+/// A key's limit does not cover a request.
+pub(crate) struct OverLimit {
+    pub left: Credits,
 }
 
 impl PurchaseLog {
@@ -66,6 +67,7 @@ impl PurchaseLog {
         let shared = Arc::new(Shared {
             db: Database::new(),
             reserved: Mutex::default(),
+            released: Notify::new(),
             overturned: 0.into(),
             has_webhook: false.into(),
             webhook_due: Notify::new(),
@@ -74,7 +76,7 @@ impl PurchaseLog {
         let mut tasks = JoinSet::new();
         tasks.spawn(follow::verdicts(shared.clone(), client.clone()));
         tasks.spawn(follow::late_claims(shared.clone(), client.clone()));
-        Self { shared, client, tasks: tasks.into() }
+        Self { shared, client, tasks: tasks.into(), lines: Mutex::default() }
     }
 
     /// Keeps the log beside `folder`. It must be called before anything is bought, and blocks.
@@ -101,33 +103,42 @@ impl PurchaseLog {
         self.shared.overturned.load(Relaxed)
     }
 
-    /// Sets aside at least `least` of what is left of `limit`, and `most` if it can.
+    /// Sets aside as much of `wanted` as it can, or else all that is left of `limit` if that covers `least`.
+    /// It waits its turn while the spender's other requests have reserved too much.
     pub async fn reserve(
         &self,
-        spender: Spender,
+        spender: &Spender,
         limit: Credits,
         least: Credits,
-        most: Credits,
+        wanted: RangeInclusive<Credits>,
     ) -> Result<Result<Reservation, OverLimit>, Unavailable> {
-        let shared = self.shared.clone();
-        // On the database's thread, where a purchase's price replaces its reservation in one step.
-        let reserve = move |db: &_| {
-            let left = limit - rows::spent(db, &spender)?.min(limit);
-            let mut reserved = shared.reserved.lock();
-            let free = left - reserved.get(&spender).map_or(Credits::ZERO, |&it| it.min(left));
-            if free < least {
-                return Ok(Err(if left < least {
-                    OverLimit::Spent(left)
-                } else {
-                    OverLimit::Reserved
-                }));
+        let (enough, most) = wanted.into_inner();
+        let line = self.lines.lock().entry(spender.clone()).or_default().clone();
+        let _turn = line.lock().await;
+        loop {
+            let released = self.shared.released.notified();
+            let shared = self.shared.clone();
+            let spender = spender.clone();
+            // On the database's thread, where a purchase's price replaces its reservation in one step.
+            let try_reserve = move |db: &_| {
+                let left = limit - rows::spent(db, &spender)?.min(limit);
+                let mut reserved = shared.reserved.lock();
+                let free = left - reserved.get(&spender).map_or(Credits::ZERO, |&it| it.min(left));
+                if left < least {
+                    return Ok(Some(Err(OverLimit { left })));
+                } else if free < enough.min(left) {
+                    return Ok(None);
+                }
+                let credits = most.min(free);
+                *reserved.entry(spender.clone()).or_default() += credits;
+                drop(reserved);
+                Ok(Some(Ok(Reservation { shared, spender, credits })))
+            };
+            if let Some(outcome) = self.shared.db.run(try_reserve).await? {
+                return Ok(outcome);
             }
-            let credits = most.clamp(least, free);
-            *reserved.entry(spender.clone()).or_default() += credits;
-            drop(reserved);
-            Ok(Ok(Reservation { shared, spender, credits }))
-        };
-        self.shared.db.run(reserve).await
+            released.await;
+        }
     }
 
     /// An order for answer `id` may be about to go out.
@@ -194,6 +205,7 @@ impl Drop for Reservation {
         reserved.extend(
             rest.filter(|&rest| rest > Credits::ZERO).map(|rest| (self.spender.clone(), rest)),
         );
+        self.shared.released.notify_waiters();
     }
 }
 

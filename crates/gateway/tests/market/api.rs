@@ -38,7 +38,16 @@ pub async fn gateway(square: &Square, user: &Identity) -> Router {
 pub async fn post(gateway: Router, idempotency_key: Option<&str>, extra: Value) -> Reply {
     let mut body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7});
     body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
-    let mut request = Request::post("/v1/completions").header("authorization", "Bearer sk-test");
+    post_to(gateway, "/v1/completions", idempotency_key, body).await
+}
+
+pub async fn post_to(
+    gateway: Router,
+    path: &str,
+    idempotency_key: Option<&str>,
+    body: Value,
+) -> Reply {
+    let mut request = Request::post(path).header("authorization", "Bearer sk-test");
     if let Some(key) = idempotency_key {
         request = request.header("idempotency-key", key);
     }
@@ -104,6 +113,33 @@ async fn a_stream_that_fails_ends_in_an_error_event_and_never_says_that_it_finis
         assert!(chunks.iter().all(|chunk| chunk["choices"][0]["finish_reason"].is_null()));
     }
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_of_responses_or_of_messages_that_fails_ends_in_an_event_named_error() {
+    let square = Square::open().await;
+    square.rogue("quitter", async |deal| vec![deal.says(&deal.truth)]).await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    for (path, input, limit) in [
+        ("/v1/responses", "input", "max_output_tokens"),
+        ("/v1/messages", "messages", "max_tokens"),
+    ] {
+        let body = json!({"model": "tiny", input: [{"role": "user", "content": "hi"}], limit: 12,
+            "seed": 1, "stream": true});
+        let Reply { status, parts, .. } = post_to(gateway.clone(), path, None, body).await;
+        let [before @ .., name, last] = &parts[..] else { panic!("{parts:?}") };
+        assert_eq!((status, name), (200, &json!("event: error")));
+        assert_eq!([&last["type"], &last["error"]["code"]], ["error", "unserved"]);
+        let ends = ["response.completed", "response.incomplete", "message_delta", "message_stop"];
+        assert!(before.iter().all(|event| ends.iter().all(|end| event["type"] != *end)));
+        if path == "/v1/responses" {
+            assert_eq!(last["sequence_number"], before.len() / 2);
+            assert_eq!(
+                [&last["code"], &last["message"]],
+                [&json!("unserved"), &last["error"]["message"]]
+            );
+        }
+    }
 }
 
 /// The server contradicts itself on its first order, and hangs up on every other.

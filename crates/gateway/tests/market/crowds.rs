@@ -120,3 +120,18 @@ async fn calls_that_each_could_take_the_whole_balance_are_served_in_turn() {
         assert_eq!(reply.parts[0]["choices"][0]["finish_reason"], "stop", "{reply:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_together_exhaust_a_balance_get_a_402_and_order_nothing() {
+    let square = Square::open().await;
+    for name in ["first", "second"] {
+        square.server(name, |_| {}).await;
+    }
+    let user = square.party(PRICE.times(5) + Credits(1)).await;
+    let gateway = gateway(&square, &user).await;
+    let ask = |seed| post(gateway.clone(), None, json!({"seed": seed, "ignore_eos": true}));
+    let replies = join_all((0..40).map(ask)).await;
+    let count = |status| replies.iter().filter(|reply| reply.status == status).count();
+    assert_eq!([200, 402].map(count), [5, 35], "{replies:?}");
+    assert_eq!(square.funds(&user).await.balance, Credits(1));
+}

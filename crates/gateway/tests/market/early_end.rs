@@ -19,7 +19,7 @@ use tollgate_protocol::{
 use tollgate_server::{Finished, Job, Next, Progress};
 use tower::ServiceExt;
 
-use crate::api::{gateway, post};
+use crate::api::{gateway, post, post_to};
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase, run};
 
@@ -337,4 +337,41 @@ async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
         square.buyer.buy(purchase).await.unwrap();
     }
     assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed, Service::Sold]);
+}
+
+/// Each call has its own server, so only the gateway knows that the two share a balance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chat_with_no_limit_takes_credits_as_it_grows_and_ends_at_the_last_free_one() {
+    let square = Square::open().await;
+    let mut runs = Vec::new();
+    for name in ["first", "second"] {
+        square.server(name, |config| runs.push(Runs::hold(config))).await;
+    }
+    let user = square.party(PRICE + Credits(1400)).await;
+    let gateway = gateway(&square, &user).await;
+    let stated =
+        tokio::spawn(post(gateway.clone(), None, json!({"provider": {"only": ["first"]}})));
+    let held = runs[0].next().await;
+
+    let chat = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "ignore_eos": true,
+        "provider": {"only": ["second"]}});
+    let reply = tokio::spawn(post_to(gateway, "/v1/chat/completions", None, chat));
+    let mut run = Stepped::new(&square, runs[1].next().await);
+    let affordable = (1400 - run.job.prompt.len()) / 2;
+    run.made = affordable - 1;
+    run.send(0);
+    run.made = affordable;
+    let Next::End(order) = run.until_not(Next::Run, Instant::now()).await else {
+        panic!("it waits")
+    };
+    run.send(affordable - 1);
+    run.job.progress.send(Progress::Shortened(order.clone())).ok().unwrap();
+    run.finish(&order.body.task);
+    let body = reply.await.unwrap().parts.remove(0);
+    assert_eq!(body["usage"]["completion_tokens"], affordable, "{body}");
+    assert_eq!(body["choices"][0]["finish_reason"], "length");
+
+    runs[0].release(held);
+    assert_eq!(stated.await.unwrap().status, 200);
+    assert!(square.funds(&user).await.balance < TARIFF.output_token);
 }

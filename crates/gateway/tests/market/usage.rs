@@ -74,7 +74,7 @@ async fn a_key_spends_no_more_than_its_limit_through_a_crowd_a_retry_and_a_resta
         assert_eq!(buy(&gateway, "limited", Some("first")).await.0, 200);
     }
     let crowd = futures::future::join_all((0..10).map(|_| buy(&gateway, "limited", None))).await;
-    assert!(crowd.iter().all(|(status, _)| [200, 402, 429].contains(status)), "{crowd:?}");
+    assert!(crowd.iter().all(|(status, _)| [200, 402].contains(status)), "{crowd:?}");
     assert_eq!(get(&gateway, "limited", "/v1/usage").await["spent"], PRICE.times(3).0);
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(3));
 
@@ -83,6 +83,23 @@ async fn a_key_spends_no_more_than_its_limit_through_a_crowd_a_retry_and_a_resta
     assert_eq!((status, &refusal["error"]["code"]), (402, &json!("insufficient_quota")));
     assert_eq!(buy(&next, "limited", Some("first")).await.0, 200, "it has paid for that");
     assert_eq!(buy(&next, "free", None).await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_default_length_limit_gives_way_to_a_keys_limit() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let gateway = start(&square, &user).await;
+    let ask =
+        |key| post(gateway.clone().router(), "limited", Some(key), json!({"max_tokens": null}));
+    // A text's default of 16 tokens costs 36, and the limit is 98.
+    for (key, tokens) in [("first", 16), ("second", 16), ("third", 11), ("third", 11)] {
+        let (_, body) = ask(key).await;
+        assert_eq!(body["usage"]["completion_tokens"], tokens, "{body}");
+    }
+    assert_eq!(ask("fourth").await.0, 402);
+    assert_eq!(square.funds(&user).await.balance.0, PLENTY.0 - 98);
 }
 
 #[tokio::test(flavor = "multi_thread")]
