@@ -5,6 +5,7 @@
 //! A run also waits if it is already past the limit of a shorter order. Its user then gets the rest of
 //! its tokens, and signs for those too. Either way the user pays for exactly the tokens that it was sent.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,16 +22,20 @@ const MOST_WAITS: u32 = 2;
 const MOST_STOP_STRINGS: usize = 16;
 const MOST_STOP_BYTES: usize = 256;
 
-/// The longest of the shorter orders that a sale's user has signed. Clones share it.
+/// One may be for a stop string, and one for the end of the user's credits, which is further on.
+const SHORTER_ORDERS_KEPT: usize = 2;
+
+/// The longest of the shorter orders that a sale's user has signed, by their limits. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct ShorterOrder(Arc<Mutex<Option<Signed<Order>>>>);
+pub struct ShorterOrder(Arc<Mutex<BTreeMap<usize, Signed<Order>>>>);
 
 impl ShorterOrder {
-    /// `order` must have been checked. Orders can overtake each other, so a lower limit than the last is ignored.
+    /// `order` must have been checked. Orders can overtake each other, so it is the lowest limit that gives way.
     pub(crate) fn offer(&self, order: Signed<Order>) {
         let mut kept = self.0.lock();
-        if kept.as_ref().is_none_or(|kept| kept.body.task.max_tokens < order.body.task.max_tokens) {
-            *kept = Some(order);
+        kept.insert(order.body.task.max_tokens as usize, order);
+        if kept.len() > SHORTER_ORDERS_KEPT {
+            kept.pop_first();
         }
     }
 }
@@ -71,8 +76,7 @@ impl EarlyEnd {
     /// Call this before each new token, with the `output` so far.
     pub fn next(&mut self, spellings: Spellings<'_>, output: &[Token], now: Instant) -> Next {
         let mut has_reason_to_wait = self.finds_stop_string(spellings, output);
-        if let Some(order) = &*self.shorter.0.lock() {
-            let limit = order.body.task.max_tokens as usize;
+        if let Some((&limit, order)) = self.shorter.0.lock().range(..=output.len()).next_back() {
             if limit == output.len() {
                 return Next::End(order.clone().into());
             }
@@ -163,6 +167,15 @@ mod tests {
         shorter.offer(shortened_to(4));
         shorter.offer(shortened_to(2));
         assert_eq!(after(&mut end, 4, now), Next::End(shortened_to(4).into()));
+    }
+
+    #[test]
+    fn a_limit_that_was_signed_ahead_does_not_keep_a_run_from_ending_sooner() {
+        let (shorter, now) = (ShorterOrder::default(), Instant::now());
+        let mut end = EarlyEnd::new(shorter.clone(), &[]);
+        shorter.offer(shortened_to(6));
+        shorter.offer(shortened_to(3));
+        assert_eq!(after(&mut end, 3, now), Next::End(shortened_to(3).into()));
     }
 
     #[test]
