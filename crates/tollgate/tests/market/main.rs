@@ -1,5 +1,6 @@
 //! The market as its users meet it: `tollgate up`, and real processes over real sockets.
 
+mod altered_calls;
 mod audits;
 mod by_hand;
 mod cluster_files;

@@ -147,6 +147,7 @@ class Rating(pydantic.BaseModel):
 
 RATE = {"name": "rate", "description": "Rates a day", "parameters": Rating.model_json_schema()}
 SETTINGS = {"model": "tiny", "extra_body": {"seed": 1, **only("server-0")}}
+CHEATED = {"model": "tiny", "stream": True, "extra_body": only("cheater-0")}
 
 
 class Tools(unittest.TestCase):
@@ -198,6 +199,12 @@ class Responses(unittest.TestCase):
         result = {"type": "function_call_output", "call_id": call.call_id, "output": "noted"}
         self.assertTrue(client.responses.create(input=[*HELLO, call, result], **request).output_text)
 
+    def test_a_stream_that_its_claim_contradicts_raises(self):
+        with self.assertRaises(openai.APIError) as caught:
+            for _ in range(64):
+                list(client.responses.create(input="hello", max_output_tokens=24, **CHEATED))
+        self.assertEqual(caught.exception.code, "overturned")
+
 
 class Anthropic(unittest.TestCase):
     root = os.environ["OPENAI_BASE_URL"].removesuffix("/v1")
@@ -225,6 +232,12 @@ class Anthropic(unittest.TestCase):
         with self.assertRaises(anthropic.NotFoundError) as caught:
             self.messages.create(model="claude", messages=HELLO, max_tokens=1)
         self.assertEqual(caught.exception.body["type"], "error")
+
+    def test_a_stream_that_its_claim_contradicts_raises(self):
+        with self.assertRaises(anthropic.APIStatusError) as caught:
+            for _ in range(64):
+                list(self.messages.create(messages=HELLO, max_tokens=24, **CHEATED))
+        self.assertEqual(caught.exception.body["error"]["code"], "overturned")
 
 
 class LangChain(unittest.TestCase):
