@@ -26,7 +26,7 @@ use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, Payer};
-use super::reply::{self, Ending, Reply};
+use super::reply::{self, Ending, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
@@ -35,6 +35,8 @@ use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
+/// So many hold any tag with which a chat template opens the reasoning.
+const PROMPT_END_TOKENS: usize = 16;
 
 /// A purchase under way.
 pub struct Completion {
@@ -125,6 +127,13 @@ impl Completion {
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
         };
+        let first_section = match request.endpoint {
+            Endpoint::Text => Section::Answer,
+            _ => {
+                let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
+                Section::after_prompt(&model.tokenizer.decode(end).unwrap_or_default(), &steering)
+            }
+        };
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
@@ -144,7 +153,8 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             user,
         };
-        let reply = Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len());
+        let reply =
+            Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
         let waiting = Arc::new(());
         Ok(Self {
             stop_tokens: purchase.stop.clone(),

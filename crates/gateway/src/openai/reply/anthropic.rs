@@ -2,12 +2,13 @@
 
 use serde_json::{Value, json};
 
-use super::blocks::{Block, Change};
+use super::blocks::{Block, Change, Kind};
 use super::heading::{Ending, Event, Heading, Step};
 
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
-    let content = |(place, block): (usize, &Block)| match (&block.tool, input(block)) {
-        (Some(name), Some(input)) => tool_use(heading, place, name, input),
+    let content = |(place, block): (usize, &Block)| match (&block.kind, input(block)) {
+        (Kind::Reasoning, _) => thinking(&block.body),
+        (Kind::Call(name), Some(input)) => tool_use(heading, place, name, input),
         // An `input` must be an object, so arguments that are cut short or no JSON are given as text.
         _ => json!({"type": "text", "text": block.body}),
     };
@@ -26,16 +27,18 @@ pub fn events(step: &Step) -> Vec<Event> {
         .extend((sent == 0).then(|| json!({"type": "message_start", "message": started(heading)})));
     events.extend(step.changes.iter().map(|change| match *change {
         Change::Open(place) => {
-            let block = match &blocks[place].tool {
-                Some(name) => tool_use(heading, place, name, json!({})),
-                None => json!({"type": "text", "text": ""}),
+            let block = match &blocks[place].kind {
+                Kind::Reasoning => thinking(""),
+                Kind::Call(name) => tool_use(heading, place, name, json!({})),
+                Kind::Text => json!({"type": "text", "text": ""}),
             };
             json!({"type": "content_block_start", "index": place, "content_block": block})
         }
         Change::Add(place, ref more) => {
-            let delta = match blocks[place].tool {
-                Some(_) => json!({"type": "input_json_delta", "partial_json": more}),
-                None => json!({"type": "text_delta", "text": more}),
+            let delta = match blocks[place].kind {
+                Kind::Reasoning => json!({"type": "thinking_delta", "thinking": more}),
+                Kind::Call(_) => json!({"type": "input_json_delta", "partial_json": more}),
+                Kind::Text => json!({"type": "text_delta", "text": more}),
             };
             json!({"type": "content_block_delta", "index": place, "delta": delta})
         }
@@ -59,6 +62,11 @@ fn started(heading: &Heading) -> Value {
         "content": [], "stop_reason": null, "stop_sequence": null, "usage": usage})
 }
 
+/// Clients require a signature, which the gateway never reads.
+fn thinking(text: &str) -> Value {
+    json!({"type": "thinking", "thinking": text, "signature": ""})
+}
+
 fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value {
     let mut block =
         json!({"type": "tool_use", "id": heading.block_id("toolu", place), "name": name});
@@ -68,7 +76,7 @@ fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value 
 
 /// The arguments of a block that is a whole call.
 fn input(block: &Block) -> Option<Value> {
-    block.tool.as_ref().and_then(|_| serde_json::from_str(&block.body).ok())
+    block.tool().and_then(|_| serde_json::from_str(&block.body).ok())
 }
 
 fn stop_reason(blocks: &[Block], ending: &Ending) -> &'static str {

@@ -1,12 +1,27 @@
-//! An answer as a list of blocks, each either text or a call, and the changes by which that list grows.
+//! An answer as a list of blocks, each reasoning, text or a call, and the changes by which that list grows.
 
 use super::calls::{CallParser, Piece};
+use super::reasoning::{ReasoningParser, Section};
 
 pub struct Block {
-    /// The tool that it calls, unless it is text.
-    pub tool: Option<String>,
+    pub kind: Kind,
     /// The text, or the call's arguments.
     pub body: String,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Kind {
+    Reasoning,
+    Text,
+    /// Of the tool with this name.
+    Call(String),
+}
+
+impl Block {
+    /// The tool that it calls, if any.
+    pub fn tool(&self) -> Option<&str> {
+        if let Kind::Call(name) = &self.kind { Some(name) } else { None }
+    }
 }
 
 /// Each names a block by its place. A block is closed before the next is opened.
@@ -18,6 +33,7 @@ pub enum Change {
 
 pub struct Blocks {
     pub all: Vec<Block>,
+    reasoning: ReasoningParser,
     /// Only if the request has tools.
     parser: Option<CallParser>,
     /// White space that gets no block of its own if only calls are around it.
@@ -25,23 +41,38 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub fn new(parser: Option<CallParser>) -> Self {
-        Self { all: Vec::new(), parser, blank: String::new() }
+    pub fn new(first: Section, parser: Option<CallParser>) -> Self {
+        Self {
+            all: Vec::new(),
+            reasoning: ReasoningParser::new(first),
+            parser,
+            blank: String::new(),
+        }
     }
 
-    /// Once the last text is in, there is at least one block.
-    pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Change> {
-        let pieces = match &mut self.parser {
-            Some(parser) => parser.push(text, is_last),
-            None => vec![Piece::Text(text.to_owned())],
-        };
+    /// The last text says whether the answer `is_complete`. After it there is at least one block.
+    pub fn push(&mut self, text: &str, is_complete: Option<bool>) -> Vec<Change> {
+        let is_last = is_complete.is_some();
         let mut changes = Vec::new();
+        let [reasoning, text] = self.reasoning.push(text, is_last);
+        if !reasoning.is_empty() {
+            if self.all.is_empty() {
+                self.open(Kind::Reasoning, &mut changes);
+            }
+            self.add(reasoning, &mut changes);
+        }
+        let pieces = match &mut self.parser {
+            // What it still holds of an answer that was cut off is the start of a call, and no text.
+            Some(parser) => parser.push(&text, is_complete == Some(true)),
+            None if text.is_empty() && self.reasoning.may_follow() => Vec::new(),
+            None => vec![Piece::Text(text)],
+        };
         for piece in pieces {
-            let is_in_text = self.all.last().is_some_and(|block| block.tool.is_none());
+            let is_in_text = self.all.last().is_some_and(|block| block.kind == Kind::Text);
             match piece {
                 Piece::Call(name) => {
                     self.blank.clear();
-                    self.open(Some(name), &mut changes);
+                    self.open(Kind::Call(name), &mut changes);
                 }
                 Piece::Arguments(more) => self.add(more, &mut changes),
                 Piece::Text(more) if is_in_text => self.add(more, &mut changes),
@@ -61,15 +92,15 @@ impl Blocks {
     }
 
     fn open_text(&mut self, text: &str, changes: &mut Vec<Change>) {
-        self.open(None, changes);
+        self.open(Kind::Text, changes);
         let text = std::mem::take(&mut self.blank) + text;
         self.add(text, changes);
     }
 
-    fn open(&mut self, tool: Option<String>, changes: &mut Vec<Change>) {
+    fn open(&mut self, kind: Kind, changes: &mut Vec<Change>) {
         changes.extend(self.all.len().checked_sub(1).map(Change::Close));
         changes.push(Change::Open(self.all.len()));
-        self.all.push(Block { tool, body: String::new() });
+        self.all.push(Block { kind, body: String::new() });
     }
 
     fn add(&mut self, more: String, changes: &mut Vec<Change>) {
@@ -80,5 +111,5 @@ impl Blocks {
 }
 
 pub fn has_call(blocks: &[Block]) -> bool {
-    blocks.iter().any(|block| block.tool.is_some())
+    blocks.iter().any(|block| block.tool().is_some())
 }

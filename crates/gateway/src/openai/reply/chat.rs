@@ -2,15 +2,19 @@
 
 use serde_json::{Value, json};
 
-use super::blocks::{Block, Change, has_call};
+use super::blocks::{Block, Change, Kind, has_call};
 use super::heading::{Ending, Event, Heading, Step};
 use crate::openai::request::Endpoint;
 
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
-    let texts = Vec::from_iter(blocks.iter().filter(|it| it.tool.is_none()).map(|it| &*it.body));
+    let texts =
+        Vec::from_iter(blocks.iter().filter(|it| it.kind == Kind::Text).map(|it| &*it.body));
     let content = (!texts.is_empty()).then(|| texts.concat());
     let mut message = json!({"role": "assistant", "content": content, "refusal": null});
-    let calls = blocks.iter().enumerate().filter(|(_, block)| block.tool.is_some());
+    if let Some(Block { kind: Kind::Reasoning, body }) = blocks.first() {
+        set_reasoning(&mut message, body);
+    }
+    let calls = blocks.iter().enumerate().filter(|(_, block)| block.tool().is_some());
     if has_call(blocks) {
         message["tool_calls"] =
             calls.map(|(place, it)| call(heading, place, it, &it.body)).collect();
@@ -23,13 +27,16 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
 
 pub fn events(step: &Step) -> Vec<Event> {
     let &Step { heading, blocks, sent, ending, .. } = step;
-    let (text, calls) = additions(step);
-    if sent > 0 && text.is_empty() && calls.is_empty() && ending.is_none() {
+    let (reasoning, text, calls) = additions(step);
+    if sent > 0 && reasoning.is_empty() && text.is_empty() && calls.is_empty() && ending.is_none() {
         return Vec::new();
     }
     let mut delta = json!({"content": text});
     if sent == 0 {
         delta["role"] = "assistant".into();
+    }
+    if !reasoning.is_empty() {
+        set_reasoning(&mut delta, &reasoning);
     }
     if !calls.is_empty() {
         delta["tool_calls"] = calls.into();
@@ -57,15 +64,27 @@ pub fn events(step: &Step) -> Vec<Event> {
     events.into_iter().map(|data| Event { name: None, data }).collect()
 }
 
-/// The new text, and one entry for each call that has begun or grown.
-fn additions(Step { heading, blocks, changes, .. }: &Step) -> (String, Vec<Value>) {
+/// vLLM and OpenRouter have the first name, and DeepSeek and llama.cpp the second.
+fn set_reasoning(message: &mut Value, text: &str) {
+    for name in ["reasoning", "reasoning_content"] {
+        message[name] = text.into();
+    }
+}
+
+/// The new reasoning, the new text, and one entry for each call that has begun or grown.
+fn additions(Step { heading, blocks, changes, .. }: &Step) -> (String, String, Vec<Value>) {
+    let mut reasoning = String::new();
     let mut text = String::new();
     let mut calls: Vec<Value> = Vec::new();
-    let index = |place: usize| blocks[..place].iter().filter(|block| block.tool.is_some()).count();
+    let index =
+        |place: usize| blocks[..place].iter().filter(|block| block.tool().is_some()).count();
     for change in changes {
         match *change {
-            Change::Add(place, ref more) if blocks[place].tool.is_none() => text += more,
-            Change::Open(place) if blocks[place].tool.is_some() => {
+            Change::Add(place, ref more) if blocks[place].kind == Kind::Text => text += more,
+            Change::Add(place, ref more) if blocks[place].kind == Kind::Reasoning => {
+                reasoning += more
+            }
+            Change::Open(place) if blocks[place].tool().is_some() => {
                 let mut call = call(heading, place, &blocks[place], "");
                 call["index"] = index(place).into();
                 calls.push(call);
@@ -80,11 +99,11 @@ fn additions(Step { heading, blocks, changes, .. }: &Step) -> (String, Vec<Value
             Change::Open(_) | Change::Close(_) => {}
         }
     }
-    (text, calls)
+    (reasoning, text, calls)
 }
 
 fn call(heading: &Heading, place: usize, block: &Block, arguments: &str) -> Value {
-    let function = json!({"name": block.tool, "arguments": arguments});
+    let function = json!({"name": block.tool(), "arguments": arguments});
     json!({"id": heading.block_id("call", place), "type": "function", "function": function})
 }
 

@@ -1,6 +1,6 @@
 //! The response to one purchase, whole or as events, in the shape of the endpoint that was called.
 //!
-//! The answer's text is first cut into blocks of text and calls ([`blocks`]). Each endpoint's module then
+//! The answer's text is first cut into blocks of reasoning, text and calls ([`blocks`]). Each endpoint's module then
 //! only spells those blocks its own way.
 
 mod anthropic;
@@ -8,6 +8,7 @@ mod blocks;
 mod calls;
 mod chat;
 mod heading;
+mod reasoning;
 mod responses;
 
 use std::time::SystemTime;
@@ -17,6 +18,7 @@ use tollgate_protocol::AnswerId;
 use self::blocks::Blocks;
 use self::calls::CallParser;
 pub use self::heading::{Ending, Event, Heading};
+pub use self::reasoning::Section;
 use super::error::ApiError;
 use super::request::{Endpoint, Request};
 
@@ -28,7 +30,7 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn new(request: &Request, id: AnswerId, prompt_tokens: usize) -> Self {
+    pub fn new(request: &Request, id: AnswerId, prompt_tokens: usize, first: Section) -> Self {
         let calls = request.tools.as_ref().zip(request.call_format.as_ref());
         let parser = calls.map(|(tools, format)| {
             let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
@@ -44,12 +46,12 @@ impl Reply {
             include_usage: request.include_usage,
             repeated: request.repeated.clone(),
         };
-        Self { heading, blocks: Blocks::new(parser), events: 0 }
+        Self { heading, blocks: Blocks::new(first, parser), events: 0 }
     }
 
     /// The body of a response that is not streamed.
     pub fn whole(&mut self, text: &str, ending: &Ending) -> String {
-        self.blocks.push(text, true);
+        self.blocks.push(text, Some(ending.is_complete));
         let Self { heading, blocks, .. } = self;
         let body = match heading.endpoint {
             Endpoint::Chat | Endpoint::Text => chat::whole(heading, &blocks.all, ending),
@@ -61,7 +63,7 @@ impl Reply {
 
     /// The events for more text, which is the last if it comes with its `ending`. There may be none.
     pub fn events(&mut self, text: &str, ending: Option<&Ending>) -> Vec<Event> {
-        let changes = self.blocks.push(text, ending.is_some());
+        let changes = self.blocks.push(text, ending.map(|it| it.is_complete));
         let Self { heading, blocks, events: sent } = self;
         let step = heading::Step { heading, blocks: &blocks.all, changes, sent: *sent, ending };
         let events = match heading.endpoint {

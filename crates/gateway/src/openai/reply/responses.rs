@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::blocks::{Block, Change};
+use super::blocks::{Block, Change, Kind};
 use super::heading::{Ending, Event, Heading, Step};
 
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
@@ -59,23 +59,33 @@ pub fn events(step: &Step) -> Vec<Event> {
 
 fn of_change(step: &Step, change: &Change, place: usize) -> Vec<(&'static str, Value)> {
     let &Step { heading, blocks, ending, .. } = step;
-    let Block { tool, body } = &blocks[place];
-    let mut events = match (change, tool) {
-        (Change::Open(_), None) => {
+    let Block { kind, body } = &blocks[place];
+    let mut events = match (change, kind) {
+        (Change::Open(_), Kind::Reasoning) => {
+            vec![("content_part.added", json!({"content_index": 0, "part": reasoning_part("")}))]
+        }
+        (Change::Add(_, more), Kind::Reasoning) => {
+            vec![("reasoning_text.delta", json!({"content_index": 0, "delta": more}))]
+        }
+        (Change::Close(_), Kind::Reasoning) => vec![
+            ("reasoning_text.done", json!({"content_index": 0, "text": body})),
+            ("content_part.done", json!({"content_index": 0, "part": reasoning_part(body)})),
+        ],
+        (Change::Open(_), Kind::Text) => {
             vec![("content_part.added", json!({"content_index": 0, "part": part("")}))]
         }
-        (Change::Open(_), Some(_)) => vec![],
-        (Change::Add(_, more), None) => {
+        (Change::Open(_), Kind::Call(_)) => vec![],
+        (Change::Add(_, more), Kind::Text) => {
             vec![("output_text.delta", json!({"content_index": 0, "delta": more, "logprobs": []}))]
         }
-        (Change::Add(_, more), Some(_)) => {
+        (Change::Add(_, more), Kind::Call(_)) => {
             vec![("function_call_arguments.delta", json!({"delta": more}))]
         }
-        (Change::Close(_), None) => vec![
+        (Change::Close(_), Kind::Text) => vec![
             ("output_text.done", json!({"content_index": 0, "text": body, "logprobs": []})),
             ("content_part.done", json!({"content_index": 0, "part": part(body)})),
         ],
-        (Change::Close(_), Some(name)) => {
+        (Change::Close(_), Kind::Call(name)) => {
             vec![("function_call_arguments.done", json!({"name": name, "arguments": body}))]
         }
     };
@@ -105,16 +115,24 @@ fn started(heading: &Heading) -> Value {
 }
 
 fn item_id(heading: &Heading, blocks: &[Block], place: usize) -> String {
-    heading.block_id(if blocks[place].tool.is_some() { "fc" } else { "msg" }, place)
+    let prefix = match blocks[place].kind {
+        Kind::Reasoning => "rs",
+        Kind::Text => "msg",
+        Kind::Call(_) => "fc",
+    };
+    heading.block_id(prefix, place)
 }
 
 fn new_item(heading: &Heading, blocks: &[Block], place: usize) -> Value {
     let id = item_id(heading, blocks, place);
-    match &blocks[place].tool {
-        None => {
+    match &blocks[place].kind {
+        Kind::Reasoning => {
+            json!({"type": "reasoning", "id": id, "status": "in_progress", "summary": [], "content": []})
+        }
+        Kind::Text => {
             json!({"type": "message", "id": id, "status": "in_progress", "role": "assistant", "content": []})
         }
-        Some(name) => json!({"type": "function_call", "id": id, "status": "in_progress",
+        Kind::Call(name) => json!({"type": "function_call", "id": id, "status": "in_progress",
             "call_id": heading.block_id("call", place), "name": name, "arguments": ""}),
     }
 }
@@ -129,7 +147,8 @@ fn finished_item(
     item["status"] =
         status(place + 1 < blocks.len() || ending.is_none_or(|it| it.is_complete)).into();
     match &blocks[place] {
-        Block { tool: None, body } => item["content"] = json!([part(body)]),
+        Block { kind: Kind::Reasoning, body } => item["content"] = json!([reasoning_part(body)]),
+        Block { kind: Kind::Text, body } => item["content"] = json!([part(body)]),
         Block { body, .. } => item["arguments"] = body.as_str().into(),
     }
     item
@@ -137,6 +156,10 @@ fn finished_item(
 
 fn part(text: &str) -> Value {
     json!({"type": "output_text", "text": text, "annotations": [], "logprobs": []})
+}
+
+fn reasoning_part(text: &str) -> Value {
+    json!({"type": "reasoning_text", "text": text})
 }
 
 fn status(is_complete: bool) -> &'static str {

@@ -1,0 +1,132 @@
+//! Telling a model's reasoning from its answer, as the text arrives.
+//!
+//! Reasoning comes first, between `<think>` and `</think>`. Some chat templates write the first tag themselves.
+//! White space around either tag is dropped.
+
+const OPEN: &str = "<think>";
+const CLOSE: &str = "</think>";
+
+/// Where in an answer the next text belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    /// Reasoning may yet begin.
+    Start,
+    Reasoning,
+    Answer,
+}
+
+impl Section {
+    /// Where a chat's output begins, after the `end` of its prompt and under its order's `steering`.
+    pub fn after_prompt(end: &str, steering: &[u32]) -> Self {
+        if !tollgate_constraints::fits(steering, format!("{OPEN}\n{CLOSE}").bytes()) {
+            Self::Answer
+        } else if end.trim_end().ends_with(OPEN) {
+            Self::Reasoning
+        } else {
+            Self::Start
+        }
+    }
+}
+
+pub struct ReasoningParser {
+    section: Section,
+    /// White space and the start of a tag, if they turn out to be that.
+    blank: String,
+    tag: String,
+    is_after_tag: bool,
+}
+
+impl ReasoningParser {
+    pub fn new(section: Section) -> Self {
+        let is_after_tag = section == Section::Reasoning;
+        Self { section, blank: String::new(), tag: String::new(), is_after_tag }
+    }
+
+    /// What `text` adds to the reasoning and to the answer. That never depends on how the text was split.
+    pub fn push(&mut self, text: &str, is_last: bool) -> [String; 2] {
+        let mut added = [String::new(), String::new()];
+        for character in text.chars() {
+            if self.is_after_tag && character.is_whitespace() {
+                continue;
+            }
+            self.is_after_tag = false;
+            self.read(character, &mut added);
+        }
+        if is_last {
+            self.release(&mut added);
+        }
+        added
+    }
+
+    /// Whether more reasoning may follow.
+    pub fn may_follow(&self) -> bool {
+        self.section != Section::Answer
+    }
+
+    fn read(&mut self, character: char, added: &mut [String; 2]) {
+        let (awaited, next) = match self.section {
+            Section::Start => (OPEN, Section::Reasoning),
+            Section::Reasoning => (CLOSE, Section::Answer),
+            Section::Answer => return added[1].push(character),
+        };
+        if awaited[self.tag.len()..].starts_with(character) {
+            self.tag.push(character);
+            if self.tag == awaited {
+                *self = Self { is_after_tag: true, ..Self::new(next) };
+            }
+        } else if !self.tag.is_empty() {
+            self.release(added);
+            self.read(character, added);
+        } else if character.is_whitespace() {
+            self.blank.push(character);
+        } else {
+            self.release(added).push(character);
+        }
+    }
+
+    /// What was held is no tag. Gives the text that it has been added to.
+    fn release<'a>(&mut self, [reasoning, answer]: &'a mut [String; 2]) -> &'a mut String {
+        if self.section == Section::Start {
+            self.section = Section::Answer;
+        }
+        let text = if self.section == Section::Reasoning { reasoning } else { answer };
+        text.extend(self.blank.drain(..).chain(self.tag.drain(..)));
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_constraints::{Constraint, Preferences};
+
+    use super::*;
+
+    #[test]
+    fn an_output_that_is_held_to_a_schema_is_all_answer_whatever_the_template_opened() {
+        let constraint = Some(Constraint::Schema(serde_json::json!({"type": "string"})));
+        let steering =
+            Preferences { constraint, ..Preferences::default() }.compile(0, 288).unwrap();
+        assert_eq!(Section::after_prompt("<think>\n", &steering), Section::Answer);
+        assert_eq!(Section::after_prompt("<think>\n", &[]), Section::Reasoning);
+    }
+
+    #[test]
+    fn only_tags_at_the_start_hold_reasoning_however_the_text_is_split() {
+        for (section, text, expected) in [
+            (Section::Start, "\n<think>\na <</b \n</think>\n\nc</think>", ["a <</b", "c</think>"]),
+            (Section::Start, "<think>\n\n</think>\n\né", ["", "é"]),
+            (Section::Start, "<think>a <</th", ["a <</th", ""]),
+            (Section::Start, " a <think>b</think>", ["", " a <think>b</think>"]),
+            (Section::Start, " <thin", ["", " <thin"]),
+            (Section::Reasoning, "a<</think>b", ["a<", "b"]),
+            (Section::Answer, " <think>a</think>", ["", " <think>a</think>"]),
+        ] {
+            for (at, _) in text.char_indices() {
+                let mut parser = ReasoningParser::new(section);
+                let [first, second] =
+                    [parser.push(&text[..at], false), parser.push(&text[at..], true)];
+                assert_eq!([0, 1].map(|it| first[it].clone() + &second[it]), expected, "{text}");
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! How each API shows an answer's reasoning, and a call that is cut off.
+
+use axum::Router;
+use serde_json::{Value, json};
+use tollgate_protocol::{Delivery, Token};
+
+use crate::api::{gateway, post_to};
+use crate::square::{PLENTY, Square};
+
+const THOUGHTFUL: &str = "<think>\nhm\n</think>\n\nyes";
+
+/// A gateway whose server says as much of `text` as each order allows.
+async fn saying(square: &Square, text: &'static str) -> Router {
+    let server = square.rogue("server", move |deal| async move {
+        let limit = deal.order.body.task.max_tokens as usize;
+        let output = Vec::from_iter(text.bytes().take(limit).map(Token::from));
+        vec![deal.says(&output), Delivery::Receipt(deal.claim(&output).await.unwrap())]
+    });
+    server.await;
+    gateway(square, &square.party(PLENTY).await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reasoning_is_apart_from_the_answer_in_every_api_whole_and_streamed() {
+    let square = Square::open().await;
+    let gateway = saying(&square, THOUGHTFUL).await;
+    for (path, input, whole, streamed) in [
+        (
+            "/v1/chat/completions",
+            "messages",
+            ["/choices/0/message/reasoning", "/choices/0/message/content"],
+            ["/choices/0/delta/reasoning_content", "/choices/0/delta/content"],
+        ),
+        (
+            "/v1/messages",
+            "messages",
+            ["/content/0/thinking", "/content/1/text"],
+            ["/delta/thinking", "/delta/text"],
+        ),
+        (
+            "/v1/responses",
+            "input",
+            ["/output/0/content/0/text", "/output/1/content/0/text"],
+            ["/response.reasoning_text.delta", "/response.output_text.delta"],
+        ),
+    ] {
+        for (stream, places) in [(false, whole), (true, streamed)] {
+            let body = json!({"model": "tiny", input: [{"role": "user", "content": "hi"}],
+                "max_tokens": THOUGHTFUL.len(), "stream": stream});
+            let parts = post_to(gateway.clone(), path, None, body).await.parts;
+            let text_at = |place: &str| {
+                let found = parts.iter().filter_map(|part| match part["type"] == place[1..] {
+                    true => part.get("delta"),
+                    false => part.pointer(place),
+                });
+                String::from_iter(found.filter_map(Value::as_str))
+            };
+            assert_eq!(places.map(text_at), ["hm", "yes"], "{parts:?}");
+        }
+    }
+    let body = json!({"model": "tiny", "prompt": "hi", "max_tokens": THOUGHTFUL.len()});
+    let reply = post_to(gateway, "/v1/completions", None, body).await;
+    assert_eq!(reply.parts[0]["choices"][0]["text"], THOUGHTFUL);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prompt_may_open_the_reasoning() {
+    let square = Square::open().await;
+    let gateway = saying(&square, "yes").await;
+    let messages =
+        json!([{"role": "user", "content": "hi"}, {"role": "assistant", "content": "<think>"}]);
+    let body = json!({"model": "tiny", "messages": messages, "continue_final_message": true,
+            "max_tokens": 3});
+    let reply = post_to(gateway.clone(), "/v1/chat/completions", None, body).await;
+    assert_eq!(reply.parts[0]["choices"][0]["message"]["reasoning"], "yes", "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_is_cut_off_anywhere_leaves_none_of_its_format_in_the_text() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let tool =
+        json!({"name": "f", "parameters": {"type": "object", "additionalProperties": false}});
+    for max_tokens in 1.. {
+        let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "seed": 1,
+            "tools": [{"type": "function", "function": tool}], "tool_choice": "required",
+            "parallel_tool_calls": false, "max_tokens": max_tokens});
+        let reply = post_to(gateway.clone(), "/v1/chat/completions", None, body).await;
+        let choice = &reply.parts[0]["choices"][0];
+        assert_eq!(choice["message"]["content"].as_str().unwrap_or_default(), "");
+        if choice["finish_reason"] != "length" {
+            return assert_eq!(choice["finish_reason"], "tool_calls", "{reply:?}");
+        }
+    }
+}
