@@ -193,10 +193,10 @@ def is_ready(node: dict[str, Any]) -> bool:
 
 
 @contextmanager
-def running_market(servers: int) -> Iterator[Market]:
+def running_market(servers: int, model: str = "tiny") -> Iterator[Market]:
     with tempfile.TemporaryDirectory() as folder:
         flags = ["--dir", f"{folder}/market", "--port", "0", "--servers", str(servers), "--watchers", "0"]
-        flags += ["--challenge-window", "10s", "--horizon", "1h"]
+        flags += ["--model", model, "--challenge-window", "10s", "--horizon", "1h"]
         os.environ["TOLLGATE_CACHE"] = f"{folder}/cache"
         with subprocess.Popen([BINARY, "up", "--json", *flags], stdout=subprocess.PIPE) as up:
             assert up.stdout

@@ -404,6 +404,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let stop_strings = early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect();
         let placed = PlacedOrder { logprobs: *logprobs, stop_strings, ..placed };
         let seller = sellers.at(&listing.endpoint);
+        let mut sent_at = Some(Instant::now());
         let mut deliveries = seller.sell(placed, self.purchase.input());
         let mut shortening = Shortening::new(early_end, &order.task);
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
@@ -435,6 +436,7 @@ impl<'a, R: Route> Buying<'a, R> {
             self.place.take_if(|_| matches!(delivery, Some(Delivery::Excerpt(_))));
             match delivery {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
+                    sent_at.take().inspect(|at| self.purchase.servers.began(at.elapsed()));
                     let first = self.evidence.count();
                     self.evidence.add(excerpt);
                     if self.purchase.stream.is_some() && self.file.is_some() {

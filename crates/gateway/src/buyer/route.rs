@@ -23,6 +23,9 @@ pub trait Route: Send + Sync {
     /// Gives `server` no more of this purchase. Says whether any other is left.
     fn shun(&mut self, server: PartyKey) -> bool;
 
+    /// A server's first token has come, and it `took` this long from the order.
+    fn began(&self, _took: Duration) {}
+
     /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
     fn ended(&self, server: PartyKey, service: Service, took: Duration);
 }

@@ -12,7 +12,7 @@ mod upkeep;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -101,6 +101,8 @@ pub struct Lottery {
     /// No server that could ask more is drawn.
     budget: Option<Credits>,
     tolerance: f64,
+    /// How long the first server that sent a token took over it.
+    pub first_token_after: Arc<OnceLock<Duration>>,
 }
 
 impl Directory {
@@ -128,13 +130,29 @@ impl Directory {
             None => None,
         };
         let (shunned, tolerance) = (vec![], state.random.random());
-        Ok(Lottery { directory: self.clone(), named, shunned, lengths, budget: None, tolerance })
+        Ok(Lottery {
+            directory: self.clone(),
+            named,
+            shunned,
+            lengths,
+            budget: None,
+            tolerance,
+            first_token_after: Arc::default(),
+        })
     }
 
     /// The route with no server, by which a purchase can only find what has been bought before.
     pub fn no_route(&self, lengths: Lengths) -> Lottery {
         let (named, shunned) = (Some(vec![]), vec![]);
-        Lottery { directory: self.clone(), named, shunned, lengths, budget: None, tolerance: 0.0 }
+        Lottery {
+            directory: self.clone(),
+            named,
+            shunned,
+            lengths,
+            budget: None,
+            tolerance: 0.0,
+            first_token_after: Arc::default(),
+        }
     }
 
     /// The most that any of its servers asks for an answer of these lengths.
@@ -326,6 +344,10 @@ impl Route for Lottery {
     fn shun(&mut self, server: PartyKey) -> bool {
         self.shunned.push(server);
         self.directory.state.lock().candidates_of(self).next().is_some()
+    }
+
+    fn began(&self, took: Duration) {
+        _ = self.first_token_after.set(took);
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -56,6 +56,7 @@ pub struct Completion {
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
     hang_up: HangUp,
+    first_token_after: Arc<OnceLock<Duration>>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -157,6 +158,7 @@ impl Completion {
             Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
         let waiting = Arc::new(());
         Ok(Self {
+            first_token_after: purchase.servers.first_token_after.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
@@ -195,6 +197,8 @@ impl Completion {
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let first = self.step().await?;
+        let waited_ms = self.first_token_after.get().map(|it| it.as_secs_f64() * 1000.0);
+        let timing = waited_ms.map(|ms| [("server-timing", format!("provider;dur={ms:.2}"))]);
         let events = stream::unfold(Some((self, Some(first))), |state| async {
             let (mut completion, first) = state?;
             let step = match first {
@@ -214,7 +218,7 @@ impl Completion {
         let events = events.map(|reply::Event { name, data }| {
             Ok::<_, Infallible>(name.into_iter().fold(Event::default(), Event::event).data(data))
         });
-        Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+        Ok((timing, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
     }
 
     /// Some of a stream's events, and whether they are its last.
