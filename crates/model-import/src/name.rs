@@ -135,3 +135,19 @@ impl fmt::Display for ModelName {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_keeps_its_meaning_in_a_market_that_registers_both_models() {
+        let old: [u8; 32] = hex::decode(legacy::SMOLLM2.root).unwrap().try_into().unwrap();
+        let [old, new] = [old, [1; 32]].map(Root::from);
+        let meaning = |models: &[(&str, Root)]| ModelName::Smollm2.in_market(models.to_vec());
+        assert_eq!(meaning(&[]), ModelName::Smollm2);
+        assert_eq!(meaning(&[("renamed", old)]), ModelName::LegacySmollm2);
+        assert_eq!(meaning(&[("smollm2", old), ("other", new)]), ModelName::LegacySmollm2);
+        assert_eq!(meaning(&[("smollm2", new), ("other", old)]), ModelName::Smollm2);
+    }
+}

@@ -49,7 +49,10 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "gemma3-text": ("gemma3_text", SIZES | GEMMA),
     "gemma3": ("gemma3", {"text_config": SIZES | GEMMA, "vision_config": VISION}),
     "ministral3": ("ministral3", SIZES | MINISTRAL),
-    "mistral3": ("mistral3", {"text_config": SIZES | MINISTRAL | {"model_type": "ministral3"}, "vision_config": VISION}),
+    "mistral3": (
+        "mistral3",
+        {"text_config": SIZES | MINISTRAL | {"model_type": "ministral3"}, "vision_config": VISION},
+    ),
 }
 
 
