@@ -6,8 +6,10 @@
 
 mod audit;
 mod buying;
+mod cost;
 mod early_end;
 mod evidence;
+mod outcome;
 mod probe;
 mod queue;
 mod received;
@@ -31,7 +33,7 @@ use tollgate_wire::market::Sellers;
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
-pub use self::early_end::{EarlyEnd, StopScanner, StopStrings};
+pub use self::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings};
 use self::queue::Queue;
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;
@@ -178,6 +180,12 @@ impl Buyer {
     /// The same buyer, but its purchases wait up to `longest_wait` while their servers are full with other orders.
     pub fn with_queue(self, longest_wait: Duration) -> Self {
         Self { queue: Queue::new(longest_wait).into(), ..self }
+    }
+
+    /// A buyer of another model, with a queue of its own. The two keep their signed tokens together.
+    pub fn for_model(&self, manifest: Manifest) -> Self {
+        let queue = Queue::new(self.queue.longest_wait).into();
+        Self { manifest: manifest.into(), queue, ..self.clone() }
     }
 
     /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -24,8 +24,9 @@ use super::hang_up::HangUp;
 use super::idempotency::UnderWay;
 use super::input::Input;
 use super::logprobs::Echo;
-use super::payer::Payer;
-use super::reply::{self, Ending, Reply};
+use super::models::Model;
+use super::payer::{self, Payer};
+use super::reply::{self, Ending, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
@@ -34,10 +35,13 @@ use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
+/// So many hold any tag with which a chat template opens the reasoning.
+const PROMPT_END_TOKENS: usize = 16;
 
 /// A purchase under way.
 pub struct Completion {
     gateway: Arc<Gateway>,
+    model: Arc<Model>,
     dispatch: Arc<Dispatch>,
     /// Why nothing can be ordered for a retry that finds no answer.
     unorderable: Option<ApiError>,
@@ -52,6 +56,7 @@ pub struct Completion {
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
     hang_up: HangUp,
+    first_token_after: Arc<OnceLock<Duration>>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -84,14 +89,15 @@ impl Completion {
         dispatch: Arc<Dispatch>,
         permit: Place,
     ) -> Result<Self, ApiError> {
+        let model = gateway.models.named(&request.model)?.clone();
         let ticket = &dispatch.ticket;
         let user = payer.user().clone();
         let mut shortage = None;
-        let routed = route(&gateway, &request, &mut payer, lengths, &mut shortage).await;
+        let routed = route(&gateway, &model, &request, &mut payer, lengths, &mut shortage).await;
         let (servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
-            Err(error) if ticket.is_retry => (gateway.directory.no_route(lengths), Some(error)),
+            Err(error) if ticket.is_retry => (model.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
@@ -107,19 +113,27 @@ impl Completion {
         let echo = request.echo.then(|| Echo {
             text: match &request.prompt {
                 Prompt::Text(text) => text.clone(),
-                _ => gateway.tokenizer.decode(&prompt).unwrap_or_default(),
+                _ => model.tokenizer.decode(&prompt).unwrap_or_default(),
             },
             tokens: prompt.clone(),
         });
         let (hang_up, is_abandoned) = HangUp::new();
         let requested =
-            RequestedStops { strings: request.stop.clone(), tokenizer: gateway.tokenizer.clone() };
+            RequestedStops { strings: request.stop.clone(), tokenizer: model.tokenizer.clone() };
         let stops = requested.search();
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
             is_abandoned: Some(is_abandoned),
             fits_balance: request.max_tokens.is_none(),
             share: payer.share,
+            credits: payer.hold.clone().map(|hold| hold as _),
+        };
+        let first_section = match request.endpoint {
+            Endpoint::Text => Section::Answer,
+            _ => {
+                let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
+                Section::after_prompt(&model.tokenizer.decode(end).unwrap_or_default(), &steering)
+            }
         };
         let purchase = Purchase {
             nonce: ticket.nonce,
@@ -130,7 +144,7 @@ impl Completion {
                 top_p_q16,
                 seed: seed.unwrap_or(ticket.seed(&user)),
             },
-            stop: stop_tokens(&gateway, &request),
+            stop: stop_tokens(&model, &request),
             max_tokens: lengths.output,
             early_end,
             logprobs: request.logprobs,
@@ -140,20 +154,22 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             user,
         };
-        let reply = Reply::new(&request, gateway.buyer.id(&purchase), purchase.prompt.len());
+        let reply =
+            Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
         let waiting = Arc::new(());
         Ok(Self {
+            first_token_after: purchase.servers.first_token_after.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
+                model.clone(),
                 purchase,
                 payer,
                 ticket.is_retry,
                 Arc::downgrade(&waiting),
-                ticket.begin(),
-                permit,
+                (ticket.begin(), permit),
             )),
             _waiting: waiting,
             hides_output: request.hides_output,
@@ -162,6 +178,7 @@ impl Completion {
             hang_up,
             echo,
             gateway,
+            model,
             dispatch,
             unorderable,
             shortage,
@@ -180,6 +197,8 @@ impl Completion {
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let first = self.step().await?;
+        let waited_ms = self.first_token_after.get().map(|it| it.as_secs_f64() * 1000.0);
+        let timing = waited_ms.map(|ms| [("server-timing", format!("provider;dur={ms:.2}"))]);
         let events = stream::unfold(Some((self, Some(first))), |state| async {
             let (mut completion, first) = state?;
             let step = match first {
@@ -199,7 +218,7 @@ impl Completion {
         let events = events.map(|reply::Event { name, data }| {
             Ok::<_, Infallible>(name.into_iter().fold(Event::default(), Event::event).data(data))
         });
-        Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+        Ok((timing, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
     }
 
     /// Some of a stream's events, and whether they are its last.
@@ -257,7 +276,7 @@ impl Completion {
     fn text(&mut self, tokens: &[Token]) -> String {
         let mut text = std::mem::take(&mut self.unsent);
         for &token in tokens.iter().filter(|_| !self.hides_output) {
-            text += &self.stops.push_token(&self.gateway.tokenizer, &mut self.decoder, token);
+            text += &self.stops.push_token(&self.model.tokenizer, &mut self.decoder, token);
         }
         text
     }
@@ -270,12 +289,11 @@ impl Completion {
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
         // A constrained run also stops where its model cannot spell what must come next.
         let pieces = bought.output.iter().filter(|token| !self.stop_tokens.contains(token));
-        let text =
-            pieces.flat_map(|&token| self.gateway.tokenizer.piece(token).unwrap_or_default());
+        let text = pieces.flat_map(|&token| self.model.tokenizer.piece(token).unwrap_or_default());
         let fits = tollgate_constraints::fits(&self.steering, text.copied());
         let is_complete = has_stopped && fits && !self.hides_output;
-        let provider = self.gateway.directory.name(bought.server);
-        let tokenizer = &self.gateway.tokenizer;
+        let provider = self.model.directory.name(bought.server);
+        let tokenizer = &self.model.tokenizer;
         let shown = bought.logprobs.len().saturating_sub(self.hides_output.into());
         let scored = &bought.logprobs[..shown];
         let logprobs = (!bought.logprobs.is_empty()).then(|| match self.reply.heading.endpoint {
@@ -290,52 +308,61 @@ impl Completion {
 /// The servers that the request allows and its user can afford. It notes a balance that rules any out.
 async fn route(
     gateway: &Gateway,
+    model: &Model,
     request: &Request,
     payer: &mut Payer,
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
-    let pricing = Pricing::new(gateway, request).await;
-    let Quote { mut servers, audit, least, most } = pricing.quote(lengths)?;
+    let pricing = Pricing::new(gateway, model, request).await;
+    let whole = pricing.quote(lengths)?;
+    let need = pricing.need(lengths)?;
+    let is_funded = payer.hold.is_some() || payer.share.is_some();
     if payer.reservation.is_none() {
-        payer.reservation = payer.set_aside(&gateway.purchase_log, least, most).await?;
+        let wanted = whole.least..=whole.most;
+        let reserved = payer.set_aside(&gateway.purchase_log, need.least, wanted).await;
+        // With nothing left, a retry takes an answer that ended at the key's limit.
+        payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?;
     }
-    if let Some(reservation) = &payer.reservation {
-        servers = servers.within(reservation.credits - audit.min(reservation.credits));
+    if !is_funded {
+        payer.hold = Some(pricing.hold(payer.user().key(), need).await?);
     }
-    let user = payer.user().key();
-    let ceiling = gateway.directory.highest_price(lengths) + audit;
-    let available = match payer.share {
-        None => pricing.short_balance(user, least, ceiling).await,
-        share => share,
+    let balance = payer.hold.as_ref().and_then(|hold| hold.short_balance);
+    *shortage =
+        payer.share.or(balance).map(|balance| Shortage { user: payer.user().key(), balance });
+    let reserved = payer.reservation.as_ref().map(|reservation| reservation.credits);
+    let Some(available) = [payer.share, balance, reserved].into_iter().flatten().min() else {
+        return Ok(whole.servers);
     };
-    let Some(available) = available else { return Ok(servers) };
-    *shortage = Some(Shortage { user, balance: available });
-    if available >= least {
-        return Ok(servers.within(available - audit));
+    if available >= whole.least {
+        return Ok(whole.servers.within(available - whole.audit));
     }
     let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
     if available < least {
         return Err(ApiError::unfunded(least, available));
     }
+    payer.limit_to(available);
     Ok(servers.within(available - audit))
 }
 
 async fn buy(
     gateway: Arc<Gateway>,
+    model: Arc<Model>,
     purchase: Purchase<Lottery>,
     payer: Payer,
     is_retry: bool,
     waiting: Weak<()>,
-    buying: UnderWay,
-    _permit: Place,
+    (buying, _permit): (UnderWay, Place),
 ) -> (AnswerId, Result<Bought, Failure>) {
-    let (buyer, user) = (&gateway.buyer, purchase.user.key());
+    let (buyer, user) = (&model.buyer, purchase.user.key());
     let prompt_tokens = purchase.prompt.len() as u32;
     payer.note_order(&gateway.purchase_log, buyer.id(&purchase));
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
-        gateway.budgets.doubt(user);
+        gateway.budgets.of(&gateway.client, user).doubt();
+    }
+    if let Some(hold) = &payer.hold {
+        hold.note_end(result.as_ref().ok().map(payer::cost));
     }
     match result {
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
@@ -352,8 +379,8 @@ async fn buy(
 
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// ends by itself, and no order need be shortened.
-fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
-    let tokenizer = &gateway.tokenizer;
+fn stop_tokens(model: &Model, request: &Request) -> Vec<Token> {
+    let tokenizer = &model.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
         // A control token has no text in which its name could be found later. Bytes are compared, since

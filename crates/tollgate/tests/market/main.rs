@@ -1,5 +1,6 @@
 //! The market as its users meet it: `tollgate up`, and real processes over real sockets.
 
+mod altered_calls;
 mod audits;
 mod by_hand;
 mod cluster_files;
@@ -12,6 +13,7 @@ mod floods;
 mod games;
 mod gateway_settings;
 mod gpus;
+mod legacy_models;
 mod local;
 mod logs;
 mod lying_mirrors;
@@ -22,6 +24,8 @@ mod names;
 mod newcomers;
 mod obligations;
 mod people;
+#[path = "../../../model-import/tests/support/pip.rs"]
+mod pip;
 mod protocol;
 mod refunds;
 #[path = "../../../gateway/tests/market/resent.rs"]
@@ -29,6 +33,7 @@ mod resent;
 mod restores;
 mod sdks;
 mod seats;
+mod several_models;
 mod soundness;
 mod standbys;
 mod up;
