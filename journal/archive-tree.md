@@ -33,6 +33,12 @@ Sums over a server's answers would scan millions of rows for the largest. Counte
 
 Whose turn it is could be kept from `Demanded`, but nothing tells that a move was waived. So each flush reads one owed move for each dispute that has changed: the server's if it owes any. It looks at 16 at most, however large the crowd.
 
+## What it costs
+
+One run of the explorer's benchmark on 200,000 answers, in the test profile on a busy machine: a storm of 400,000 challenges and 59,168 moves is written in 2.7 s, and 2,300 sales a second take a fifth of a core.
+The largest seller's disputes take 2.1 ms and its earnings 1.7 (medians). No page's median is over 5 ms, or 41 ms with nothing cached.
+The benchmark makes its state up, so it leaves out the reads from the rules. The triggers' own share is not measured.
+
 ## What went wrong
 
 - The first version read each dissection from the state, as a row that must be there. The rules drop those when an answer is paid out, which can be in the entry of its last move. They now come from the event, and a copy does without.
