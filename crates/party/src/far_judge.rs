@@ -237,6 +237,7 @@ impl Judge for FarJudge {
                 Reply::PendingMoves(Page { items: vec![], next: None })
             }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
+            Query::LateServers(_) => Reply::LateServers(Page { items: vec![], next: None }),
             Query::Overview => Reply::Overview(overview(&self.lies)),
             Query::Overturned { .. } => Reply::Overturned(Page { items: vec![], next: None }),
             Query::Transcripts(Scope::From(from)) => Reply::Transcripts(self.lies_from(from)),

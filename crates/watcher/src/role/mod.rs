@@ -176,6 +176,13 @@ impl Starting {
     }
 }
 
+/// It waits first, since on a slow link it would hold up the first challenges.
+async fn take_process_number(party: Party) {
+    let window_ms = party.client().genesis().settings.response_window_ms;
+    tokio::time::sleep(std::time::Duration::from_millis(window_ms)).await;
+    _ = party.start_process().await;
+}
+
 async fn start(
     args: Args,
     probes: &Probes,
@@ -277,8 +284,7 @@ async fn start(
         challenge_finds(&client, &player_runtime, &bookmark).await;
     }
     tokio::spawn(challenge_lies);
-    let numbered = party.clone();
-    tokio::spawn(async move { numbered.start_process().await });
+    tokio::spawn(take_process_number(party.clone()));
     publish(probes, account, &watcher, &player_runtime, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     let held = seat.clone();

@@ -342,7 +342,7 @@ async fn restart_until_it_challenges(lie: AnswerNo, place: u64, has_games: bool)
     }
 }
 
-/// A lie whose window closes meanwhile stands.
+/// The wait spends its allowance, and finality does not wait for a watcher with no seat.
 #[tokio::test(start_paused = true)]
 async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_most() {
     let Restart { checks_waited, challenge_waited, .. } =
@@ -352,7 +352,7 @@ async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_m
     assert_eq!(challenge_waited, 5);
 }
 
-/// A lie whose window closes meanwhile stands.
+/// The wait spends its allowance, and finality does not wait for a watcher with no seat.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "its challenge has waited")]
 async fn a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most() {
