@@ -36,6 +36,9 @@ and [rejoining](rejoining.md).
 | The game | |
 |---|---|
 | [arity](arity.md) | Why a new cluster dissects into up to 64 segments |
+| [pairs](pairs.md) | A backer owes only its share of moves when both sides are crowds |
+| [late-contradictions](late-contradictions.md) | A contradiction after finality refunds the buyer out of held stake |
+| [process-numbers](process-numbers.md) | A key's processes are numbered in the log |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
@@ -184,7 +187,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [L29](bug-L29-outdated-source.md) | The source of a restore was whole again after another disk had stood in for it | No |
 | [L30](bug-L30-stand-in-unannounced.md) | A stand-in acknowledged entries before its peers knew that it stood in | No: see [histories](histories.md) |
-| [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](known-issues.md) |
+| [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
 | [W4](bug-W4-slow-reads.md) | A query was given up after 10 s, and asked again at the back of the line | No |
@@ -197,7 +200,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W11](bug-W11-buyer-kept-out.md) | Strangers kept a buyer from challenging while log time ran | No |
 | [W11](bug-W11-forgotten-tokens.md) | A gateway that restarted forgot the tokens that a server had signed | No |
 | [W12](bug-W12-crowd-starves-a-party.md) | Sixty bonded keys held an honest party under its guaranteed rate | No |
-| [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](known-issues.md) |
+| [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
 | [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | No |
 | [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | No |
 | [W16](bug-W16-open-seats.md) | Open seats pass audited lies under the default terms | No |
@@ -209,15 +212,15 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](known-issues.md) |
 | [W23](bug-W23-small-wrong-answers.md) | Answers that did not fit, settings that were ignored, and a wrong server's name | No |
 | [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
-| [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | [Yes](known-issues.md) |
+| [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
 | [W26](bug-W26-buried-audits.md) | A flood of audits buries a drawn lie | No |
 | [W27](bug-W27-two-audits.md) | An audited purchase pays for two audits | No |
-| [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | [Yes](known-issues.md) |
+| [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
 | [W29](bug-W29-swamped-by-games.md) | A flood of caught lies buries a drawn one | No |
 | [W30](bug-W30-bookmark-after-lost-entries.md) | A watcher kept its bookmark when the judge lost entries in the same epoch | No |
 | [W31](bug-W31-spelt-out-control-tokens.md) | A message could pose as another turn | No |
 | [W32](bug-W32-evidence-waits-in-line.md) | A contradiction waited behind other purchases' reads | No |
-| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | [Yes](known-issues.md) |
+| [W33](bug-W33-dripped-past-the-window.md) | A server could keep its buyer listening until its claim was final | No: see [late-contradictions](late-contradictions.md) |
 | [W34](bug-W34-retry-overtakes.md) | A retry with no key could overtake its client's close, and pay again | No |
 | [W35](bug-W35-retry-took-an-unpaid-purchase.md) | A retry with no key took an unpaid purchase while a paid one waited | No |
 | [W36](bug-W36-stop-at-a-byte.md) | The stop string U+FFFD cut sound text | No |
@@ -237,9 +240,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W50](bug-W50-slow-link.md) | A party with a round trip over a second could never connect | No |
 | [W51](bug-W51-late-move-frees-the-lie.md) | A move that was refused as late took a lie off the watcher's bookmark | No |
 | [W52](bug-W52-another-answers-pass.md) | After a restore, another answer's pass could end an audited purchase | No |
-| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | [Yes](known-issues.md) |
+| [W53](bug-W53-standby-dropped.md) | An old process dropped the standby that its successor had named | No: see [process-numbers](process-numbers.md) |
 | [W54](bug-W54-start-on-a-slow-link.md) | On a slow link a watcher with a bookmark never finished its start | No |
-| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [Yes](known-issues.md) |
+| [W55](bug-W55-doubt-on-a-slow-link.md) | On a slow link sound lines were doubted, and their work was dropped | [In part](bugs.md#closed-by-the-game-tree) |
 | [W56](bug-W56-standby-stopped-too-soon.md) | The guide had a standby stopped before it was needed | No |
 | [W57](bug-W57-refund-behind-a-retry.md) | A retry that could afford nothing ended a purchase that another gateway went on with | No |
 | [W58](bug-W58-edited-genesis.md) | One wrong digit in a cluster file made a lie final, or lost a right answer | No |
@@ -291,7 +294,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
 | [X17](bug-X17-unsigned-retry.md) | The response to a retry could not be saved as a receipt | No |
 | [X18](bug-X18-slow-after-a-split.md) | Log time stood still for longer than the simulator allows | No |
-| [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | [Yes](known-issues.md) |
+| [X19](bug-X19-silence-outlasts-a-goodbye.md) | A saved silence outlasts the party's goodbye at another replica | No: see [process-numbers](process-numbers.md) |
 | [X20](bug-X20-archive-without-its-warning.md) | A stopped mirror's new archive said that nothing was wrong | No |
 | [X21](bug-X21-pause-gives-400.md) | A gateway that was paused refused valid requests for good | No |
 | [X22](bug-X22-keyless-422.md) | After a restart, a request with no key got 422 | No |

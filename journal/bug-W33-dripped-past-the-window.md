@@ -81,3 +81,5 @@ A tester held a gateway that made 200 purchases a second to 1.5 Mbit/s, under a 
 The user is told `diverged`, and the server is paid. `a_streamed_lie_falls_however_slow_the_link_to_the_judge_is` is expected to fail.
 
 No cure is complete while tokens are streamed before the claim, since the link can fill just after one has been shown. To stream nothing while many looks are late would spare the later purchases, and was not built.
+
+[Late contradictions](late-contradictions.md) have since closed this: the buyer is refunded.

@@ -21,3 +21,5 @@ The first case held. But a standby that a new process has dropped comes back if 
 
 A server cannot tell that old process from a successor that has just added the standby, since the judge has the same acts from both. To drop it again would bring this bug back for up to 15 s, and that costs right answers. So it stays named.
 `a_standby_that_a_server_has_dropped_stays_dropped` is expected to fail.
+
+[Numbered processes](process-numbers.md) have since closed this.

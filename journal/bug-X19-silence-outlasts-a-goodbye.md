@@ -1,6 +1,6 @@
 # X19: a saved silence outlasts the party's goodbye at another replica
 
-Open. It costs time, and no verdict.
+Closed by [numbered processes](process-numbers.md). The rest of this entry is from before that.
 
 **Found by** a test that [failed now and then](bug-T8-parties-that-fell-silent.md).
 

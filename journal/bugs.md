@@ -286,3 +286,18 @@ See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_
 
 **A badly overloaded judge could stall for minutes after a change of leader.** See [stuck-replicas](stuck-replicas.md#a-flood-that-stalls-after-a-hand-over) for the symptoms, and [overload](overload.md) for the cure.
 That also removed the twins and the count of refused acts, with the tests of them that are named above.
+
+## Closed by the game tree
+
+A party that is away past its allowance still loses its *game*, and the older tests that ask otherwise are still expected to fail. These show that its *answer* does not fall, and that no lie stands for it.
+
+| Bug | Now | Test |
+|---|---|---|
+| [W1](bug-W1-deaf-leader.md) | A watcher defends the answer of a server that is cut off | player `a_right_answer_stands_though_its_server_is_cut_off_past_its_allowance_at_any_move` |
+| [W13](bug-W13-two-keys.md) | And of one that keeps crashing | player `a_right_answer_stands_though_its_server_keeps_crashing_before_it_has_made_a_move` |
+| [W28](bug-W28-only-followers.md) | And of one whose moves are held up | player `a_right_answer_stands_though_each_move_of_its_server_is_held_up` |
+| [W25](bug-W25-away-past-the-allowance.md) | A challenger's timeout stays on record, and forces an audit | player `a_lie_falls_though_the_only_watcher_times_out_and_is_back_only_after_the_window` |
+| [W55](bug-W55-doubt-on-a-slow-link.md) | Finality waits for a seat that is slow to start. The start is as slow as it was | player `a_lie_falls_though_its_window_closes_while_the_only_watcher_is_starting` |
+| [W33](bug-W33-dripped-past-the-window.md) | A [late contradiction](late-contradictions.md) refunds the buyer | gateway `a_streamed_lie_is_refunded_however_slow_the_link_to_the_judge_is` |
+| [W53](bug-W53-standby-dropped.md) | The [newest process](process-numbers.md) decides on the standby | adversary `a_standby_that_a_server_has_dropped_stays_dropped` |
+| [X19](bug-X19-silence-outlasts-a-goodbye.md) | Log time waits for no process that has stopped | judge `a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another` |

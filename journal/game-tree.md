@@ -109,8 +109,8 @@ New refusals are `Moot` (nobody backs that any more), `UnknownDissection`, and `
 A party now hears of a move only as its clock starts. So the sum of work that was told and not yet clocked, which every challenger's deadline had to include, is gone.
 
 **Rows.** A dispute has the tree's header, three paged lists (assertions by number, players by party, side and serial, and stances by player and assertion), its backups, and a stack of tasks that overflows into rows.
-Dissections are rows by answer and hash. A live assertion past the first page has a row under its parent, pick and hash. Both keys are hashed to 32 bytes. A move in a cold dispute read up to 12 rows at first. It reads 8 in the same tests now,
-since a dispute of over five pages leaves its deferred steps to ticks. By reading, a named move in a far larger one can still reach about 12.
+Dissections are rows by answer and hash. A live assertion past the first page has a row under its parent, pick and hash. A move in a cold dispute read up to 12 rows at first. It reads 8 in the same tests now,
+since a dispute of over five pages leaves its deferred steps to ticks. In a far larger one it [reads 11](pairs.md#the-rows-of-a-cold-move).
 
 **Deadlines.** The formula is unchanged. A reply is given one replay, the steps to the end of the assertion's interval (or of the longest node, if it may hand over), and the delivery of a full dissection.
 The server has a whole allowance in each contest. A volunteer has half of one, its own speed and its own reference schedule, and its account's allowance is not touched.
@@ -138,7 +138,8 @@ A standby or false volunteers as fast as the server add the same moves again and
 **What the rules' own tests missed.** Three faults showed only when the judge and the client were brought over.
 
 - Those two keys were 40 bytes or more, and the judge's store holds 32. The first checkpoint of a game stopped every replica. The rules' memory store took any key, and now checks the length.
-  A hash cut to 24 bytes would have kept an answer's rows together, but a cheater chooses both dissections, so that leaves 96 bits. The keys are now random, and what that costs compaction in a storm is not measured.
+  A hash cut to 24 bytes would have kept an answer's rows together, but a cheater chooses both dissections, so that leaves 96 bits. So the keys were hashed whole, which was worse: the store prunes these tables by key, and a cheater could grind a live row below the mark.
+  Keys may now be 48 bytes. They begin with the answer, and nothing is hashed for them.
 - A full batch of 515-byte moves costs 72,704, which was over the least credit of 65,536. So an overloaded judge served one such batch in two ticks, where deadlines allow 1.78.
   The old dissections fitted by luck, at the default arity. The least credit is now two ticks' guaranteed cost.
 - A subscriber to games alone was woken only by games' events, and `ServerLate` is not one.
@@ -147,7 +148,7 @@ A standby or false volunteers as fast as the server add the same moves again and
 
 **Finality and the forced audit** are in [finality](finality.md).
 
-**Late contradictions.** `Contradict` is taken after finality while the tokens are kept. The server's price stays locked in its stake until then, refunds the buyer once, and the status stays final.
+**Late contradictions** are [built](late-contradictions.md), and so are [numbered processes](process-numbers.md).
 
 **Open games in an upgrade** start again from the top, as one new contest. Their challengers keep their ranks, bonds and refunds, and the fees that they have paid count toward the smaller reserve. Every old debt is waived.
 The first design kept each game's interval as the top of a tree of its own. That needs a kind of assertion that only an upgrade makes, and volunteers would have to start from the top anyway. A whole new game is about half of an old one.
@@ -155,14 +156,26 @@ Old games, open or ended, are converted to dead assertions so that they stay rea
 
 **Sets of challenges** need nothing of the tree. It only counts backups (`add_backup`), and asks its host for the next one when they are called.
 
+## The size of the rules
+
+They were to come out smaller, and did not. These are lines of code, without tests, comments and blank lines.
+
+| | `4071d756` | Now |
+|---|--:|--:|
+| `rules` | 5,810 | 6,694 |
+| `game-tree` | | 1,040 |
+| Both | 5,810 | 7,734 |
+
+`Resume`, lodging, the standby's grace and takeover are gone. But the rules gained volunteers, reports, forced audits, late refunds and the import of old games. The files that hold only the last four, with the archive's reader, are 648 lines.
+The wrong guess was that one tree for both sides would be less code than one side's subgames. It has three paged lists where there were two, and a trait between the game and its rows.
+
 ## Limits
 
 - An answer falls if its server and every honest watcher are away at once: the server for its allowance, and the watchers for the half of it in which they are told. Watchers must also be able to replay the orphaned answers in that time.
 - A lie waits only for a *majority* of honest seats. Of two seats, one false one passes it.
-- The judge keeps a row for each pair of a challenger and a volunteer that differ. So 1,000 false volunteers and 50,000 challengers cause 50 million steps of deferred work for 51,000 bonds (calculated). Each step is bounded, and other disputes take turns with them.
-  If that matters, let a player owe at most 64 moves at one assertion at a time.
+- Crowds on both sides are [bounded](pairs.md), and past a thousand keys on one answer they can add delay.
 - A fee prices delay at the server's speed. Accomplices that burden a slow false volunteer buy it up to 11 times cheaper at the default rates (calculated).
 
 ## The first wiring
 
-The rules do not use the tree yet. A first wiring of it into the rules, the wire and the player is in the history, as the second parent of the commit "Keep the unfinished wiring of the game tree". That merge changes no file.
+A first wiring of the tree into the rules, the wire and the player is in the history, as the second parent of the commit "Keep the unfinished wiring of the game tree". That merge changes no file.
