@@ -73,7 +73,6 @@ fn every_lie_falls_though_the_only_watcher_returns_after_the_window_with_an_empt
 #[test]
 fn every_lie_falls_though_the_only_watcher_returns_after_the_window_on_a_slower_machine() {
     let dir = tempfile::tempdir().unwrap();
-    // The audits that it owes keep it from declaring a lower speed.
     let mut local = Local::up(dir.path(), &format!("{FLAGS} --audit-share 0.5"));
     local.kill(WATCHER);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -82,6 +81,9 @@ fn every_lie_falls_though_the_only_watcher_returns_after_the_window_on_a_slower_
         watcher.declare(Speed::new(u64::MAX)).await.unwrap();
     });
     let unwatched = Unwatched::buy(&local);
+    // The open games of its audits keep it from declaring a lower speed.
+    signal(local.node("cheater-0").pid, Signal::STOP);
     local.restart(WATCHER, &[]);
+    signal(local.node("cheater-0").pid, Signal::CONT);
     unwatched.assert_rightly_settled(&local);
 }
