@@ -18,7 +18,7 @@ Each seat reports a log time. An answer is final once its window has closed and 
 | What does an upgrade do? | Each seat counts as taken at the upgrade. Older answers settle as they were sold, at their windows' end | Having older answers wait would start every seat on its allowance |
 
 A held answer can still be challenged, so it keeps its collateral and its place under its server's cap. A busy server therefore stops selling during a long hold.
-A wider default horizon would prevent that, but the horizon also bounds how long a cheater can stall. `tollgate_judge_finality_delay_ms` shows a hold.
+A wider default horizon would prevent that, but the horizon also bounds how long a cheater can stall. `tollgate_judge_finality_delay_seconds` shows a hold.
 
 | Check | By the work meter | Instructions |
 |---|--:|--:|
@@ -51,6 +51,11 @@ The price stays locked out of the part of the bond that would be burned, so nobo
 An answer's row lacks its cache root. The first design had a pass carry two more roots for that. Instead the judge reads the task from the answer's tokens, which are kept while it is pending, and derives the claim's root again. No player had to change.
 
 No audit is forced on a model that has never had a seat. There one bond would hold an honest server's payment for 7 days, and nobody would replay anything.
+
+## Under faults
+
+Three local markets each had a window of 3 s and an allowance of 240 s. For 75 s of sales, the only watcher was paused, killed or wiped for 2 to 7 s at a time, with 0.1 to 2 s between.
+Through 43 such faults, all 742 lies fell and all 2,181 right answers became final. There was no control run.
 
 ## Faults on the way
 
