@@ -8,6 +8,8 @@ import itertools
 import json
 import re
 from collections import Counter, defaultdict
+
+from bisection import Bisection
 from functools import cached_property
 
 CHECKS, PROMISES = {}, {}
@@ -83,7 +85,7 @@ class Record:
         ends = {}
         for end in self.of["census"]:
             whole = [r for r in self.reads[end["id"]] if "collateral" in r and not r["pruned"] and r["status"] != "pending"]
-            ends[end["id"]] = {**end, "games": whole[-1]["games"], "pruned": False} if end["pruned"] and whole else end
+            ends[end["id"]] = {**end, "games": whole[-1]["games"], "defences": whole[-1]["defences"], "pruned": False} if end["pruned"] and whole else end
         return ends
 
     @cached_property
@@ -144,7 +146,7 @@ class Record:
         return f"{event.get('at', 'a client')} at {event['back'] - self.zero:.2f} s"
 
     def tell(self, answer):
-        games = [f"{self.named[g['challenger']]}: {g['winner']} by {g['by']} after {g['rounds']}" for g in answer["games"]]
+        games = [f"{self.named[g['party']]}: {g['winner']} by {g['by']} after {g['moves']}" for g in answer["games"]]
         return (f"answer {answer['no']} ({answer['id'][:8]}) of {self.named[answer['server']]}, claimed at log time {answer['claimed_at']},"
                 f" {answer['status']}, games {games}, audit {answer['audit'] and answer['audit']['status']}")
 
@@ -183,25 +185,36 @@ def claims_survive(r):
         yield f"{r.when(hole)} had no answer number {hole['no']}"
 
 
+def name_of(game):
+    return game["party"], game["side"], game["serial"]
+
+
+def verdict_of(game):
+    return game["winner"], game["by"], game["excused"]
+
+
+def has_branches(answer):
+    return any(game["moves"] for game in answer["defences"])
+
+
 @check("1, 2")
 def moves_survive(r):
     """An acknowledged challenge or pick, and a game, round or verdict that a read has shown, is in every later read."""
     acknowledged = grouped((a for a in r.acts if a["outcome"] in ("done", "repeated") and a["act"][0] != "prove"), lambda a: a["act"][1])
     for id, reads in r.reads.items():
         reads = [read for read in reads if "games" in read]
-        facts = [{**game, "back": read["back"]} for read in reads for game in read["games"]]
-        facts += [{"challenger": a["key"], "rounds": a["act"][2] + 1 if a["act"][0] == "pick" else 0, "winner": None, "by": None, "back": a["back"]}
-                  for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
-        for challenger, facts in grouped(facts, "challenger").items():
-            furthest, decided = Best(facts, lambda f: f["rounds"]), Best(facts, lambda f: (f.get("resumptions", 0), bool(f["winner"])))
+        facts = [{**game, "back": read["back"]} for read in reads for game in read["games"] + read["defences"]]
+        facts += [{"party": a["key"], "side": "challenger", "serial": 0, "moves": a["act"][2] + 2 if a["act"][0] == "pick" else 0,
+                   "winner": None, "by": None, "excused": False, "back": a["back"]} for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
+        for name, facts in grouped(facts, name_of).items():
+            furthest, decided = Best(facts, lambda f: f["moves"]), Best(facts, lambda f: any(verdict_of(f)))
             for read in reads:
                 if (earlier := furthest.before(read["sent"])) and not read["pruned"]:
-                    game, verdict = next((g for g in read["games"] if g["challenger"] == challenger), None), decided.before(read["sent"])
-                    # A timeout that has been played on from shows as a resumption. Only a watcher asks for one.
-                    resumed = game.get("resumptions", 0) - verdict.get("resumptions", 0) if game else -1
-                    stands = not verdict["winner"] or ((verdict["winner"], verdict["by"]) == ("server", "timeout") if resumed else (game["winner"], game["by"]) == (verdict["winner"], verdict["by"]))
-                    yield unless((resumed == 0 or resumed > 0 and r.role(challenger) == "watcher") and game["rounds"] >= earlier["rounds"] and stands,
-                                 lambda: f"{r.when(read)} showed {r.named[challenger]}'s game on answer {read['no']} as {game}, after {earlier['rounds']} rounds and the verdict {verdict['winner']}")
+                    game, verdict = next((g for g in read["games"] + read["defences"] if name_of(g) == name), None), verdict_of(decided.before(read["sent"]))
+                    # A read counts the moves to a game's newest assertion, and volunteers start from the top.
+                    least = min(earlier["moves"], 1) if has_branches(read) else earlier["moves"]
+                    yield unless(game and game["moves"] >= least and (not any(verdict) or verdict_of(game) == verdict),
+                                 lambda: f"{r.when(read)} showed {r.named[name[0]]}'s game on answer {read['no']} as {game}, after {earlier['moves']} moves and the verdict {verdict}")
 
 
 @check("3")
@@ -235,7 +248,10 @@ def finality(r):
             yield unless(not is_open and (won or read["pruned"] or read.get("by") in (None, "contradiction") or read["by"] == "step" and read["games"]),
                          lambda: f"{r.when(read)}: overturned with something open, or with no game won: {r.tell(read)}")
         elif read["now"] >= read["closes"]:
-            yield unless(is_open or read["now"] < read["closes"] + 1000 or read["games"] or read["audit"],
+            # It waits for the seats' reports, for an allowance at most. A false auditor sends none.
+            may_wait = lambda: any(party["role"] == "auditor" or party["role"] == "watcher" and r.faults(0, read["back"], name) for name, party in r.parties.items())
+            waited = read["now"] - read["closes"]
+            yield unless(is_open or waited < 1000 or waited < 1000 + r.settings["allowance"] and may_wait() or read["games"] or read["audit"],
                          lambda: f"{r.when(read)}, log time {read['now']}: still pending with nothing open: {r.tell(read)}")
 
 
@@ -297,15 +313,24 @@ def right_stands(r):
             yield unless(end["status"] != "overturned" and all(g["winner"] != "challenger" for g in end["games"]), lambda: f"a right answer fell: {r.tell(end)}")
         elif r.is_right(end):
             yield unless(end["by"] != "step", lambda: f"a right claim fell to a step: {r.tell(end)}")
+    # Volunteers would hide a server's own timeout. Only one that has a standby is ever kept away for that long.
+    has_standby = any(party["role"] == "standby" for party in r.parties.values())
+    for bulletin in r.of["bulletin"]:
+        for loss in bulletin["dismissed"]:
+            yield unless(r.role(loss["party"]) != "server" or has_standby and r.faults(0, bulletin["back"], r.named[loss["party"]]),
+                         lambda: f"{r.named[loss['party']]} lost its own game on answer {loss['no']}")
 
 
 @check("10, 11, 12")
 def watchers_never_lose(r):
-    """An honest watcher challenges no right claim, loses no game, not even one that it resumes, and keeps its seat."""
+    """An honest watcher challenges no right claim, defends no wrong one, loses no game, and keeps its seat."""
     for end in r.ends.values():
         for game in end["games"]:
-            if r.role(game["challenger"]) == "watcher":
-                yield unless(game["winner"] != "server" and not game.get("resumptions") and not r.is_right(end), lambda: f"a watcher lost, or challenged a right claim: {r.tell(end)}")
+            if r.role(game["party"]) == "watcher":
+                yield unless(game["winner"] != "server" and not game["serial"] and not r.is_right(end), lambda: f"a watcher lost, or challenged a right claim: {r.tell(end)}")
+        for game in end["defences"]:
+            if r.role(game["party"]) == "watcher":
+                yield unless(game["winner"] != "challenger" and r.is_right(end) is not False, lambda: f"a watcher lost as a volunteer, or defended a wrong claim: {r.tell(end)}")
     for name, account in r.ledger["accounts"].items() if r.ledger else []:
         if r.parties[name]["role"] == "watcher":
             yield unless(not any((account["record"] or {}).values()), lambda: f"{name} has the record {account['record']}")
@@ -377,13 +402,14 @@ def deadlines(r):
     for bulletin in r.of["bulletin"]:
         for deadline in bulletin["deadlines"]:
             yield unless(deadline >= bulletin["since"] + r.settings["response"], lambda: f"a demand after log time {bulletin['since']} had the deadline {deadline}")
-    owed = grouped(({"key": r.parties[d["by"]]["key"], "no": no, "round": round, "deadline": deadline} for d in r.of["deadlines"] for no, round, deadline in d["owed"]),
+    owed = grouped(({"key": r.parties[d["by"]]["key"], "no": no, "round": round, "deadline": deadline, "assertion": assertion} for d in r.of["deadlines"] for no, round, deadline, assertion in d["owed"]),
                    lambda o: (o["key"], o["no"]))
     # A move of round n cannot be owed before the act that leads to it was first sent.
     latest, first_sent = Best(r.timed, lambda f: f["now"]), {}
     for batch in sorted(r.of["batch"], key=lambda batch: batch["sent"]):
         for kind, no, round, *_ in (act for act in batch["acts"] if act[0] in ("challenge", "pick")):
-            first_sent.setdefault((r.parties[batch["by"]]["key"], no, round + 1 if kind == "pick" else 0), batch["sent"])
+            for next_round in (round + 1, round + 2) if kind == "pick" else (0,):
+                first_sent.setdefault((r.parties[batch["by"]]["key"], no, next_round), batch["sent"])
     for seen in owed.values():
         for o in seen:
             cause = latest.before(first_sent.get((o["key"], o["no"], o["round"]), 0))
@@ -391,14 +417,15 @@ def deadlines(r):
                 yield unless(o["deadline"] >= since + r.settings["response"],
                              lambda: f"move {o['round']} on answer {o['no']} came after log time {since}, and had the deadline {o['deadline']}")
         for a, b in zip(seen, seen[1:]):
-            if a["round"] == b["round"]:
+            if (a["round"], a["assertion"]) == (b["round"], b["assertion"]):
                 yield unless(b["deadline"] >= a["deadline"], lambda: f"a deadline on answer {a['no']} went from {a['deadline']} to {b['deadline']}")
     for bulletin in r.of["bulletin"]:
         for loss in bulletin["dismissed"]:
-            game = next((g for g in r.by_number.get(loss["no"], {"games": []})["games"] if g["challenger"] == loss["challenger"]), None)
-            seen = owed.get((loss["challenger"], loss["no"]))
-            if game and seen and game["by"] == "timeout" and seen[-1]["round"] == game["rounds"]:
-                yield unless(bulletin["now"] >= seen[-1]["deadline"], lambda: f"a game on answer {loss['no']} timed out by {bulletin['now']}, before its deadline {seen[-1]['deadline']}")
+            game = next((g for g in r.by_number.get(loss["no"], {"games": []})["games"] if g["party"] == loss["party"]), None)
+            seen = owed.get((loss["party"], loss["no"]))
+            if game and seen and game["by"] == "timeout" and seen[-1]["round"] == game["moves"] - 1:
+                deadline = min(o["deadline"] for o in seen) if has_branches(r.by_number[loss["no"]]) else seen[-1]["deadline"]
+                yield unless(bulletin["now"] >= deadline, lambda: f"a game on answer {loss['no']} timed out by {bulletin['now']}, before its deadline {deadline}")
 
 
 @check("17")
@@ -416,34 +443,26 @@ def challenge_window(r):
                 yield unless(all(f["now"] >= end["closes"] for f in following) or a["outcome"] == "busy", lambda: f"a challenge inside the window was refused as {a['outcome']}: {r.tell(end)}")
 
 
-def rounds_for(units, arity):
-    return next(rounds for rounds in itertools.count() if arity**rounds >= units)
-
-
 @check("18")
 def games_end(r):
     """Every answer is settled at the end. No game has more rounds than its graph allows, and ours took the path that their picks name."""
-    nodes = [node for stage in r.setup["graph"]["stages"] for node in stage["nodes"] * stage["repeat"]]
-    n, arity = len(nodes), r.settings["arity"]
-    picks = {(a["key"], *a["act"][1:3]): a["act"][3] for a in r.acts if a["act"][0] == "pick" and a["outcome"] in ("done", "repeated")}
+    bisection = Bisection(r.setup["graph"], r.settings["arity"])
+    picks = grouped((a for a in r.acts if a["act"][0] == "pick" and a["outcome"] in ("done", "repeated")), lambda a: (a["key"], *a["act"][1:3]))
     for end in r.ends.values():
         yield unless(end["status"] != "pending", lambda: f"never settled: {r.tell(end)}")
         positions = end["lengths"]["prompt"] + end["lengths"]["output"] - 1
-        bound = sum(rounds_for(units, arity) for units in (positions, n, max(node["base"] + node["per_position"] * positions for node in nodes)))
-        for game in end["games"]:
-            yield unless(game["rounds"] <= bound, lambda: f"more than {bound} rounds: {r.tell(end)}")
-            at = [None, 0, positions * n]
-            for round, interval in enumerate(game.get("path", [])):
-                yield unless(interval == at, lambda: f"round {round} is at {interval}, and the picks lead to {at}: {r.tell(end)}")
-                if (segment := picks.get((game["challenger"], end["no"], round))) is None:
+        bound = bisection.most_moves(positions)
+        for game in end["games"] + end["defences"]:
+            yield unless(game["moves"] <= bound, lambda: f"more than {bound} moves: {r.tell(end)}")
+            choices = [bisection.whole(positions)]
+            # A path begins with the challenge, which dissects nothing.
+            for round, interval in enumerate(game.get("path", [])[1:]):
+                yield unless(interval in choices, lambda: f"round {round} is at {interval}, and the picks lead to {choices}: {r.tell(end)}")
+                if interval not in choices:
                     break
-                node, start, stop = at
-                unit = n if node is None and stop - start > n else 1
-                units = (stop - start) // unit
-                segments = next(k for k in itertools.count(1) if k**rounds_for(units, arity) >= units)
-                at = [node, *(start + unit * (units * i // segments) for i in (segment, segment + 1))]
-                if node is None and at[2] - at[1] == 1:
-                    at = [at[1], 0, nodes[at[1] % n]["base"] + nodes[at[1] % n]["per_position"] * (at[1] // n)]
+                choices = bisection.segments(interval)
+                ours = [a["act"][3] for a in picks.get((game["party"], end["no"], round), [])]
+                choices = [choices[segment] for segment in ours if segment < len(choices)] if ours else choices
 
 
 @check("20")
@@ -477,8 +496,8 @@ def once_only(r):
         outcomes = [a["outcome"] for a in sends]
         yield unless(outcomes.count("done") <= (act[0] != "prove"), lambda: f"{r.named[key]}'s {act} had the outcomes {outcomes}")
         if not {"done", "repeated"} & {*outcomes} and (key, *act) not in unknown and act[0] != "prove" and act[1] in r.by_number:
-            game = next((g for g in r.by_number[act[1]]["games"] if g["challenger"] == key), None)
-            yield unless(not game or act[0] == "pick" and game["rounds"] <= act[2], lambda: f"{r.named[key]}'s {act} was refused as {outcomes}, and took effect")
+            game = next((g for g in r.by_number[act[1]]["games"] if g["party"] == key), None)
+            yield unless(not game or act[0] == "pick" and (game["moves"] <= act[2] + 1 or has_branches(r.by_number[act[1]])), lambda: f"{r.named[key]}'s {act} was refused as {outcomes}, and took effect")
 
 
 def fits(value, schema):
@@ -602,6 +621,7 @@ def money(r):
     yield unless(sum(gain.values()) + r.ledger["burned"] == 0 and r.ledger["issued"] == len(funds) * r.setup["credits"],
                  lambda: f"the accounts have gained {sum(gain.values())} in all, and {r.ledger['burned']} are burned")
     due, fees, lost_games, burned = Counter(), Counter(), Counter(), 0
+    has_volunteers = False
     for end in r.ends.values():
         user, server, audit = r.named[end["user"]], r.named[end["server"]], end["audit"]
         if end["status"] == "final":
@@ -616,11 +636,19 @@ def money(r):
         if audit and audit["status"] == "passed":
             due[r.named[audit["auditor"]]] += audit["price"]
             payer = r.named[audit["refunded_by"]] if audit.get("refunded_by") else user
-            due[payer if audit["ordered"] and end["status"] == "final" else server] -= audit["price"]
+            if audit.get("forced_by"):
+                # Its price is the part of a lost bond that would have been burned.
+                burned -= audit["price"]
+            else:
+                due[payer if audit["ordered"] and end["status"] == "final" else server] -= audit["price"]
+        # A volunteer's pay is a replay's price, which the record lacks. It is below the answer's.
+        if end["status"] == "final" and any(game["moves"] and game["party"] != end["server"] for game in end["defences"]):
+            due[server] -= end["price"]
+            has_volunteers = True
         for game in end["games"]:
             burned += game["fees"]
             if game["winner"] == "server":
-                fees[r.named[game["challenger"]]] += game["fees"]
+                fees[r.named[game["party"]]] += game["fees"]
                 lost_games[server] += 1
     is_whole = not any(end["pruned"] for end in r.ends.values())
     for name, party in r.parties.items():
@@ -636,7 +664,8 @@ def money(r):
     honest = [name for name, party in r.parties.items() if party["role"] == "server"]
     # A false auditor's seat bonds are theirs too, and the record cannot tell the two apart.
     has_auditor = any(party["role"] == "auditor" for party in r.parties.values())
-    if not is_whole or any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
+    # Nor can it tell a volunteer's share of the bonds from its rewards.
+    if not is_whole or has_volunteers or any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
         return
     terms, kept = r.ledger["terms"], 100 - r.ledger["terms"]["burn_percent"]
     if not has_auditor:

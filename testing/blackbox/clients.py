@@ -12,6 +12,7 @@ import threading
 import time
 
 import wire
+from bisection import Bisection
 from market import get, now, until
 from wire import field
 
@@ -77,6 +78,15 @@ def read_completion(parts):
             "code": (last.get("error") or {}).get("code"), "message": (last.get("error") or {}).get("message"),
             "logprobs": logprobs and {"count": len(logprobs.get("content") or logprobs.get("tokens") or []),
                                       "unchecked": logprobs.get("unchecked")}}
+
+SIDES = {1: "server", 2: "challenger"}
+
+
+def by_side(games):
+    """The challengers' games, and those of volunteers and standbys. HTTP gives no defence's serial, so each party's are counted."""
+    defences = [g for g in games if g["side"] == "server"]
+    return {"games": [{"serial": g.get("resumptions"), **g} for g in games if g["side"] == "challenger"],
+            "defences": [{**g, "serial": sum(earlier["party"] == g["party"] for earlier in defences[:i])} for i, g in enumerate(defences)]}
 
 
 class Judge:
@@ -270,7 +280,7 @@ class Clients:
                 self.note("read", at=node.name, id=id, sent=sent, back=now(), status=got["status"], now=got["log_time_ms"],
                           no=got["number"], root=got["root"], price=got["price"], server=got["server"], user=got["user"],
                           claimed_at=got["claimed_at_ms"], closes=got["window_closes_at_ms"], refunded=got["refunded"],
-                          audit=got["audit"] and {"status": got["audit"]["status"]}, pruned=bool(got["pruned"]), games=got["games"])
+                          audit=got["audit"] and {"status": got["audit"]["status"]}, pruned=bool(got["pruned"]), **by_side(got["games"]))
             else:
                 self.note("no-read", at=node.name, sent=sent, back=now())
             time.sleep(0.04 if status else 0.1)
@@ -317,17 +327,17 @@ class Clients:
         if not got:
             return self.note("hole", no=no, at=judge.name, sent=judge.sent, back=now())
         assert got["games"]["next"] is None, "more games than one page holds"
-        games = [{"challenger": g["challenger"], "rounds": g["rounds"], "fees": g["fees"], "resumptions": g["resumptions"], "by": g["verdict"] and BY[g["verdict"]["by"]],
-                  "winner": g["verdict"] and ["server", "challenger"][g["verdict"]["winner"] - 1]} for g in got["games"]["items"]]
+        games = by_side([{**{key: g[key] for key in ("party", "serial", "moves", "fees")}, "side": SIDES[g["side"]], "excused": bool(g["excused"]),
+                          "by": g["verdict"] and BY[g["verdict"]["by"]], "winner": g["verdict"] and SIDES[g["verdict"]["winner"]]} for g in got["games"]["items"]])
         view = {"at": judge.name, "sent": judge.sent, "back": now(), **got["receipt"], "status": STATUSES[got["status"]],
-                "by": BY.get(got["status"] - 2), "games": games, "refunded_by": got["refunded_by"], "pruned": bool(got["pruned"]),
+                "by": BY.get(got["status"] - 2), **games, "refunded_by": got["refunded_by"], "pruned": bool(got["pruned"]),
                 "refunded": bool(got["refunded_by"]) or got["status"] > 2,
                 "audit": got["audit"] and {**got["audit"], "status": AUDITS[got["audit"]["status"]]},
                 **{key: got[key] for key in ("user", "server", "lengths", "collateral", "now")}}
         ours = {challenger.key for challenger in self.challengers}
-        for game in games if view["status"] != "pending" else []:
-            if game["challenger"] in ours and (story := judge.ask(field(6, field(1, no) + field(2, bytes.fromhex(game["challenger"]))))["story"]["story"]):
-                game["path"] = [[r["interval"][key] for key in ("node", "start", "end")] for r in story["rounds"]]
+        for game in view["games"] if view["status"] != "pending" else []:
+            if game["party"] in ours and (story := judge.ask(field(6, field(1, no) + field(2, bytes.fromhex(game["party"]))))["story"]["story"]):
+                game["path"] = [[r["span"]["interval"][key] for key in ("node", "start", "end")] for r in story["rounds"]]
         self.note(kind, **view)
         return view
 
@@ -345,7 +355,8 @@ class Clients:
 
     def learn(self, transcript, source):
         if transcript["no"] not in self.claims:
-            self.claims[transcript["no"]] = {"closes": transcript["closes"], "server": transcript["server"]}
+            self.claims[transcript["no"]] = {"closes": transcript["closes"], "server": transcript["server"],
+                                             "positions": transcript["task"]["prompt_len"] + len(transcript["output"]) - 1}
             self.unsettled.add(transcript["no"])
             for challenger in self.challengers:
                 challenger.consider(transcript["no"], transcript["server"], transcript["closes"])
@@ -409,7 +420,7 @@ class Clients:
 
 
 class Challenger:
-    """A hostile party. It challenges a share of some servers' answers, picks at random, sends a bad proof, and falls silent.
+    """A hostile party. It challenges a share of some servers' answers, picks at random, makes its fingerprints up, sends a bad proof, and falls silent.
 
     Against honest servers it comes at any time in the window, or just too late. As a cheater's accomplice it comes at once."""
 
@@ -423,6 +434,7 @@ class Challenger:
         self.window = self.judge.overview()["settings"]["window"]
         self.due, self.made, self.seen, self.taken, self.is_stopped = [], set(), set(), set(), False
         self.model, self.seats, self.wants_seat = self.judge.ask(field(2))["models"]["models"][0]["image"]["root"], 0, []
+        self.bisection = Bisection(self.judge.ask(field(2))["models"]["models"][0]["graph"], self.judge.overview()["settings"]["arity"])
         self.send([("stake", 10**12)])
         clients.challengers.append(self)
         clients.spawn(self.play)
@@ -483,19 +495,24 @@ class Challenger:
             accusations, picks, proofs, deadlines = [], [], [], []
             party = field(1, self.signer.public)
             for duty in list(self.judge.pages("duties", lambda start: field(8, party + field(2, field(1, start))))):
-                turn = duty["no"], duty["round"] if duty["audit"] is None else "audit"
+                if (no := duty["no"]) not in self.clients.claims:
+                    continue
+                at = [(duty["interval"] or {}).get(key) for key in ("node", "start", "end")]
+                round = "audit" if duty["audit"] is not None else self.bisection.round_of(at, self.clients.claims[no]["positions"])
+                turn = no, round, duty["assertion"]
                 if duty["deadline"] and (turn, duty["deadline"]) not in self.seen:
                     self.seen.add((turn, duty["deadline"]))
-                    deadlines.append([*turn, duty["deadline"]])
+                    deadlines.append([no, round, duty["deadline"], duty["assertion"]])
                 if duty["audit"] is not None:
-                    accusations.append(("challenge", duty["no"], int(self.refunds_audits)))
-                if turn in self.made or duty["pick"] is None and duty["prove"] is None:
+                    accusations.append(("challenge", no, int(self.refunds_audits)))
+                if turn in self.made or duty["reply"] is None and duty["prove"] is None:
                     continue
                 self.made.add(turn)
                 if duty["prove"] is not None:
-                    proofs.append(("prove", duty["no"], duty["interval"]["node"], duty["interval"]["start"], 64))
+                    proofs.append(("prove", no, duty["assertion"], 64))
                 elif self.random.random() < 0.95:
-                    picks.append(("pick", *turn, self.random.randint(0, len(duty["pick"]["roots"]) // 64)))
+                    segment, picked = self.random.choice(list(enumerate(self.bisection.segments(at))))
+                    picks.append(("pick", no, round, segment, duty["assertion"], len(self.bisection.segments(picked)[1:])))
             if deadlines:
                 self.clients.note("deadlines", by=self.name, back=now(), owed=deadlines)
             self.send_all(accusations)

@@ -20,7 +20,7 @@ def reread(r, condition=lambda end: True):
 
 
 def pests_timeouts(r, read):
-    return [g for g in read["games"] if r.role(g["challenger"]) == "pest" and g["by"] == "timeout"]
+    return [g for g in read["games"] if r.role(g["party"]) == "pest" and g["by"] == "timeout"]
 
 
 def delivered(r, condition=lambda attempt, purchase: True):
@@ -47,9 +47,9 @@ edit("claims-survive", "a read denies a claim", lambda r: r.of["read"][-1], stat
 edit("claims-survive", "a claim's root changes", lambda r: r.of["census"][0], root="00")
 spoils("claims-survive", "a claim is gone at the end")(lambda r, events: events.remove(r.of["census"][0]))
 edit("moves-survive", "games vanish", lambda r: reread(r, lambda e: e["games"]), games=[])
-edit("moves-survive", "a pick is undone", lambda r: reread(r, lambda e: e["games"] and e["games"][0]["rounds"])["games"][0], rounds=0)
+edit("moves-survive", "a pick is undone", lambda r: reread(r, lambda e: e["games"] and e["games"][0]["moves"])["games"][0], moves=0)
 edit("moves-survive", "a verdict changes", lambda r: reread(r, lambda e: e["games"] and e["status"] == "final")["games"][0], winner="challenger")
-edit("moves-survive", "a timeout is undone unasked", lambda r: next(iter(pests_timeouts(r, reread(r, lambda e: pests_timeouts(r, e))))), resumptions=1)
+edit("moves-survive", "a timeout gives way to a second game", lambda r: next(iter(pests_timeouts(r, reread(r, lambda e: pests_timeouts(r, e))))), serial=1)
 edit("status-forward", "a status goes back", reread, status="pending")
 edit("status-forward", "final turns to overturned", lambda r: reread(r, lambda e: e["status"] == "final"), status="overturned")
 edit("status-forward", "a refund is taken back", lambda r: reread(r, lambda e: e["refunded"]), refunded=False)
@@ -61,8 +61,8 @@ edit("one-judge", "two leaders in a term", lambda r: next(s for s in r.of["statu
 spoils("one-judge", "states differ")(lambda r, events: r.of["hashes"][0]["hashes"].append("00"))
 edit("right-stands", "a right answer falls", lambda r: end_of(r, "server", "final"), status="overturned")
 edit("right-stands", "an honest server's root is wrong", lambda r: r.reference(end_of(r, "server", "final")["id"]), root="00")
-edit("watchers-never-lose", "a watcher loses", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["challenger"]) == "watcher"), winner="server")
-edit("watchers-never-lose", "a watcher times out and resumes", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["challenger"]) == "watcher"), resumptions=1)
+edit("watchers-never-lose", "a watcher loses", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["party"]) == "watcher"), winner="server")
+edit("watchers-never-lose", "a watcher times out and plays again", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["party"]) == "watcher"), serial=1)
 edit("watchers-never-lose", "a watcher loses its seat", lambda r: r.ledger["accounts"]["watcher-0"]["record"], seats_lost=1)
 edit("wrong-falls", "a lie becomes final", lambda r: end_of(r, "cheater", "overturned", lambda e: r.is_right(e) is False), status="final")
 edit("allowance-kept", "a party with no fault spends allowance", lambda r: r.of["allowance"][-1], left=0)
@@ -70,11 +70,11 @@ spoils("clock-waits", "the clock runs while nobody is served")(lambda r, events:
 spoils("clock-pace", "the clock jumps a second")(lambda r, events: r.of["clock"][-1].update(now=r.of["clock"][-1]["now"] + 1000))
 spoils("deadlines", "a demand is short")(lambda r, events: (b := next(b for b in r.of["bulletin"] if b["deadlines"])).update(deadlines=[b["since"] + 1]))
 spoils("deadlines", "timeouts come early")(lambda r, events: [b.update(now=0) for b in r.of["bulletin"] if b["dismissed"]])
-spoils("deadlines", "a pick has too little time")(lambda r, events: next(o for d in r.of["deadlines"] for o in d["owed"] if o[1] == 1).__setitem__(2, 1))
-spoils("deadlines", "a deadline comes sooner")(lambda r, events: events.insert(0, {**(d := r.of["deadlines"][0]), "owed": [[*o[:2], o[2] + 1] for o in d["owed"]]}))
+spoils("deadlines", "a pick has too little time")(lambda r, events: next(o for d in r.of["deadlines"] for o in d["owed"] if o[1] == 2).__setitem__(2, 1))
+spoils("deadlines", "a deadline comes sooner")(lambda r, events: events.insert(0, {**(d := r.of["deadlines"][0]), "owed": [[*o[:2], o[2] + 1, o[3]] for o in d["owed"]]}))
 spoils("challenge-window", "a late challenge is taken")(lambda r, events: our_act(r, "challenge", "done")[0].update(sent=r.of["census"][-1]["back"]))
 edit("games-end", "an answer is never settled", lambda r: r.of["census"][0], status="pending")
-edit("games-end", "too many rounds", lambda r: end_of(r, "cheater", "overturned", lambda e: e["games"])["games"][0], rounds=12)
+edit("games-end", "too many rounds", lambda r: end_of(r, "cheater", "overturned", lambda e: e["games"])["games"][0], moves=13)
 spoils("games-end", "a game strays from its picks")(lambda r, events: next(g for e in r.ends.values() for g in e["games"] if len(g.get("path", [])) > 1)["path"][1].reverse())
 edit("answered", "a request gets no reply", delivered, outcome="timeout")
 edit("answered", "a batch gets no reply", lambda r: r.of["batch"][0], reply="silence")

@@ -35,25 +35,25 @@ SCHEMA = {
     "Receipt": "1 id hex, 2 no int, 3 root hex, 6 price int, 7 claimed_at int, 8 closes int",
     "Lengths": "1 prompt int, 2 output int",
     "GamePage": "1 items *Game, 2 next ?int",
-    "Game": "1 challenger hex, 2 rounds int, 4 verdict Verdict, 5 fees int, 6 resumptions int",
+    "Game": "1 party hex, 2 moves int, 4 verdict Verdict, 5 fees int, 6 serial int, 7 side int, 8 excused int",
     "Verdict": "1 winner int, 2 by int",
-    "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex, 7 refunded_by ?hex",
+    "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex, 7 refunded_by ?hex, 8 forced_by ?hex",
     "StoryReply": "1 story Story",
     "Story": "2 rounds *StoryRound",
-    "StoryRound": "1 interval Interval",
+    "StoryRound": "5 span Span",
+    "Span": "1 interval Interval",
     "Interval": "1 node ?int, 2 start int, 3 end int",
     "TranscriptPage": "1 items *Transcript, 2 next ?int",
     "Transcript": "1 no int, 2 id hex, 3 server hex, 5 task Task, 6 prompt ints, 7 output ints, 8 root hex, 9 closes int",
     "Task": "1 prompt_len int, 3 sampling Sampling, 5 max_tokens int",
     "Sampling": "3 seed int",
     "DutyPage": "1 items *Duty, 2 next ?int",
-    "Duty": "1 no int, 2 interval Interval, 3 round int, 6 pick Roots, 7 prove Nothing, 8 deadline ?int, 11 audit Nothing",
-    "Roots": "1 roots hex",
+    "Duty": "1 no int, 2 interval Interval, 7 prove Nothing, 8 deadline ?int, 11 audit Nothing, 14 assertion int, 15 reply Nothing",
     "Nothing": "",
     "Bulletin": "1 cursor int, 2 now int, 3 gap int, 4 events *Event",
-    "Event": "1 claimed Transcript, 2 demanded Demanded, 4 dismissed Dismissed, 6 settled Settled",
-    "Demanded": "1 no int, 4 deadline int",
-    "Dismissed": "1 no int, 2 challenger hex, 3 by int",
+    "Event": "1 claimed Transcript, 4 dismissed Dismissed, 6 settled Settled, 11 demanded Demanded",
+    "Demanded": "1 no int, 7 deadline int",
+    "Dismissed": "1 no int, 2 party hex, 3 by int",
     "Settled": "1 no int, 2 id hex, 4 status int",
     "Ack": "2 outcomes Outcomes, 3 refused refusal, 4 elsewhere Nothing",
     "Outcomes": "1 codes ints, 2 details *Detail",
@@ -353,10 +353,13 @@ def _x25519(scalar, u):
 def act(kind, *values):
     if kind == "seat":
         return struct.pack("<BQ32sB", 16, values[0], bytes.fromhex(values[1]), values[2])
-    layout = {"challenge": (1, "QB"), "pick": (3, "QBB"), "prove": (4, "QIII64x"), "stake": (6, "Q")}[kind]
+    if kind == "pick":
+        no, _round, segment, assertion, cuts = values
+        return struct.pack("<BQIBBI", 2, no, assertion, segment, 0, cuts) + b"\x09" * 16 * cuts
+    layout = {"challenge": (1, "QB"), "prove": (4, "QII64x"), "stake": (6, "Q")}[kind]
     return struct.pack("<B" + layout[1], layout[0], *values)
 
 
 # The test vector of docs/protocol.md.
-assert Signer(b"\1" * 32).batch(b"\2" * 32, [act("challenge", 7, 0), act("pick", 7, 0, 3)],
-                                bytes.fromhex("3cf990cbf55f8c75c2636cad5112e969")).hex().endswith("a38fcdd3ae1c5d82c407")
+assert Signer(b"\1" * 32).batch(b"\2" * 32, [act("challenge", 7, 0), act("pick", 7, 0, 3, 2, 1)],
+                                bytes.fromhex("48f2aa6394d2d2adf3d83dc6e3dd9003")).hex().endswith("0878c4d2420446105808")
