@@ -11,6 +11,7 @@
 mod cache;
 mod fitness;
 mod inboxes;
+mod move_time;
 mod scheduler;
 mod setup;
 mod shard;
@@ -33,8 +34,9 @@ use tollgate_protocol::{AnswerNo, Event, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
+pub use crate::move_time::{ReplayRates, slack};
 use crate::scheduler::MOST_KEYS;
-pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
+pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip, sales_bytes};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
 pub use crate::spare::{Audit, Check, SpareWork};

@@ -150,6 +150,13 @@ pub fn equip(
     engine.with_shared_cores(cores.get()).with_prefixes(prefix_bytes)
 }
 
+/// The usual memory for a server's runs on sale. On a device that is what games, the cache and prefixes
+/// leave of it, less a sixteenth. The host has other uses for its memory, and gives a quarter.
+pub fn sales_bytes(engine: &Engine) -> usize {
+    let others = memory_bytes(engine) / 32 * 11;
+    engine.device_bytes().map_or(*MEMORY_BYTES / 4, |bytes| bytes - bytes / 16 - others)
+}
+
 fn memory_bytes(engine: &Engine) -> usize {
     engine.device_bytes().map_or(*MEMORY_BYTES, |bytes| bytes.min(*MEMORY_BYTES))
 }

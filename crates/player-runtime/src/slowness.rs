@@ -7,6 +7,7 @@
 //! Either starts again when no move is late, and a trial shows the speed that it has declared.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::mem;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -30,7 +31,7 @@ const RESTS_A_WINDOW: u32 = 32;
 
 /// After a failed trial, so many more must fail, this far apart, before a server stops.
 const CONFIRMATIONS: usize = 3;
-const CONFIRMATION_REST: Duration = Duration::from_secs(10);
+const CONFIRMATION_REST: Duration = Duration::from_secs(12);
 
 /// Blocks while it measures the speed by the wall clock. None is less than the floor.
 type Trial = Arc<dyn Fn() -> Option<Speed> + Send + Sync>;
@@ -152,7 +153,8 @@ impl<D> PlayerRuntime<D> {
         self.suffices(speed.await.ok().flatten())
     }
 
-    fn suffices(&self, speed: Option<Speed>) -> bool {
+    /// Whether a trial that gave this `speed` bears out what has been declared.
+    pub fn suffices(&self, speed: Option<Speed>) -> bool {
         speed >= Some(self.0.shared.solver.plan(|scheduler| scheduler.declared()))
     }
 }
@@ -172,7 +174,7 @@ async fn until_fast<F: Future<Output = bool>>(is_fast: impl Fn() -> F, challenge
 async fn patrol<F: Future<Output = bool>>(passes: impl Fn(bool) -> F) {
     let (mut failures, mut rest) = (0, PATROL_REST);
     while failures <= CONFIRMATIONS {
-        sleep(rest).await;
+        sleep(if failures == 0 { staggered(rest) } else { rest }).await;
         let start = Instant::now();
         (failures, rest) = match passes(failures == 0).await {
             true if failures == 0 => (0, PATROL_REST.max(start.elapsed() * PATROL_REST_RATIO)),
@@ -180,6 +182,13 @@ async fn patrol<F: Future<Output = bool>>(passes: impl Fn(bool) -> F) {
             false => (failures + 1, CONFIRMATION_REST),
         };
     }
+}
+
+/// A random time from half of `rest` to all of it. Servers that start together on one machine would
+/// otherwise make every trial at once, and fail each other's.
+fn staggered(rest: Duration) -> Duration {
+    let fraction = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
+    rest.mul_f64(0.5 + fraction / 2.0)
 }
 
 #[cfg(test)]
@@ -199,6 +208,20 @@ mod tests {
         };
         until_fast(is_fast, window).await;
         assert!(back_at.elapsed() < window / 10, "it rested for {:?}", back_at.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn servers_that_start_together_on_one_machine_do_not_fail_each_others_trials() {
+        let (servers, cores) = (400, 32);
+        let in_trial = std::cell::Cell::new(0);
+        let passes = |_| async {
+            in_trial.set(in_trial.get() + 1);
+            sleep(Duration::from_millis(100)).await;
+            in_trial.replace(in_trial.get() - 1) <= cores
+        };
+        let first_to_stop =
+            futures::future::select_all((0..servers).map(|_| Box::pin(patrol(&passes))));
+        assert!(tokio::time::timeout(5 * PATROL_REST, first_to_stop).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

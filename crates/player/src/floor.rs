@@ -9,7 +9,7 @@ use tollgate_model::spec::steering::{self, Steering};
 use tollgate_model::{Engine, Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
     Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
-    Task,
+    Task, Token,
 };
 use tollgate_vm::{Graph, Image, tokens_root};
 
@@ -41,7 +41,7 @@ const TRIAL_NS: u64 = 50_000_000;
 /// The costliest that a user can order. A greedy draw skips nine tenths of the sampler's steps.
 const TRIAL_SAMPLING: Sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 65_535, seed: 0 };
 
-/// The work that a trial is made of. A device speeds up the first, and leaves much of the second to the host.
+/// The work that a challenger's trial is made of. A device speeds up the first, and leaves much of the second to the host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trial {
     /// A long prompt.
@@ -182,20 +182,31 @@ fn trial_steering() -> Vec<u32> {
     Steering::encode(settings, &[], &automaton)
 }
 
-/// The costliest move of a game: a replay, and then all through the longest node of its last position.
-fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
-    let model = engine.model();
-    let (mut prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
-    prompt.extend(trial_steering().into_iter().take(lengths.steering as usize));
+/// A replay of `claimed` tokens under the costliest sampling. The lengths must fit the context.
+pub(crate) fn trial_replay(
+    engine: &Engine,
+    prompt_len: u32,
+    is_steered: bool,
+    claimed: &[Token],
+) -> Replay {
+    let steering = if is_steered { trial_steering() } else { Vec::new() };
+    let prompt = [&vec![0; prompt_len as usize][..], &steering].concat();
     let task = Task {
-        prompt_len: lengths.prompt,
-        steering_len: lengths.steering,
+        prompt_len,
+        steering_len: steering.len() as u32,
         prompt_root: tokens_root(&prompt),
         sampling: TRIAL_SAMPLING,
         stop: Vec::new(),
-        max_tokens: lengths.output,
+        max_tokens: claimed.len() as u32,
     };
-    let mut replay = Replay::new(engine, &task, &prompt, &guess).expect("the lengths fit");
+    Replay::new(engine, &task, &prompt, claimed).expect("the lengths fit")
+}
+
+/// The costliest move of a game: a replay, and then all through the longest node of its last position.
+pub(crate) fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
+    let model = engine.model();
+    let guess = vec![0; lengths.output as usize];
+    let mut replay = trial_replay(engine, lengths.prompt, lengths.steering > 0, &guess);
     while replay.advance() {}
     let end = lengths.positions() * model.graph().nodes_per_position();
     let node = (0..end).rev().map(NodeIndex).find(|&node| model.graph().steps(node) == steps);

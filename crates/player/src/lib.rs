@@ -7,12 +7,14 @@
 //! Nothing here does I/O, reads a clock or draws random numbers.
 
 mod floor;
+mod replay_trial;
 mod strategy;
 mod trace;
 mod tracker;
 mod vouching;
 
 pub use floor::{Trial, Unfit, check_fitness, make_trial_move, manifest, outline};
+pub use replay_trial::ReplayTrial;
 pub use strategy::{Honest, Line, Preparation, Strategy, respond};
 pub use trace::Trace;
 pub use tracker::{Arrival, GameTracker, PartyNo, Request, Role, Subject};

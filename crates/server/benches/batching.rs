@@ -1,6 +1,8 @@
 //! What a server's runner makes of more buyers, and what batching gains over a run to each thread.
 //!
-//!     cargo bench -p tollgate-server -- [MODEL [THREADS [PROMPT_TOKENS OUTPUT_TOKENS]]]
+//!     cargo bench -p tollgate-server --bench batching -- [MODEL [THREADS [PROMPT_TOKENS OUTPUT_TOKENS [BUYERS SECONDS]]]]
+//!
+//! With `BUYERS` it times only that crowd, on the lanes that a server has.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -15,8 +17,6 @@ use tollgate_protocol::{
     AnswerId, Credits, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task,
 };
 use tollgate_server::{Batcher, Job, Progress, Runner};
-
-const TRIAL: Duration = Duration::from_secs(2);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
@@ -33,17 +33,22 @@ async fn main() {
             .map(|_| Batcher::new(&Engine::single_threaded(model.clone()), floor, threads))
             .collect()
     };
-    for (layout, runners) in [("as built", batchers(1)), ("a lane a thread", batchers(threads))] {
+    let is_one_crowd = args.len() > 4;
+    let crowds = if is_one_crowd { vec![number(4, 0)] } else { vec![1, 16, 64] };
+    let trial = Duration::from_secs(number(5, 2) as u64);
+    let layouts = [("as built", 1), ("a lane a thread", threads)];
+    for (layout, count) in layouts.into_iter().take(if is_one_crowd { 1 } else { 2 }) {
+        let runners = batchers(count);
         let mut alone = None;
-        for buyers in [1, 16, 64] {
+        for &buyers in &crowds {
             let started = Instant::now();
             let buy =
-                |buyer| buy_until(&runners[buyer % runners.len()], prompt, output, started + TRIAL);
+                |buyer| buy_until(&runners[buyer % runners.len()], prompt, output, started + trial);
             let answers: u32 = join_all((0..buyers).map(buy)).await.iter().sum();
             let rate = f64::from(answers) / started.elapsed().as_secs_f64();
             let (tokens, times) = (rate * f64::from(output), rate / *alone.get_or_insert(rate));
             println!(
-                "{layout:>16}, {buyers:>2} buyers: {rate:>8.1} answers/s, \
+                "{layout:>16}, {buyers:>2} buyers: {rate:>10.3} answers/s, \
                  {tokens:>7.0} output tokens/s, {times:.2} times one buyer's"
             );
         }

@@ -1,8 +1,8 @@
 //! The honest runner: continuous batching on threads of its own.
 //!
 //! A lane is one engine and the runs that it advances together, a position of each at a time. A new
-//! run joins at the next batch, and its prompt fills the room that the others leave. There is no
-//! queue: a run that no lane can start on promptly is declined, and its buyer goes elsewhere.
+//! run joins at the next batch. Its prompt is read a piece with each batch, so the other streams keep
+//! flowing. A run that no lane can start on promptly is refused, and its order waits in the queue.
 
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::spec::spellings::Spellings;
 use tollgate_model::{Engine, Replay, Run, Score};
@@ -20,10 +21,14 @@ use crate::runner::{Finished, Job, Progress, Runner};
 
 /// The most runs in a lane. Beyond it a batch gains nothing, and every stream slows.
 const LANE_RUNS: u64 = 256;
-/// The most prompt reading that a lane takes on, at the floor speed. It is within a buyer's patience.
+/// The most prompt reading that a lane takes on for each of its threads, at the floor speed. It is within a
+/// buyer's patience.
 const LANE_BACKLOG_US: u64 = 10_000_000;
 /// A device is taken to read prompts at so many times the floor speed, or faster.
 const DEVICE_FLOORS: u64 = 1000;
+/// The host may have far less memory than a device that has failed, so it finishes only so many of that
+/// device's runs at a time.
+const RUNS_AFTER_FAILURE: usize = 4;
 /// The least time between two reports on a run. Each costs a signature and its check, which for a
 /// small model is more than a token does.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,6 +42,8 @@ pub struct Batcher {
     most_backlog_us: u64,
     engine: Engine,
     lanes: Vec<Lane>,
+    /// Each lane holds this for reading while it runs a batch.
+    pause: Arc<RwLock<()>>,
 }
 
 struct Lane {
@@ -58,7 +65,9 @@ impl Batcher {
         let is_on_device = defence.is_on_device();
         let lanes =
             if is_on_device { 1 } else { (threads.get() / defence.useful_threads()).max(1) };
+        let pause = Arc::<RwLock<()>>::default();
         let lane = |_| {
+            let pause = pause.clone();
             let defence = defence.clone();
             let ((jobs, inbox), load) = (mpsc::channel(), Arc::<Load>::default());
             let lane = Lane { jobs, load: load.clone() };
@@ -67,7 +76,7 @@ impl Batcher {
             let work = move || {
                 let work = || {
                     let engine = defence.clone().with_threads(threads.get() / lanes);
-                    work(&engine, &defence, &inbox, &load);
+                    work(&engine, &defence, &inbox, &load, &pause);
                 };
                 // The lane's runs are dropped, and their sales decline. The defence must go on.
                 while catch_unwind(AssertUnwindSafe(work)).is_err() {
@@ -77,12 +86,13 @@ impl Batcher {
             thread.spawn(work).expect("a thread can be started");
             lane
         };
-        let most_backlog_us = LANE_BACKLOG_US * if is_on_device { DEVICE_FLOORS } else { 1 };
+        let floors = if is_on_device { DEVICE_FLOORS } else { (threads.get() / lanes) as u64 };
         Self {
             floor,
-            most_backlog_us,
+            most_backlog_us: LANE_BACKLOG_US * floors,
             engine: defence.clone(),
             lanes: (0..lanes).map(lane).collect(),
+            pause,
         }
     }
 }
@@ -109,6 +119,11 @@ impl Runner for Batcher {
         lane.load.backlog_us.fetch_add(reading_us, Ordering::Relaxed);
         lane.jobs.send((job, reading_us)).is_ok()
     }
+
+    fn while_paused(&self, work: &mut dyn FnMut()) {
+        let _paused = self.pause.write();
+        work();
+    }
 }
 
 /// A run in a lane.
@@ -125,31 +140,42 @@ struct Slot<'a> {
 /// A run's part of its lane's load, which it gives back however it ends.
 struct Share<'a> {
     load: &'a Load,
-    /// Its part of the backlog, until its prompt has been read.
+    /// What its whole prompt takes to read.
     reading_us: u64,
+    /// The part of that which is still in the backlog.
+    unread_us: u64,
 }
 
 impl Share<'_> {
-    fn end_reading(&mut self) {
-        if self.reading_us > 0 {
-            self.load.backlog_us.fetch_sub(std::mem::take(&mut self.reading_us), Ordering::Relaxed);
+    /// So many of the prompt's `positions` are still `unread`.
+    fn set_unread(&mut self, unread: usize, positions: usize) {
+        let unread_us = (self.reading_us * unread as u64 / positions as u64).min(self.unread_us);
+        if unread_us < self.unread_us {
+            self.load.backlog_us.fetch_sub(self.unread_us - unread_us, Ordering::Relaxed);
+            self.unread_us = unread_us;
         }
     }
 }
 
 impl Drop for Share<'_> {
     fn drop(&mut self) {
-        self.end_reading();
+        self.set_unread(0, 1);
         self.load.runs.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
-fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
+fn work(
+    engine: &Engine,
+    defence: &Engine,
+    inbox: &mpsc::Receiver<(Job, u64)>,
+    load: &Load,
+    pause: &RwLock<()>,
+) {
     let mut slots: Vec<Slot> = vec![];
     loop {
         let first = if slots.is_empty() { inbox.recv().ok() } else { None };
         for (job, reading_us) in first.into_iter().chain(inbox.try_iter()) {
-            let share = Share { load, reading_us };
+            let share = Share { load, reading_us, unread_us: reading_us };
             let run = Run::new(engine.model(), job.order.task.clone(), job.prompt.to_vec());
             let mut run = run.expect("the manifest admits only what the model can run");
             if let Some(WantedLogprobs { rivals, with_prompt }) = job.logprobs {
@@ -163,13 +189,15 @@ fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, l
         }
         let is_ready =
             |slot: &&mut Slot| !slot.is_waiting && !slot.job.is_paused.load(Ordering::Relaxed);
+        let most = engine.device_failure().map_or(usize::MAX, |_| RUNS_AFTER_FAILURE);
         let mut runs: Vec<_> =
-            slots.iter_mut().filter(is_ready).map(|slot| &mut slot.run).collect();
+            slots.iter_mut().take(most).filter(is_ready).map(|slot| &mut slot.run).collect();
         if runs.is_empty() {
             std::thread::sleep(PAUSE);
         } else {
             // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
             let positions = runs.len() + engine.batch_positions() - 1;
+            let _running = pause.read();
             engine.advance(&mut runs, positions);
         }
 
@@ -197,11 +225,12 @@ impl Slot<'_> {
     }
 
     fn report(&mut self, now: Instant) {
+        let prompt = self.run.prompt().len();
+        self.share.set_unread(prompt.saturating_sub(self.run.position()), prompt);
         let news = &self.run.output()[self.reported..];
         if news.is_empty() {
             return;
         }
-        self.share.end_reading();
         // A finished run's last tokens go out with its commitment, so as to wake its sale once.
         let is_due = self.is_waiting || now >= self.reported_at + REPORT_INTERVAL;
         if is_due && !self.run.is_finished() {

@@ -4,6 +4,9 @@
 //! horizon. By then the run has been made for nothing. So each order sets aside its load first, and
 //! the server raises its speed if that is needed and it has the speed to spare.
 //!
+//! A higher speed shortens the deadlines of the answers that are pending too. So it rises only as far as
+//! their [shortfalls](crate::shortfalls) allow.
+//!
 //! The judge knows nothing of a run until its claim, and so would let the speed be lowered under it. The
 //! claim would then need more collateral than was set aside, or pass the cap. So the speed only rises while any sale is open.
 
@@ -13,8 +16,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_client::Party;
-use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
-use tollgate_protocol::{GameParams, Speed, Work};
+use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, slack};
+use tollgate_protocol::{GameParams, Lengths, Side, Speed, Work};
+
+use crate::shortfalls::{Basis, Shortfalls};
 
 /// How long a server that is full stays so before it asks the judge again.
 pub(crate) const FULL_FOR: Duration = Duration::from_secs(1);
@@ -33,16 +38,25 @@ pub enum Full {
         /// The most that it declares.
         most: Speed,
     },
+    /// It has many answers pending that it replays slowly for their size, such as very short ones.
+    #[error(
+        "at a speed of {speed} it could not defend all its short or steered answers in time; \
+         it sells more as they are settled"
+    )]
+    Shortfall {
+        /// What it has declared, or would have to.
+        speed: Speed,
+    },
     /// Its machine has slowed down since it started.
     #[error(
         "this machine has become too slow for its deadlines, and its pending answers are at risk; \
          it sells again once it has its processors back"
     )]
     Lagging,
-    /// It has been started on a slower machine, or on a GPU without the standby that it had.
+    /// It has been started on a slower machine.
     #[error(
         "it has declared a speed of {declared}, and measures only {measured}; its pending answers \
-         are at risk, so move it back to a machine as fast as before, with any standby that it had"
+         are at risk, so move it back to a machine as fast as before"
     )]
     Slowed {
         /// What its deadlines are set for.
@@ -63,7 +77,6 @@ pub(crate) struct Capacity {
 }
 
 /// Claims that land while the account is being read may be counted twice, but are never missed.
-#[derive(Default)]
 struct State {
     declared: Speed,
     /// The load as last read, and that of the claims since.
@@ -74,14 +87,19 @@ struct State {
     open_sales: usize,
     /// That of all its claims.
     claimed_us: u64,
+    claims: u64,
+    last_claim_at: Instant,
+    reservations: u64,
+    shortfalls: Shortfalls,
     full: Option<(Full, Instant)>,
 }
 
 /// The load of one sale under way.
-pub(crate) struct Reservation<'a> {
-    capacity: &'a Capacity,
+pub(crate) struct Reservation {
+    capacity: Arc<Capacity>,
+    number: u64,
     load: Work,
-    /// The declared speed when it was granted. The speed is no lower at its claim.
+    /// The declared speed when it was last extended. The speed is no lower at its claim.
     speed: Option<Speed>,
 }
 
@@ -92,11 +110,25 @@ impl Capacity {
         player_runtime: PlayerRuntime<Defender>,
         speeds: Speeds,
     ) -> Self {
+        let manifest = player_runtime.setup().manifest.clone();
+        let slack = slack(&party.client().genesis().settings, &manifest);
+        let state = State {
+            declared: Speed::FLOOR,
+            pending_us: 0,
+            reserved_us: 0,
+            open_sales: 0,
+            claimed_us: 0,
+            claims: 0,
+            last_claim_at: Instant::now(),
+            reservations: 0,
+            shortfalls: Shortfalls::new(manifest, slack),
+            full: None,
+        };
         let capacity = Self {
             party,
             player_runtime,
             speeds: speeds.into(),
-            state: Mutex::default(),
+            state: state.into(),
             turn: Arc::default(),
         };
         // A server that is full opens all the same, and sells once there is room.
@@ -118,11 +150,28 @@ impl Capacity {
         self.state.lock().full.filter(|(_, at)| at.elapsed() < FULL_FOR).map(|(why, _)| why)
     }
 
-    /// Whether `load` would be granted if no other sale were under way.
-    pub fn would_fit_alone(&self, load: Work) -> bool {
+    /// Whether an answer of these `lengths` would be granted if no other sale were under way.
+    pub fn would_fit_alone(&self, lengths: Lengths) -> bool {
         let state = self.state.lock();
-        let needed = self.settings().least_speed(Work(state.pending_us.saturating_add(load.0)));
-        self.admit(state.declared, needed).is_ok()
+        let load = Work(state.pending_us.saturating_add(self.load_of(lengths).0));
+        self.admit(state.declared, self.settings().least_speed(load)).is_ok()
+            && state.shortfalls.admits_alone(lengths)
+    }
+
+    /// Goes back to the opening speed once a busy spell's answers are all settled, if the higher one limits
+    /// the sale of short answers.
+    pub fn lower_speed_if_idle(self: &Arc<Self>) {
+        let window = Duration::from_millis(self.settings().challenge_window_ms);
+        let state = self.state.lock();
+        let is_idle = state.open_sales == 0 && state.last_claim_at.elapsed() > window;
+        if is_idle
+            && state.declared > self.speeds.lock().opening
+            && state.shortfalls.is_selective()
+            && let Ok(turn) = self.turn.clone().try_lock_owned()
+        {
+            let capacity = self.clone();
+            tokio::spawn(async move { drop((capacity.adjust().await, turn)) });
+        }
     }
 
     /// Has the account read again before the next order is taken.
@@ -136,39 +185,51 @@ impl Capacity {
         let _ = self.adjust().await;
     }
 
-    /// Sets `load` aside. It waits for the judge only if the declared speed may be too low.
-    pub async fn reserve(self: &Arc<Self>, load: Work) -> Result<Reservation<'_>, Full> {
-        self.state.lock().reserved_us += load.0;
-        let mut reservation = Reservation { capacity: self, load, speed: None };
-        if reservation.grant(None).is_ok() {
-            return Ok(reservation);
+    /// One that holds nothing yet.
+    pub fn reservation(self: &Arc<Self>) -> Reservation {
+        let mut state = self.state.lock();
+        state.reservations += 1;
+        Reservation {
+            capacity: self.clone(),
+            number: state.reservations,
+            load: Work(0),
+            speed: None,
         }
-        let turn = self.turn.clone().lock_owned().await;
-        if reservation.grant(None).is_ok() {
-            return Ok(reservation);
-        }
-        self.why_full().map_or(Ok(()), Err)?;
-        // A declaration that its order gave up on could land later, under other sales. So it is seen through.
-        let capacity = self.clone();
-        let adjusted = tokio::spawn(async move { (capacity.adjust().await, turn) });
-        let (needed, _turn) = adjusted.await.map_err(|_| Full::Lagging)?;
-        reservation.grant(Some(needed?)).map(|()| reservation)
+    }
+
+    fn load_of(&self, lengths: Lengths) -> Work {
+        self.player_runtime.setup().manifest.worst_move(Side::Server, lengths)
     }
 
     /// Reads the account, and declares what the load calls for. Gives the speed that the load needs.
     async fn adjust(&self) -> Result<Speed, Full> {
-        let claimed_us = self.state.lock().claimed_us;
+        let State { claimed_us, claims, .. } = *self.state.lock();
         let account = self.party.client().account(self.party.key()).await;
         let Some(account) = account else { return Ok(self.state.lock().needed(self.settings())) };
-        let (needed, speed) = {
+        let (needed, chosen, speed) = {
             let mut state = self.state.lock();
+            let speeds @ Speeds { rates, .. } = *self.speeds.lock();
             state.pending_us = account.load.0.saturating_add(state.claimed_us - claimed_us);
+            let answers: u64 = account.obligations.iter().map(|it| it.answers).sum();
+            let answers = answers + (state.claims - claims);
+            state.shortfalls.handle_reading(answers, account.speed);
+
             let needed = state.needed(self.settings());
-            let chosen = self.speeds.lock().choose(&account, needed);
-            let speed = if state.open_sales > 0 { chosen.max(account.speed) } else { chosen };
-            // While a declaration is on its way, orders may count only on the lower of the two speeds.
+            let chosen = if account.obligations.is_empty() && state.shortfalls.is_selective() {
+                needed.clamp(speeds.opening, speeds.most)
+            } else {
+                speeds.choose(&account, needed)
+            };
+            let is_allowed = if chosen > account.speed {
+                state.shortfalls.fit(Basis { speed: chosen, rates })
+            } else {
+                state.open_sales == 0
+            };
+            let speed = if is_allowed { chosen } else { account.speed };
+            // While a declaration is on its way, orders must be safe at either of the two speeds.
             state.declared = speed.min(account.speed);
-            (needed, speed)
+            state.shortfalls.set_basis(Basis { speed: speed.max(account.speed), rates });
+            (needed, chosen, speed)
         };
         if speed != account.speed {
             let is_declared = self.player_runtime.declare(&self.party, speed).await.is_ok();
@@ -176,7 +237,10 @@ impl Capacity {
         }
         // Orders that have come meanwhile have their own turns.
         let declared = self.state.lock().declared;
-        let verdict = self.admit(declared, needed);
+        let verdict = self.admit(declared, needed).map_err(|why| match why {
+            Full::AtCap { .. } if speed < chosen => Full::Shortfall { speed: chosen },
+            why => why,
+        });
         let was = std::mem::replace(
             &mut self.state.lock().full,
             verdict.err().map(|why| (why, Instant::now())),
@@ -211,34 +275,70 @@ impl State {
     }
 }
 
-impl Reservation<'_> {
-    /// Opens the sale if the declared speed is at least `needed`, which by default covers all that is set aside.
-    fn grant(&mut self, needed: Option<Speed>) -> Result<(), Full> {
+impl Reservation {
+    /// Sets aside the load of an answer of these `lengths`, and gives the [speed](Self::speed). It waits for
+    /// the judge only if the declared speed may not do.
+    pub async fn extend(&mut self, lengths: Lengths) -> Result<Speed, Full> {
+        let capacity = self.capacity.clone();
+        self.set(Some(lengths));
+        if let Ok(speed) = self.grant(lengths, None) {
+            return Ok(speed);
+        }
+        let turn = capacity.turn.clone().lock_owned().await;
+        if let Ok(speed) = self.grant(lengths, None) {
+            return Ok(speed);
+        }
+        capacity.why_full().map_or(Ok(()), Err)?;
+        // A declaration that its order gave up on could land later, under other sales. So it is seen through.
+        let adjusted = tokio::spawn(async move { (capacity.adjust().await, turn) });
+        let (needed, _turn) = adjusted.await.map_err(|_| Full::Lagging)?;
+        self.grant(lengths, Some(needed?))
+    }
+
+    /// Opens the sale if the declared speed is at least `needed`. Without a fresh reading, that is for all
+    /// that is set aside.
+    fn grant(&mut self, lengths: Lengths, needed: Option<Speed>) -> Result<Speed, Full> {
         let mut state = self.capacity.state.lock();
+        let is_stale = needed.is_none() && state.shortfalls.needs_reading();
         let needed = needed.unwrap_or_else(|| state.needed(self.capacity.settings()));
         self.capacity.admit(state.declared, needed)?;
-        state.open_sales += 1;
-        self.speed = Some(state.declared);
-        Ok(())
+        if is_stale || !state.shortfalls.admits(lengths) {
+            return Err(Full::Shortfall { speed: state.declared });
+        }
+        state.open_sales += usize::from(self.speed.is_none());
+        Ok(*self.speed.insert(state.declared))
     }
 
     /// The least speed that the judge can have for the server at this sale's claim.
     pub fn speed(&self) -> Speed {
-        self.speed.expect("only a granted reservation is handed out")
+        self.speed.expect("a sale runs only once its reservation is granted")
     }
 
-    /// The sale has ended in a claim with this load.
-    pub fn claim(self, load: Work) {
+    /// The sale has ended in a claim of these `lengths`.
+    pub fn claim(&mut self, lengths: Lengths) {
+        let load = self.capacity.load_of(lengths);
         let mut state = self.capacity.state.lock();
         state.pending_us = state.pending_us.saturating_add(load.0);
         state.claimed_us += load.0;
+        state.claims += 1;
+        state.last_claim_at = Instant::now();
+        state.shortfalls.add_claim(lengths);
+        drop(state);
+        self.set(None);
+    }
+
+    fn set(&mut self, lengths: Option<Lengths>) {
+        let load = lengths.map_or(Work(0), |lengths| self.capacity.load_of(lengths));
+        let mut state = self.capacity.state.lock();
+        state.reserved_us = state.reserved_us - self.load.0 + load.0;
+        state.shortfalls.set_sale(self.number, lengths);
+        self.load = load;
     }
 }
 
-impl Drop for Reservation<'_> {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut state = self.capacity.state.lock();
-        state.reserved_us -= self.load.0;
-        state.open_sales -= usize::from(self.speed.is_some());
+        self.set(None);
+        self.capacity.state.lock().open_sales -= usize::from(self.speed.is_some());
     }
 }

@@ -35,7 +35,11 @@ pub struct Config {
 pub struct Limits {
     /// The most orders between arrival and receipt. They pile up while the judge is away.
     pub sales: usize,
-    /// The most tokens that one user gets on trust, counting each order at its length limit.
+    /// The most orders that wait at one provider for other sales to make room.
+    pub queued: usize,
+    /// The memory for runs on sale. By default it is as much as the player runtime has for its games.
+    pub memory_bytes: Option<usize>,
+    /// The most tokens that one user gets on trust.
     pub unclaimed_tokens: u64,
     /// What each provider may declare, and so how much it may have pending.
     pub speeds: Speeds,
@@ -57,6 +61,8 @@ impl Limits {
     pub fn for_model(manifest: &Manifest) -> Self {
         Self {
             sales: 32_768,
+            queued: 256,
+            memory_bytes: None,
             unclaimed_tokens: 64 * u64::from(manifest.context),
             speeds: Speeds::exactly(Speed::FLOOR),
         }

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -64,6 +65,8 @@ pub struct EarlyEnd {
     passed_limit: usize,
     waits: u32,
     waiting_until: Option<Instant>,
+    /// How many tokens the sale could claim. The run waits there until that rises.
+    covered: Option<Arc<AtomicU32>>,
 }
 
 impl EarlyEnd {
@@ -71,6 +74,10 @@ impl EarlyEnd {
         let end = |stop: &Vec<u8>| stop[stop.len().saturating_sub(MOST_STOP_BYTES)..].to_vec();
         let stops = stop_strings.iter().take(MOST_STOP_STRINGS).filter(|stop| !stop.is_empty());
         Self { shorter, stop_strings: stops.map(end).collect(), ..Self::default() }
+    }
+
+    pub(crate) fn within(self, covered: Arc<AtomicU32>) -> Self {
+        Self { covered: Some(covered), ..self }
     }
 
     /// Call this before each new token, with the `output` so far.
@@ -90,7 +97,8 @@ impl EarlyEnd {
             self.waits += 1;
             self.waiting_until = Some(now + WAIT);
         }
-        if self.waiting_until.is_some() { Next::Wait } else { Next::Run }
+        let covered = self.covered.as_ref().map_or(usize::MAX, |it| it.load(Relaxed) as usize);
+        if self.waiting_until.is_some() || output.len() >= covered { Next::Wait } else { Next::Run }
     }
 
     fn finds_stop_string(&mut self, spellings: Spellings<'_>, output: &[Token]) -> bool {

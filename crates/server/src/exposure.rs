@@ -22,7 +22,7 @@ const REPEAT_FORGIVEN_AFTER: Duration = Duration::from_secs(5);
 /// About how soon a sale under way makes room.
 const SOON_MS: u32 = 200;
 
-/// The most that one order can come to.
+/// What an order, or a stretch of its output, can come to.
 #[derive(Clone, Copy, Debug)]
 pub struct Risk {
     pub user: PartyKey,
@@ -48,6 +48,12 @@ struct Exposure {
     repeats_forgiven_at: Instant,
 }
 
+impl Exposure {
+    fn covers(&self, price: Credits) -> bool {
+        price == Credits::ZERO || self.balance.covers(price)
+    }
+}
+
 impl Exposures {
     pub fn new(cap_tokens: u64) -> Self {
         Self { cap_tokens, users: BTreeMap::new() }
@@ -58,6 +64,12 @@ impl Exposures {
         let Some(exposure) = self.users.get(&risk.user) else { return Some(Mark::default()) };
         let is_known = now < exposure.read_at + BELIEVED_FOR && exposure.balance.covers(risk.price);
         (!is_known).then(|| exposure.balance.mark())
+    }
+
+    /// The same, but only if the last reading does not cover `risk`, however old it is.
+    pub fn poll_shortage(&self, risk: Risk) -> Option<Mark> {
+        let Some(exposure) = self.users.get(&risk.user) else { return Some(Mark::default()) };
+        (!exposure.covers(risk.price)).then(|| exposure.balance.mark())
     }
 
     pub fn handle_reading(&mut self, user: PartyKey, asked: Mark, balance: Credits, now: Instant) {
@@ -74,8 +86,19 @@ impl Exposures {
         exposure.read_at = now;
     }
 
+    /// Fails if the user's unpaid runs leave too little trust for `risk`.
+    pub fn check_unpaid(&self, risk: Risk, now: Instant) -> Result<(), Decline> {
+        let debtor = self.users.get(&risk.user).filter(|it| now < it.forgiven_at);
+        if debtor.map_or(0, |it| it.unpaid_tokens) + risk.tokens <= self.cap_tokens {
+            return Ok(());
+        }
+        let wait = debtor.map_or(Duration::ZERO, |it| it.forgiven_at - now);
+        Err(Decline::Capped { retry_after_ms: wait.as_millis() as u32 })
+    }
+
     /// Takes the risk on, or says why not.
     pub fn reserve(&mut self, risk: Risk, now: Instant) -> Result<(), Decline> {
+        self.check_unpaid(risk, now)?;
         let soon = Decline::Capped { retry_after_ms: SOON_MS };
         let exposure = self.users.get_mut(&risk.user).ok_or(soon.clone())?;
         if now >= exposure.forgiven_at {
@@ -90,16 +113,11 @@ impl Exposures {
                 available: exposure.balance.known(),
             });
         }
-        if exposure.unpaid_tokens + risk.tokens > self.cap_tokens {
-            return Err(Decline::Capped {
-                retry_after_ms: (exposure.forgiven_at - now).as_millis() as u32,
-            });
-        }
         let trusted = exposure.unpaid_tokens
             + exposure.repeated_tokens
             + exposure.unclaimed_tokens
             + risk.tokens;
-        if trusted > self.cap_tokens || !exposure.balance.covers(risk.price) {
+        if trusted > self.cap_tokens || !exposure.covers(risk.price) {
             return Err(soon);
         }
         exposure.balance.reserve(risk.price);

@@ -14,14 +14,17 @@ mod early_end;
 mod estimate;
 mod exposure;
 mod filing;
+mod holdings;
 mod listing;
 mod outbox;
 mod provider;
+mod queue;
 pub mod role;
 mod runner;
 mod sale;
 mod server;
 mod shared;
+mod shortfalls;
 pub mod standby;
 
 pub use batcher::Batcher;

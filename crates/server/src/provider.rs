@@ -15,6 +15,7 @@ use crate::capacity::Capacity;
 use crate::config::{Config, OpenError};
 use crate::estimate::Estimate;
 use crate::listing::{Confinement, Listing};
+use crate::queue::Queue;
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -38,6 +39,7 @@ pub(crate) struct OpenProvider {
     /// The most that it stakes by itself.
     target_stake: Credits,
     pub capacity: Arc<Capacity>,
+    pub queue: Queue,
     pub is_withdrawn: Arc<AtomicBool>,
     renewals: JoinHandle<()>,
 }
@@ -155,6 +157,7 @@ impl Provider {
             stake: stake.into(),
             target_stake: self.stake,
             capacity,
+            queue: Queue::new(config.limits.queued),
             is_withdrawn,
             renewals,
         })

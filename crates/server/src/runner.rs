@@ -13,6 +13,11 @@ use crate::early_end::EarlyEnd;
 pub trait Runner: Send + Sync {
     /// Starts on `job` without blocking, or returns false if there is no room for it.
     fn start(&self, job: Job) -> bool;
+
+    /// Does `work` while every run stands still.
+    fn while_paused(&self, work: &mut dyn FnMut()) {
+        work();
+    }
 }
 
 /// An order that the model's manifest admits.

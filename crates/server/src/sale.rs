@@ -3,46 +3,36 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{Fuse, FusedFuture};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Fund, Lengths,
-    Order, PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Speed, Task, Token,
-    Transcript, WantedLogprobs,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Claim, Decline, Delivery, Fund, LogTime, Order,
+    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
+    WantedLogprobs,
 };
-use tollgate_rules::{Quote, audit_price};
 
 use crate::early_end::{EarlyEnd, ShorterOrder};
-use crate::exposure::Risk;
 use crate::filing::file;
+use crate::holdings::{BUSY, Credit, Deal, Room, ask};
 use crate::provider::OpenProvider;
+use crate::queue::{CROWDED, Counted};
 use crate::runner::{Finished, Job, Progress};
-use crate::shared::{Shared, steering_room};
+use crate::shared::Shared;
 
-pub const BUSY: Decline = Decline::busy(BusyCause::Other, 250);
-const CROWDED: Decline = Decline::busy(BusyCause::Sales, 250);
 const DEFENDING: Decline = Decline::busy(BusyCause::Defence, 250);
-const NO_JUDGE: Decline = Decline::busy(BusyCause::Judge, 250);
 
-/// Stake, and room under the cap, come free only as answers are settled.
-const NO_STAKE: Decline = Decline::busy(BusyCause::Stake, 5000);
-const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
 /// The log time that an order must leave for its claim to reach the judge.
 const FILING_MS: u64 = 10_000;
 /// How long an order waits for the moves that the server owes to be made.
 const DEFENCE_PATIENCE: Duration = Duration::from_secs(1);
-/// How long an order waits for each thing that it asks the judge.
-const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
-/// How much of its output a run has room for from the start. A chat's length limit is the whole
-/// context by default, so setting all of that aside would turn buyers away from an empty server.
-const ASSURED_TOKENS: u32 = 512;
-/// How much more room a run asks for, once it has less than this left.
-const GROWTH_TOKENS: u32 = 256;
+/// How long a run stands still for want of room or credits before it is given up. That is log time, so no
+/// run is lost because the judge is away.
+const LONGEST_STALL_MS: u64 = 5000;
+/// How often a run that could not grow tries again.
+const GROWTH_RETRY: Duration = Duration::from_millis(200);
 /// How many unpaid tokens an order with a spent nonce counts as. It is not run, but it takes a place
 /// among the queries to the judge, which its user must not be able to fill for nothing.
 const SPENT_NONCE_TOKENS: u64 = 512;
@@ -63,12 +53,23 @@ pub struct Sale {
     pub sender: watch::Sender<Vec<Delivery>>,
 }
 
-/// What a sale has taken from the user's balance and the provider's stake, and run for nothing.
-#[derive(Default)]
-struct Cost {
-    price: Credits,
-    collateral: Credits,
-    unpaid_tokens: u64,
+/// A run that a runner has taken on.
+struct Running<'a> {
+    started_at: LogTime,
+    room: Room<'a>,
+    reports: mpsc::UnboundedReceiver<Progress>,
+    is_paused: Arc<AtomicBool>,
+    /// How many tokens the runner may make.
+    covered: Arc<AtomicU32>,
+    stall: Option<Stall<'a>>,
+}
+
+/// A run's last try to grow has failed.
+struct Stall<'a> {
+    retry_at: Instant,
+    /// When it made the last token that is covered.
+    stopped_at: Option<LogTime>,
+    _holding_orders_back: Option<Counted<'a>>,
 }
 
 impl Sale {
@@ -80,63 +81,45 @@ impl Sale {
     }
 
     async fn serve(&self, funded: oneshot::Sender<()>) -> Result<Signed<Receipt>, Decline> {
-        let order = &self.order.body;
-        let longest = Lengths::of(&order.task, order.task.max_tokens);
-        let tokens = u64::from(longest.prompt + longest.steering_tokens() + longest.output);
-        let risk = Risk { user: self.order.signer, price: self.charge(longest), tokens };
-        self.check_time(longest)?;
-        let purchase = self.reserve_price(risk).await?;
+        self.check_time()?;
+        let (mut credit, purchase) = Credit::open(self.deal()).await?;
         let _ = funded.send(());
 
-        let mut cost = Cost::default();
-        let result = self.serve_on_trust(longest, purchase, &mut cost).await;
-        self.shared.exposures.lock().release(risk, cost.price, cost.unpaid_tokens, Instant::now());
-        result
-    }
-
-    /// No stake is set aside until the order is known to be one that can be claimed.
-    async fn serve_on_trust(
-        &self,
-        longest: Lengths,
-        purchase: Option<PurchaseView>,
-        cost: &mut Cost,
-    ) -> Result<Signed<Receipt>, Decline> {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
         timeout(DEFENCE_PATIENCE, self.shared.config.player_runtime.idle())
             .await
             .map_err(|_| DEFENDING)?;
-        let purchase = match purchase {
-            Some(purchase) => purchase,
-            None => self.read_purchase(&self.shared.customer_queries).await?,
-        };
-        if let Some(by) = purchase.spent_on {
-            if by == self.id {
-                let mut exposures = self.shared.exposures.lock();
-                exposures.handle_repeat(self.order.signer, SPENT_NONCE_TOKENS, Instant::now());
-            } else {
-                cost.unpaid_tokens = SPENT_NONCE_TOKENS;
-            }
-            return Err(Refusal::Superseded { by }.into());
-        }
+        // No stake is set aside until the order is known to be one that can be claimed.
+        self.check_nonce(purchase, &mut credit).await?;
         if self.order.body.audit {
             self.check_staffing().await?;
         }
-        let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
-        let capacity = &self.provider().capacity;
-        let reservation = timeout(JUDGE_PATIENCE, capacity.reserve(load(longest))).await;
-        let why_full = |_| if capacity.would_fit_alone(load(longest)) { CROWDED } else { AT_CAP };
-        let reservation = reservation.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
-        let collateral = self.collateral(longest, reservation.speed());
-        self.reserve_collateral(collateral).await?;
-        let result = self.run_and_claim(reservation.speed(), cost).await;
-        self.provider().stake.lock().release(collateral, cost.collateral);
-        if let Ok(receipt) = &result {
-            reservation.claim(load(Lengths { output: receipt.body.output_len, ..longest }));
-        }
-        result
+        let mut running = self.provider().queue.admit(|| self.try_start(credit.covered())).await?;
+        let (order, finished) = self.run(&mut running, &mut credit).await?;
+        self.claim(order, finished, &mut running, &mut credit).await
     }
 
-    fn check_time(&self, longest: Lengths) -> Result<(), Decline> {
+    async fn check_nonce(
+        &self,
+        purchase: Option<PurchaseView>,
+        credit: &mut Credit<'_>,
+    ) -> Result<(), Decline> {
+        let purchase = match purchase {
+            Some(purchase) => purchase,
+            None => self.deal().read_purchase(&self.shared.customer_queries).await?,
+        };
+        let Some(by) = purchase.spent_on else { return Ok(()) };
+        if by == self.id {
+            let mut exposures = self.shared.exposures.lock();
+            exposures.handle_repeat(self.order.signer, SPENT_NONCE_TOKENS, Instant::now());
+        } else {
+            credit.unpaid_tokens = SPENT_NONCE_TOKENS;
+        }
+        Err(Refusal::Superseded { by }.into())
+    }
+
+    fn check_time(&self) -> Result<(), Decline> {
+        let longest = self.deal().lengths(self.order.body.task.max_tokens);
         let config = &self.shared.config;
         // A challenger's work is that of making the output a token at a time, as a sale does.
         let floor_ms = config.manifest.floor.work(Side::Challenger, longest, 0).ms();
@@ -157,70 +140,54 @@ impl Sale {
         Err(Decline::no_auditor())
     }
 
-    /// Sets aside the most that the claim can take from the user, asking the judge only if in doubt.
-    /// Returns the judge's reply, if it has asked.
-    async fn reserve_price(&self, risk: Risk) -> Result<Option<PurchaseView>, Decline> {
-        let Shared { exposures, stranger_queries, .. } = &*self.shared;
-        let reading = exposures.lock().poll_reading(risk, Instant::now());
-        let mut purchase = None;
-        if let Some(asked) = reading {
-            // Not even a free answer can be claimed from a key that has no account.
-            let unknown = Decline::Unfunded { needed: risk.price, available: Credits::ZERO };
-            let view = purchase.insert(self.read_purchase(stranger_queries).await?);
-            let balance = view.balance.ok_or(unknown)?;
-            exposures.lock().handle_reading(risk.user, asked, balance, Instant::now());
+    /// Takes the server's room for the run, and starts it. The user is good for `funded` tokens of output.
+    async fn try_start(&self, funded: u32) -> Result<Running<'_>, Decline> {
+        let config = &self.shared.config;
+        let room = Room::take(self.deal()).await?;
+        let (progress, reports) = mpsc::unbounded_channel();
+        let is_paused = Arc::<AtomicBool>::default();
+        let covered = Arc::new(AtomicU32::new(self.run_limit(room.covered.min(funded))));
+        let early_end = EarlyEnd::new(self.shorter.clone(), &self.stop_strings);
+        let job = Job {
+            id: self.id,
+            order: self.order.body.clone(),
+            prompt: self.prompt.clone(),
+            logprobs: self.logprobs,
+            progress,
+            is_paused: is_paused.clone(),
+            early_end: early_end.within(covered.clone()),
+        };
+        let started_at = config.client.now();
+        if !config.runner.start(job) {
+            return Err(CROWDED);
         }
-        exposures.lock().reserve(risk, Instant::now()).map(|()| purchase)
+        Ok(Running { started_at, room, reports, is_paused, covered, stall: None })
     }
 
-    async fn read_purchase(&self, places: &Semaphore) -> Result<PurchaseView, Decline> {
-        ask(places, self.shared.config.client.purchase(self.order.signer, self.id)).await
-    }
-
-    /// The same for the provider's stake.
-    async fn reserve_collateral(&self, collateral: Credits) -> Result<(), Decline> {
-        let stake = &self.provider().stake;
-        let estimate = *stake.lock();
-        if !estimate.covers(collateral) {
-            let account = self.shared.config.client.account(self.order.body.server);
-            let account = ask(&self.shared.customer_queries, account).await?;
-            let free = account.map_or(Credits::ZERO, |account| account.funds.stake);
-            stake.lock().handle_reading(estimate.mark(), free);
-        }
-        let mut stake = stake.lock();
-        if !stake.covers(collateral) {
-            return Err(if collateral <= stake.known() { CROWDED } else { NO_STAKE });
-        }
-        stake.reserve(collateral);
-        Ok(())
-    }
-
-    async fn run_and_claim(
+    async fn claim(
         &self,
-        speed: Speed,
-        cost: &mut Cost,
+        order: Signed<Order>,
+        Finished { output, cache_root, trace }: Finished,
+        running: &mut Running<'_>,
+        credit: &mut Credit<'_>,
     ) -> Result<Signed<Receipt>, Decline> {
         let config = &self.shared.config;
-        let admitted_at = config.client.now();
-        let task = &self.order.body.task;
-        // It is held until the receipt, because traces pile up here while the judge is away.
-        let mut room = self.room_for(task.prompt_len + task.max_tokens.min(ASSURED_TOKENS))?;
-        let steering = steering_room(config, task.steering_len);
-        let spare = self.shared.spare_room.try_acquire_many(steering);
-        let _room_for_steering = spare.or_else(|_| self.room_for(steering))?;
-        let (order, Finished { output, cache_root, trace }) = self.run(&mut room, cost).await?;
         let task = order.body.task.clone();
         let claim = Claim::new(order, &config.manifest.image, &output, cache_root);
-        let lengths = claim.lengths();
-        let tokens = u64::from(lengths.prompt + lengths.steering_tokens() + lengths.output);
+        let made = output.len() as u32;
+        let tokens = self.deal().tokens(made);
 
         let result = file(config, self.provider(), self.id, claim, &self.prompt, &output).await;
         match &result {
-            // An older receipt is for a claim from before a restart, so this run was not paid.
-            Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
-                (cost.price, cost.collateral) =
-                    (self.charge(lengths), self.collateral(lengths, speed));
+            Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= running.started_at => {
+                credit.paid = self.deal().charge(made);
+                running.room.claim(receipt.output_len, true);
                 config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
+            }
+            // An older receipt is for a claim from before a restart, so this run was not paid.
+            Ok(Signed { body: receipt, .. }) => {
+                credit.unpaid_tokens = tokens;
+                running.room.claim(receipt.output_len, false);
             }
             // Not the user's doing.
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
@@ -228,50 +195,35 @@ impl Sale {
             }
             Err(Refusal::OverCap { .. }) => self.provider().capacity.doubt(),
             Err(Refusal::Unfunded { fund: Fund::Balance, .. }) => {
-                cost.unpaid_tokens = BAD_FAITH * tokens;
+                credit.unpaid_tokens = BAD_FAITH * tokens;
             }
             Err(Refusal::Superseded { by }) if *by != self.id => {
-                cost.unpaid_tokens = BAD_FAITH * tokens;
+                credit.unpaid_tokens = BAD_FAITH * tokens;
             }
-            _ => cost.unpaid_tokens = tokens,
+            _ => credit.unpaid_tokens = tokens,
         }
         Ok(result?)
     }
 
     /// Streams the run's tokens. Those that have come by the time that one can be signed share the
-    /// signature. A run is stopped if its order expires, or if it outgrows its `room` and there is no
-    /// more to be had. Also gives the order that the run has fulfilled, which may be a shortened one.
+    /// signature. A run is stopped if its order expires, or if it cannot [grow](Self::grow). Also gives the
+    /// order that the run has fulfilled, which may be a shortened one.
     async fn run<'a>(
         &'a self,
-        room: &mut SemaphorePermit<'a>,
-        cost: &mut Cost,
+        running: &mut Running<'a>,
+        credit: &mut Credit<'_>,
     ) -> Result<(Signed<Order>, Finished), Decline> {
-        let (progress, mut reports) = mpsc::unbounded_channel();
-        let (order, prompt) = (self.order.body.clone(), self.prompt.clone());
-        let is_paused = Arc::<AtomicBool>::default();
-        let job = Job {
-            id: self.id,
-            order,
-            prompt,
-            logprobs: self.logprobs,
-            progress,
-            is_paused: is_paused.clone(),
-            early_end: EarlyEnd::new(self.shorter.clone(), &self.stop_strings),
-        };
-        if !self.shared.config.runner.start(job) {
-            return Err(CROWDED);
-        }
         let (mut streamed, mut ready) = (0, vec![]);
         let mut fulfilled = self.order.clone();
+        let is_paused = running.is_paused.clone();
         let mut pausing = pin!(self.pause_for_defence(&is_paused));
-        let mut growing = pin!(Fuse::terminated());
         loop {
             tokio::select! {
                 biased;
-                Ok(more) = &mut growing => room.merge(more),
-                count = reports.recv_many(&mut ready, usize::MAX) => if count == 0 {
+                count = running.reports.recv_many(&mut ready, usize::MAX) => if count == 0 {
                     return Err(BUSY);
                 },
+                () = sleep(GROWTH_RETRY), if running.stall.is_some() => {}
                 never = &mut pausing => match never {},
             }
             let (mut tokens, mut logprobs, mut finished) = (vec![], vec![], None);
@@ -284,7 +236,7 @@ impl Sale {
                 }
             }
             if self.shared.config.client.now() >= self.order.body.expires_at {
-                cost.unpaid_tokens = (self.order.body.task.prompt_len + streamed).into();
+                credit.unpaid_tokens = (self.order.body.task.prompt_len + streamed).into();
                 return Err(Refusal::Expired.into());
             }
             for tokens in tokens.chunks(CHUNK_TOKENS as usize) {
@@ -299,22 +251,54 @@ impl Sale {
                 self.sender.send_modify(|all| all.push(Delivery::Logprobs(lists.to_vec())));
             }
             if let Some(finished) = finished {
+                running.stall = None;
                 return Ok((fulfilled, finished));
             }
-            let Task { prompt_len, max_tokens, .. } = self.order.body.task;
-            let positions = prompt_len + streamed;
-            if positions > room.num_permits() as u32 {
-                growing.set(Fuse::terminated());
-                let more = self.room_for(positions - room.num_permits() as u32);
-                room.merge(more.inspect_err(|_| cost.unpaid_tokens = positions.into())?);
-            }
-            // It asks for room before it needs it. No new order gets any while a run is asking.
-            let spare = room.num_permits() as u32 - positions;
-            let wanted = (max_tokens.saturating_sub(streamed + spare)).min(GROWTH_TOKENS);
-            if spare < GROWTH_TOKENS && wanted > 0 && growing.is_terminated() {
-                growing.set(self.shared.room.acquire_many(wanted).fuse());
-            }
+            let grown = tokio::select! {
+                biased;
+                grown = self.grow(running, credit, streamed) => grown,
+                never = &mut pausing => match never {},
+            };
+            // These count as unpaid, or filling a server would be a way to get tokens free without limit.
+            grown.inspect_err(|_| credit.unpaid_tokens = self.deal().tokens(streamed))?;
         }
+    }
+
+    /// Keeps what is set aside ahead of the tokens `made`. It fails once the run has stood still for too long.
+    async fn grow<'a>(
+        &'a self,
+        running: &mut Running<'a>,
+        credit: &mut Credit<'_>,
+        made: u32,
+    ) -> Result<(), Decline> {
+        let is_overdrawn = |running: &Running| made > running.covered.load(Ordering::Relaxed);
+        let is_resting = running.stall.as_ref().is_some_and(|it| Instant::now() < it.retry_at);
+        if is_resting && !is_overdrawn(running) {
+            return Ok(());
+        }
+        let room = running.room.grow(made).await;
+        // One user's want of credits holds up nobody else.
+        let holding_orders_back = room.is_err().then(|| self.provider().queue.hold_back());
+        let grown = credit.grow(made).await.and(room);
+        let covered = running.room.covered.min(credit.covered());
+        running.covered.store(self.run_limit(covered), Ordering::Relaxed);
+        let stopped_at = running.stall.take().and_then(|stall| stall.stopped_at);
+        let Err(decline) = grown else { return Ok(()) };
+
+        let now = self.shared.config.client.now();
+        let stopped_at = (made >= covered).then(|| stopped_at.unwrap_or(now));
+        if is_overdrawn(running) || stopped_at.is_some_and(|at| now.since(at) >= LONGEST_STALL_MS) {
+            return Err(decline);
+        }
+        let retry_at = Instant::now() + GROWTH_RETRY;
+        running.stall =
+            Some(Stall { retry_at, stopped_at, _holding_orders_back: holding_orders_back });
+        Ok(())
+    }
+
+    /// Where the runner must wait. A run that is `covered` to its length limit never does.
+    fn run_limit(&self, covered: u32) -> u32 {
+        if covered < self.order.body.task.max_tokens { covered } else { u32::MAX }
     }
 
     /// Deadlines are set for a whole processor, and buyers choose how long their runs are. So a run
@@ -331,10 +315,6 @@ impl Sale {
         }
     }
 
-    fn room_for(&self, positions: u32) -> Result<SemaphorePermit<'_>, Decline> {
-        self.shared.room.try_acquire_many(positions).map_err(|_| CROWDED)
-    }
-
     fn transcript(&self, receipt: &Receipt, task: Task, output: Vec<Token>) -> Transcript {
         let Receipt { answer, id, root, window_closes_at, .. } = *receipt;
         let Order { server, model, .. } = self.order.body;
@@ -342,28 +322,11 @@ impl Sale {
         Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
     }
 
-    /// What a claim of these lengths takes from the user's balance.
-    fn charge(&self, lengths: Lengths) -> Credits {
-        let (order, terms) = (&self.order.body, *self.shared.terms.lock());
-        let audit = order.audit.then(|| audit_price(terms, &self.shared.config.manifest, lengths));
-        order.tariff.price(lengths) + audit.unwrap_or_default()
-    }
-
-    fn collateral(&self, lengths: Lengths, speed: Speed) -> Credits {
-        let (config, terms) = (&self.shared.config, *self.shared.terms.lock());
-        let quote =
-            Quote::new(&config.client.genesis().settings, terms, &config.manifest, lengths, speed);
-        quote.collateral_for(self.order.body.tariff.price(lengths), self.order.body.audit)
+    fn deal(&self) -> Deal<'_> {
+        Deal { shared: &self.shared, id: self.id, order: &self.order }
     }
 
     fn provider(&self) -> &OpenProvider {
-        &self.shared.providers[&self.order.body.server]
+        self.deal().provider()
     }
-}
-
-/// The judge's reply, if one of the `places` is free. In a queue, every query would be given up on
-/// just as the judge came to it.
-async fn ask<T>(places: &Semaphore, query: impl Future<Output = T>) -> Result<T, Decline> {
-    let _place = places.try_acquire().map_err(|_| BUSY)?;
-    timeout(JUDGE_PATIENCE, query).await.map_err(|_| NO_JUDGE)
 }

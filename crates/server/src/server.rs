@@ -20,9 +20,10 @@ use crate::config::{Config, OpenError};
 use crate::early_end::ShorterOrder;
 use crate::exposure::Exposures;
 use crate::filing::file_left_over;
+use crate::holdings::BUSY;
 use crate::listing::Confinement;
 use crate::provider::{OpenProvider, Provider};
-use crate::sale::{BUSY, Sale};
+use crate::sale::Sale;
 use crate::shared::{OpenSale, SaleKey, Sent, Shared, steering_room};
 
 const PROVIDERS_OPENED_AT_ONCE: usize = 256;
@@ -68,7 +69,9 @@ impl Server {
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
         let spare = steering_room(&config, MAX_STEERING as u32);
-        let positions = config.player_runtime.hand_positions().saturating_sub(spare.into());
+        let setup = config.player_runtime.setup();
+        let bytes = config.limits.memory_bytes.unwrap_or(setup.hand_bytes);
+        let positions = ((bytes / setup.position_bytes()) as u64).saturating_sub(spare.into());
         let positions = positions.max(config.manifest.context.into());
         let shared = Arc::new(Shared {
             providers: providers.await?,
@@ -76,8 +79,8 @@ impl Server {
             exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
             stranger_queries: Semaphore::new(QUERIES_AT_ONCE),
             customer_queries: Semaphore::new(QUERIES_AT_ONCE),
-            room: Semaphore::new(positions as usize),
-            spare_room: Semaphore::new(spare as usize),
+            memory: Semaphore::new(positions as usize),
+            steering_memory: Semaphore::new(spare as usize),
             sales: watch::Sender::default(),
             config,
         });
@@ -220,6 +223,7 @@ async fn keep_house(shared: Weak<Shared>) {
     loop {
         tokio::time::sleep(HOUSEKEEPING).await;
         let Some(shared) = shared.upgrade() else { return };
+        shared.providers.values().for_each(|provider| provider.capacity.lower_speed_if_idle());
         let has_customers = !shared.exposures.lock().is_empty();
         shared.exposures.lock().sweep(Instant::now());
         if !has_customers || terms_read_at.elapsed() < TERMS_BELIEVED_FOR {

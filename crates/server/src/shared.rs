@@ -62,11 +62,10 @@ pub(crate) struct Shared {
     pub stranger_queries: Semaphore,
     /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.
     pub customer_queries: Semaphore,
-    /// Memory for the runs on sale, in positions. It is as much again as the player runtime has for
-    /// its games, and never too little for one run alone.
-    pub room: Semaphore,
+    /// Memory for the runs on sale, in positions. It is never too little for one run alone.
+    pub memory: Semaphore,
     /// The part of that memory which only steering takes, so that the longest run fits beside its own.
-    pub spare_room: Semaphore,
+    pub steering_memory: Semaphore,
     /// The orders under way, so that a repeat can join in.
     pub sales: watch::Sender<BTreeMap<SaleKey, OpenSale>>,
 }

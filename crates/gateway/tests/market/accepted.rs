@@ -15,12 +15,12 @@ use tollgate_server::Server;
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, eventually, run};
 
-/// A judge with a low cap, and the least length limit at which one answer needs three times the floor speed.
+/// A judge with a low cap, and the least number of tokens with which one answer needs three times the floor speed.
 async fn tight_square() -> (Square, Speed, u32) {
     let params = GameParams { horizon_ms: 400, ..GameParams::default() };
     let (square, speed) = (Square::open_with(params).await, Speed::new(3));
-    let needs_it = |&output: &u32| {
-        let lengths = Lengths::plain(PROMPT.len() as u32, output);
+    let needs_it = |&tokens: &u32| {
+        let lengths = Lengths::plain(PROMPT.len() as u32, tokens);
         params.least_speed(square.manifest.worst_move(Side::Server, lengths)) == speed
     };
     let long = (1..square.manifest.context - PROMPT.len() as u32).find(needs_it).unwrap();
@@ -37,6 +37,22 @@ fn order(
     square.seller(server).sell(order, PROMPT.to_vec())
 }
 
+/// As much work as an [`order`] for so many `tokens`, but in its prompt, so that all is set aside at once.
+fn long_order(
+    square: &Square,
+    user: &Identity,
+    server: &Listing,
+    tokens: u32,
+) -> BoxStream<'static, Delivery> {
+    let prompt = vec![1; PROMPT.len() + tokens as usize - 1];
+    let order = square.order(user, server, |order| {
+        order.task.prompt_len = prompt.len() as u32;
+        order.task.prompt_root = tollgate_vm::tokens_root(&prompt);
+        order.task.max_tokens = 1;
+    });
+    square.seller(server).sell(order, prompt)
+}
+
 async fn last(sale: BoxStream<'static, Delivery>) -> Delivery {
     sale.collect::<Vec<_>>().await.pop().unwrap()
 }
@@ -47,10 +63,11 @@ async fn a_slow_measurement_does_not_lower_the_speed_under_an_open_sale() {
     let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
     let mut config = square.config(&provider);
     config.limits.speeds = Speeds::exactly(speed);
+    config.limits.queued = 0;
     let mut runs = Runs::hold(&mut config);
     let server = Server::open(config, vec![provider.clone()]).await.unwrap();
     let listing = square.list("server", &provider.identity, server.clone());
-    let (sale, job) = (order(&square, &user, &listing, long), runs.next().await);
+    let (sale, job) = (long_order(&square, &user, &listing, long), runs.next().await);
 
     let (measured, measurements) = mpsc::unbounded_channel();
     tokio::spawn(server.remeasure_when_full(move || {
@@ -60,7 +77,7 @@ async fn a_slow_measurement_does_not_lower_the_speed_under_an_open_sale() {
     // A full server reads its account, and so may declare anew, once a second. The orders are 10 ms apart.
     let mut declined_since = 0;
     eventually("it has been full for a while", async || {
-        runs.decline(order(&square, &user, &listing, long)).await;
+        runs.decline(long_order(&square, &user, &listing, long)).await;
         declined_since += u32::from(!measurements.is_empty());
         declined_since > 150
     })
@@ -85,8 +102,8 @@ async fn a_speed_that_is_too_high_to_keep_is_not_lowered_under_an_open_sale() {
     let (first, first_job) = (order(&square, &user, &listing, 1), runs.next().await);
     party.declare(speed).await.unwrap();
 
-    let (second, second_job) = (order(&square, &user, &listing, long), runs.next().await);
-    runs.decline(order(&square, &user, &listing, long)).await;
+    let (second, second_job) = (long_order(&square, &user, &listing, long), runs.next().await);
+    runs.decline(long_order(&square, &user, &listing, long)).await;
     assert_eq!(square.client.account(listing.server).await.unwrap().speed, speed);
     for (sale, job) in [(first, first_job), (second, second_job)] {
         runs.release(job);

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tollgate_gateway::buyer::{Failure, Listing};
-use tollgate_player_runtime::Speeds;
+use tollgate_player_runtime::{ReplayRates, Speeds, slack};
 use tollgate_protocol::{Decline, GameParams, Lengths, Side, Speed};
 use tollgate_server::{Config, Full, Server};
 
@@ -57,6 +57,39 @@ async fn a_server_raises_its_speed_as_it_sells_and_stops_before_the_cap_refuses_
     tokio::spawn(server.remeasure_when_full(|| up_to(3)));
     while square.client.account(listing.server).await.unwrap().speed <= Speed::new(2) {
         let _ = square.buyer.buy(purchase(&user, &[&listing])).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_that_it_declares() {
+    let square = capped_square().await;
+    let fast = Speed::new(2000);
+    let rates = ReplayRates {
+        shortest: Speed::FLOOR,
+        prompt: fast,
+        output: fast,
+        steered: fast,
+        late: fast,
+    };
+    let slack = slack(&square.client.genesis().settings, &square.manifest);
+    // The first would raise its speed under its short answers. The second has a high speed already.
+    for (name, opening) in [("rising", 1), ("high", 12)] {
+        let provider = square.provider(name).await;
+        let mut config = square.config(&provider);
+        config.limits.speeds =
+            Speeds { opening: Speed::new(opening), rates: Some(rates), ..up_to(12) };
+        let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+        let listing = square.list(name, &provider.identity, server);
+        let user = square.party(PLENTY).await;
+        let buy_all =
+            || async { while square.buyer.buy(purchase(&user, &[&listing])).await.is_ok() {} };
+        join_all((0..8).map(|_| buy_all())).await;
+
+        let account = square.client.account(listing.server).await.unwrap();
+        let lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
+        let each = rates.shortfall(&square.manifest, lengths, account.speed);
+        let all_us = account.obligations[0].answers * each.0;
+        assert!((1..=slack.0).contains(&all_us), "{name}: {all_us} of {slack:?}");
     }
 }
 

@@ -361,9 +361,10 @@ async fn a_chat_with_no_limit_takes_credits_as_it_grows_and_ends_at_the_last_fre
     run.made = affordable - 1;
     run.send(0);
     run.made = affordable;
-    let Next::End(order) = run.until_not(Next::Run, Instant::now()).await else {
-        panic!("it waits")
-    };
+    // It has leapt past what the server holds for it, and so waits until that has caught up.
+    let ends_here = async || matches!(run.next(Instant::now()), Next::End(_));
+    eventually("the order is shortened to the last affordable token", ends_here).await;
+    let Next::End(order) = run.next(Instant::now()) else { panic!("it goes on") };
     run.send(affordable - 1);
     run.job.progress.send(Progress::Shortened(order.clone())).ok().unwrap();
     run.finish(&order.body.task);

@@ -20,7 +20,7 @@ type Sale = BoxStream<'static, Delivery>;
 /// The shortest wait after which a server gives an order up.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A server with the least memory that there can be, which is one context's.
+/// A server with the least memory that there can be, which is one context's, and no queue.
 struct Stall {
     square: Square,
     listing: Listing,
@@ -38,6 +38,7 @@ impl Stall {
             let setup = Setup { hand_bytes: 0, ..square.setup() };
             config.player_runtime = PlayerRuntime::defend(&square.client, vec![], setup);
             config.limits.unclaimed_tokens = 3 * u64::from(context) / 2;
+            config.limits.queued = 0;
             runs = Some(Runs::hold(config));
         };
         let listing = square.server("server", shrink).await;

@@ -14,6 +14,7 @@ mod history;
 mod merging;
 mod placement;
 mod prefixes;
+mod rehearsal;
 mod run;
 mod scoring;
 mod self_test;

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::{ClusterId, Delivery, Offer, Order, PartyKey, PlacedOrder, Signed, Token};
 use tollgate_wire::market::{Connections, OrderTaker, Reach, Sellers, TakenOrder};
 
-use crate::sale::BUSY;
+use crate::holdings::BUSY;
 use crate::server::Server;
 
 /// The longest that the judge lists.

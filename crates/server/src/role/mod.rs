@@ -24,7 +24,7 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::rough_span;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, load};
-use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
+use tollgate_player_runtime::{Notice, PlayerRuntime, Setup, sales_bytes};
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Root, Side, Status};
 use tollgate_service::Probes;
 use tollgate_wire::read_key;
@@ -80,10 +80,12 @@ pub struct Args {
     pub prices: Prices,
     #[command(flatten)]
     hardware: Hardware,
+    /// Memory for the runs on sale [default: a quarter of the machine's, or what games leave of a GPU's]
+    #[arg(long, value_name = "MIB")]
+    sales_mib: Option<u32>,
     // A standby saves a lost server's right answers: all 330 became final in one run of
     // `lost-server.json`. It is off by default because it needs a second machine and key. Name one
-    // if the server may be away for longer than its allowance, or is to declare its GPU's speed.
-    // See journal/standbys.md and journal/bug-W9-chosen-work.md.
+    // if the server may be away for longer than its allowance. See journal/standbys.md.
     /// The key of a `tollgate standby` that defends its answers if it is lost [default: none]
     #[arg(long, value_name = "KEY")]
     standby: Option<PartyKey>,
@@ -152,6 +154,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             player_runtime: player_runtime.clone(),
             listen: args.listen,
             outbox: args.outbox(),
+            memory_bytes: args.sales_mib.map_or(sales_bytes(&engine), |mib| (mib as usize) << 20),
             checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,
             client,
             provider,

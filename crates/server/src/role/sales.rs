@@ -24,7 +24,7 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::RETRY;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
-use tollgate_protocol::{Manifest, Side};
+use tollgate_protocol::{Manifest, Side, Speed};
 use tollgate_service::{Probes, Stop, in_bulkhead};
 use tollgate_wire::market;
 
@@ -54,6 +54,7 @@ pub struct Sales {
     pub confinement: Confinement,
     pub checks_endpoint: bool,
     pub outbox: PathBuf,
+    pub memory_bytes: usize,
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
@@ -85,9 +86,9 @@ impl Sales {
             let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
             let mut minder = JoinSet::new();
             if sales.speeds.is_none() {
-                let (engine, setup) = (sales.engine.clone(), sales.player_runtime.setup().clone());
-                let trial = move || Speeds::measure(&engine, &setup, Side::Server).by_clock;
-                minder.spawn(sales.player_runtime.clone().mind_speed(trial));
+                let checker = sales.clone();
+                minder
+                    .spawn(sales.player_runtime.clone().mind_speed(move || checker.check_speed()));
             }
             while sales.engine.device_failure().is_none() {
                 let selling = sales.clone().sell(speeds, stop.clone());
@@ -139,15 +140,24 @@ impl Sales {
         if let Some(speeds) = self.speeds {
             return speeds;
         }
-        let has_standby = self.confinement.standby.is_some();
-        let speeds @ Speeds { measured, most, .. } = Speeds::to_declare(
-            &self.engine,
-            self.player_runtime.setup(),
-            Side::Server,
-            has_standby,
-        );
+        let speeds @ Speeds { measured, most, rates, .. } =
+            Speeds::to_declare(&self.engine, self.player_runtime.setup(), Side::Server);
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
+        tracing::debug!(?rates, "measured each kind of work");
         speeds
+    }
+
+    /// A trial beside the sales holds none of them up. But they may be what has slowed it, so one that fails
+    /// is made again without them.
+    fn check_speed(&self) -> Option<Speed> {
+        let trial = || Speeds::check_server(&self.engine, self.player_runtime.setup());
+        let sales = || self.meters.server.borrow().as_ref().map_or(0, Server::sales_under_way);
+        let sales_before = sales();
+        let mut speed = trial();
+        if sales_before + sales() > 0 && !self.player_runtime.suffices(speed) {
+            self.runner.while_paused(&mut || speed = trial());
+        }
+        speed
     }
 
     fn stand_by(&self, why: String) {
@@ -196,7 +206,11 @@ impl Sales {
             runner: self.runner.clone(),
             player_runtime: self.player_runtime.clone(),
             outbox: Arc::new(outbox),
-            limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
+            limits: Limits {
+                speeds,
+                memory_bytes: Some(self.memory_bytes),
+                ..Limits::for_model(&self.manifest)
+            },
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };
         if self.checks_endpoint {

@@ -340,7 +340,7 @@ fn trial(
     player_runtime: &PlayerRuntime<Challenger>,
 ) -> impl Fn() -> Speeds + use<> {
     let (engine, setup) = (engine.clone(), player_runtime.setup().clone());
-    move || Speeds::to_declare(&engine, &setup, Side::Challenger, false)
+    move || Speeds::to_declare(&engine, &setup, Side::Challenger)
 }
 
 /// From now on, holds challenges back while it is too slow, and keeps [adjusting](adjust).

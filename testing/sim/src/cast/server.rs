@@ -35,9 +35,11 @@ impl Actor {
                 party.name_standby(Some(standby.key())).await.expect("it has an account");
             }
         }
+        // A server with no queue leaves the waiting to the gateway.
+        let queued = [0, 2][world.scenario.errands.len() % 2];
         let config = Config {
             player_runtime,
-            limits: Limits { speeds, ..Limits::for_model(&manifest) },
+            limits: Limits { speeds, queued, ..Limits::for_model(&manifest) },
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),
             on_filing: Box::new(|_| {}),

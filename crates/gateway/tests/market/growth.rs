@@ -1,0 +1,130 @@
+//! Orders wait for room, and a sale holds only what its output so far calls for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tollgate_gateway::buyer::Listing;
+use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Identity, Lengths, Speed};
+use tollgate_rules::Quote;
+use tollgate_server::{Config, Job, Provider, Runner, Server};
+
+use crate::selling::Runs;
+use crate::square::{PLENTY, PROMPT, Square, TARIFF};
+
+fn lengths(output: u32) -> Lengths {
+    Lengths::plain(PROMPT.len() as u32, output)
+}
+
+fn order(
+    square: &Square,
+    user: &Identity,
+    at: &Listing,
+    limit: u32,
+) -> BoxStream<'static, Delivery> {
+    let order = square.order(user, at, |order| order.task.max_tokens = limit);
+    square.seller(at).sell(order, PROMPT.to_vec())
+}
+
+/// How many tokens a sale streams, and how it ends.
+async fn outcome(sale: BoxStream<'static, Delivery>) -> (usize, Delivery) {
+    let mut sent = sale.collect::<Vec<_>>().await;
+    let tokens =
+        |it: &Delivery| if let Delivery::Excerpt(it) = it { it.body.tokens.len() } else { 0 };
+    (sent.iter().map(tokens).sum(), sent.pop().unwrap())
+}
+
+/// A server with stake for one answer of so much `output`.
+async fn staked_for(square: &Square, output: u32) -> (Listing, Runs) {
+    let genesis = square.client.genesis();
+    let lengths = lengths(output);
+    let quote =
+        Quote::new(&genesis.settings, genesis.terms, &square.manifest, lengths, Speed::FLOOR);
+    let stake = quote.collateral(TARIFF.price(lengths));
+    let provider = Provider { stake, ..square.provider("server").await };
+    let mut config = square.config(&provider);
+    config.on_filing = Box::new(|filing| assert!(filing.result.is_ok(), "a run was wasted"));
+    let runs = Runs::hold(&mut config);
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    (square.list("server", &provider.identity, server), runs)
+}
+
+async fn start(runs: &mut Runs, sale: &mut BoxStream<'static, Delivery>) -> Job {
+    tokio::select! {
+        job = runs.next() => job,
+        word = sale.next() => panic!("{word:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chats_with_no_length_limit_run_side_by_side_on_less_stake_than_one_could_need() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let context = square.manifest.context;
+    let (listing, mut runs) = staked_for(&square, context / 2).await;
+    let mut jobs = vec![];
+    for _ in 0..5 {
+        let mut sale = order(&square, &user, &listing, context - PROMPT.len() as u32);
+        jobs.push(start(&mut runs, &mut sale).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_makes_no_token_that_the_stake_cannot_back_and_gives_back_what_it_held() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let (listing, mut runs) = staked_for(&square, 1500).await;
+    let mut buy = async |limit| {
+        let mut sale = order(&square, &user, &listing, limit);
+        let job = start(&mut runs, &mut sale).await;
+        runs.release(job);
+        outcome(sale).await
+    };
+    let (tokens, end) = buy(4000).await;
+    assert!((1000..=1500).contains(&tokens), "{tokens}");
+    assert!(matches!(end, Delivery::Declined(Decline::Busy { cause: BusyCause::Stake, .. })));
+    assert!(matches!(buy(1500).await, (1500, Delivery::Receipt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_runs_start_on_a_balance_that_covers_one_and_neither_outruns_it() {
+    let square = Square::open().await;
+    let user = square.party(TARIFF.price(lengths(600)) + TARIFF.price(lengths(100))).await;
+    let (listing, mut runs) = staked_for(&square, 4000).await;
+    let mut first = order(&square, &user, &listing, 600);
+    let first_job = start(&mut runs, &mut first).await;
+    let mut second = order(&square, &user, &listing, 600);
+    let second_job = start(&mut runs, &mut second).await;
+
+    runs.release(first_job);
+    assert!(matches!(outcome(first).await, (600, Delivery::Receipt(_))));
+    runs.release(second_job);
+    let (tokens, end) = outcome(second).await;
+    assert!(tokens <= 100 && matches!(end, Delivery::Declined(_)), "{tokens}, {end:?}");
+
+    // Alone, an order that cannot be paid in full gets nothing.
+    let end = runs.decline(order(&square, &user, &listing, 600)).await;
+    assert!(matches!(end, Decline::Unfunded { available, .. } if available > Credits::ZERO));
+}
+
+/// Has no room the first few times that it is asked.
+struct FullAtFirst(AtomicU32, Arc<dyn Runner>);
+
+impl Runner for FullAtFirst {
+    fn start(&self, job: Job) -> bool {
+        self.0.fetch_add(1, Ordering::Relaxed) >= 3 && self.1.start(job)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_waits_for_a_full_runner_and_is_not_declined() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let crowd = |config: &mut Config| {
+        config.runner = Arc::new(FullAtFirst(0.into(), config.runner.clone()))
+    };
+    let listing = square.server("server", crowd).await;
+    let sold = outcome(order(&square, &user, &listing, 5)).await;
+    assert!(matches!(sold, (5, Delivery::Receipt(_))), "{sold:?}");
+}

@@ -1,0 +1,272 @@
+//! What a sale sets aside, so that its claim is sure to be taken.
+//!
+//! A chat's length limit is the whole context by default, and most chats end long before. So a sale holds
+//! only what its output so far calls for, and a stretch more. A run makes no token that is not covered.
+
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::{
+    AnswerId, BusyCause, Credits, Decline, Lengths, Order, PurchaseView, Signed, Speed,
+};
+use tollgate_rules::{Quote, audit_price};
+
+use crate::capacity::Reservation;
+use crate::exposure::Risk;
+use crate::provider::OpenProvider;
+use crate::queue::CROWDED;
+use crate::shared::{Shared, steering_room};
+
+pub const BUSY: Decline = Decline::busy(BusyCause::Other, 250);
+const NO_JUDGE: Decline = Decline::busy(BusyCause::Judge, 250);
+/// Stake, and room under the cap, come free only as answers are settled.
+const NO_STAKE: Decline = Decline::busy(BusyCause::Stake, 5000);
+const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
+
+/// How long an order waits for each thing that it asks the judge.
+const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
+/// How far ahead of its output a run holds the server's memory, stake, cap and trust. With less, a crowd
+/// would all get in, and most would be stopped halfway.
+const ROOM_AHEAD: u32 = 512;
+/// The same for a user's balance, if that is small.
+const BALANCE_AHEAD: u32 = 64;
+/// A balance that covers an order so many times over is held for all of it at once.
+const AMPLE_BALANCE: u64 = 16;
+
+/// An order at a server.
+#[derive(Clone, Copy)]
+pub(crate) struct Deal<'a> {
+    pub shared: &'a Shared,
+    pub id: AnswerId,
+    pub order: &'a Signed<Order>,
+}
+
+/// A sale's part of its user's balance, and of the tokens that the user gets on trust.
+pub(crate) struct Credit<'a> {
+    deal: Deal<'a>,
+    risk: Risk,
+    /// How many tokens of output the balance is held for, and how many are trusted.
+    funded: u32,
+    trusted: u32,
+    /// What the claim has taken.
+    pub paid: Credits,
+    /// What was run for nothing, and counts against the user.
+    pub unpaid_tokens: u64,
+}
+
+/// A sale's part of the server's memory, stake and cap. The memory is held until the receipt, because
+/// traces pile up while the judge is away.
+pub(crate) struct Room<'a> {
+    deal: Deal<'a>,
+    /// How many tokens of output it is for.
+    pub covered: u32,
+    memory: SemaphorePermit<'a>,
+    _steering_memory: SemaphorePermit<'a>,
+    reservation: Reservation,
+    collateral: Credits,
+    locked: Credits,
+}
+
+impl<'a> Deal<'a> {
+    pub fn provider(self) -> &'a OpenProvider {
+        &self.shared.providers[&self.order.body.server]
+    }
+
+    pub fn lengths(self, output: u32) -> Lengths {
+        Lengths::of(&self.order.body.task, output)
+    }
+
+    pub fn tokens(self, output: u32) -> u64 {
+        let lengths = self.lengths(output);
+        u64::from(lengths.prompt + lengths.steering_tokens() + output)
+    }
+
+    pub async fn read_purchase(self, places: &Semaphore) -> Result<PurchaseView, Decline> {
+        ask(places, self.shared.config.client.purchase(self.order.signer, self.id)).await
+    }
+
+    /// What a claim with so much `output` takes from the user's balance.
+    pub fn charge(self, output: u32) -> Credits {
+        let (order, lengths) = (&self.order.body, self.lengths(output));
+        let terms = *self.shared.terms.lock();
+        let audit = order.audit.then(|| audit_price(terms, &self.shared.config.manifest, lengths));
+        order.tariff.price(lengths) + audit.unwrap_or_default()
+    }
+
+    fn collateral(self, output: u32, speed: Speed) -> Credits {
+        let (order, lengths) = (&self.order.body, self.lengths(output));
+        let config = &self.shared.config;
+        let terms = *self.shared.terms.lock();
+        Quote::new(&config.client.genesis().settings, terms, &config.manifest, lengths, speed)
+            .collateral_for(order.tariff.price(lengths), order.audit)
+    }
+
+    /// How much output to cover, once so much is `made`. That rises when half of what lay `ahead` is used.
+    fn to_cover(self, made: u32, covered: u32, ahead: u32) -> u32 {
+        if covered > made + ahead / 2 {
+            return covered;
+        }
+        (made + ahead).min(self.order.body.task.max_tokens)
+    }
+}
+
+impl<'a> Credit<'a> {
+    /// Asks the judge only if in doubt, and then returns its reply too.
+    pub async fn open(deal: Deal<'a>) -> Result<(Self, Option<PurchaseView>), Decline> {
+        let Shared { exposures, stranger_queries, .. } = deal.shared;
+        let (user, limit) = (deal.order.signer, deal.order.body.task.max_tokens);
+        let most = Risk { user, price: deal.charge(limit), tokens: deal.tokens(limit) };
+        let reading = exposures.lock().poll_reading(most, Instant::now());
+        let mut purchase = None;
+        if let Some(asked) = reading {
+            let balance = purchase.insert(deal.read_purchase(stranger_queries).await?).balance;
+            // Only its user can end a run early. One who could not pay for all of it would get its start free.
+            // And not even a free answer can be claimed from a key that has no account.
+            let available = balance.unwrap_or_default();
+            if balance.is_none() || available < most.price {
+                return Err(Decline::Unfunded { needed: most.price, available });
+            }
+            exposures.lock().handle_reading(user, asked, available, Instant::now());
+        }
+        let mut exposures = exposures.lock();
+        exposures.check_unpaid(most, Instant::now())?;
+        let ample = Risk { price: most.price.times(AMPLE_BALANCE), ..most };
+        let is_ample = exposures.poll_shortage(ample).is_none();
+        let funded = if is_ample { limit } else { limit.min(BALANCE_AHEAD) };
+        let trusted = limit.min(ROOM_AHEAD);
+        let risk = Risk { user, price: deal.charge(funded), tokens: deal.tokens(trusted) };
+        exposures.reserve(risk, Instant::now())?;
+        Ok((Self { deal, risk, funded, trusted, paid: Credits::ZERO, unpaid_tokens: 0 }, purchase))
+    }
+
+    /// How many tokens of output it is for.
+    pub fn covered(&self) -> u32 {
+        self.funded.min(self.trusted)
+    }
+
+    /// Stays ahead of a run that has `made` so many tokens.
+    pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
+        let deal = self.deal;
+        let funded = deal.to_cover(made, self.funded, BALANCE_AHEAD);
+        let trusted = deal.to_cover(made, self.trusted, ROOM_AHEAD);
+        if (funded, trusted) == (self.funded, self.trusted) {
+            return Ok(());
+        }
+        let Shared { exposures, customer_queries, .. } = deal.shared;
+        let more_for = |funded| Risk {
+            user: self.risk.user,
+            price: deal.charge(funded).max(self.risk.price) - self.risk.price,
+            tokens: u64::from(trusted - self.trusted),
+        };
+        let shortage = exposures.lock().poll_shortage(more_for(funded));
+        if let Some(asked) = shortage {
+            let balance = deal.read_purchase(customer_queries).await?.balance.unwrap_or_default();
+            exposures.lock().handle_reading(self.risk.user, asked, balance, Instant::now());
+        }
+        // The user may have shortened the order to just what is left, so a part of the stretch is taken too.
+        let mut exposures = exposures.lock();
+        let is_affordable = |&funded: &u32| exposures.poll_shortage(more_for(funded)).is_none();
+        let funded = (self.funded + 1..=funded).rfind(is_affordable).unwrap_or(funded);
+        let more = more_for(funded);
+        exposures.reserve(more, Instant::now())?;
+        self.risk.price += more.price;
+        self.risk.tokens += more.tokens;
+        (self.funded, self.trusted) = (funded, trusted);
+        Ok(())
+    }
+}
+
+impl Drop for Credit<'_> {
+    fn drop(&mut self) {
+        let mut exposures = self.deal.shared.exposures.lock();
+        exposures.release(self.risk, self.paid, self.unpaid_tokens, Instant::now());
+    }
+}
+
+impl<'a> Room<'a> {
+    /// Takes all that a run needs to begin, or nothing.
+    pub async fn take(deal: Deal<'a>) -> Result<Self, Decline> {
+        let Shared { config, memory, steering_memory, .. } = deal.shared;
+        let task = &deal.order.body.task;
+        let steering = steering_room(config, task.steering_len);
+        let mut room = Self {
+            deal,
+            covered: 0,
+            memory: take_memory(memory, task.prompt_len)?,
+            _steering_memory: take_memory(steering_memory, steering)
+                .or_else(|_| take_memory(memory, steering))?,
+            reservation: deal.provider().capacity.reservation(),
+            collateral: Credits::ZERO,
+            locked: Credits::ZERO,
+        };
+        room.grow(0).await.map(|()| room)
+    }
+
+    /// Stays ahead of a run that has `made` so many tokens.
+    pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
+        let output = self.deal.to_cover(made, self.covered, ROOM_AHEAD);
+        if output == self.covered {
+            return Ok(());
+        }
+        let lengths = self.deal.lengths(output);
+        let positions = lengths.prompt + output - self.memory.num_permits() as u32;
+        self.memory.merge(take_memory(&self.deal.shared.memory, positions)?);
+
+        let capacity = &self.deal.provider().capacity;
+        let why_full = |_| if capacity.would_fit_alone(lengths) { CROWDED } else { AT_CAP };
+        let speed = timeout(JUDGE_PATIENCE, self.reservation.extend(lengths)).await;
+        let speed = speed.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
+        self.hold_stake(self.deal.collateral(output, speed)).await?;
+        self.covered = output;
+        Ok(())
+    }
+
+    /// The sale has ended in a claim of so much `output`, which `is_new` to the judge or is not.
+    pub fn claim(&mut self, output: u32, is_new: bool) {
+        if is_new {
+            self.locked = self.deal.collateral(output, self.reservation.speed());
+        }
+        self.reservation.claim(self.deal.lengths(output));
+    }
+
+    async fn hold_stake(&mut self, collateral: Credits) -> Result<(), Decline> {
+        let Deal { shared, order, .. } = self.deal;
+        let more = collateral.max(self.collateral) - self.collateral;
+        let stake = &self.deal.provider().stake;
+        let estimate = *stake.lock();
+        if !estimate.covers(more) {
+            let account = shared.config.client.account(order.body.server);
+            let account = ask(&shared.customer_queries, account).await?;
+            let free = account.map_or(Credits::ZERO, |account| account.funds.stake);
+            stake.lock().handle_reading(estimate.mark(), free);
+        }
+        let mut stake = stake.lock();
+        if !stake.covers(more) {
+            return Err(if collateral <= stake.known() { CROWDED } else { NO_STAKE });
+        }
+        stake.reserve(more);
+        self.collateral += more;
+        Ok(())
+    }
+}
+
+impl Drop for Room<'_> {
+    fn drop(&mut self) {
+        self.deal.provider().stake.lock().release(self.collateral, self.locked);
+    }
+}
+
+fn take_memory(memory: &Semaphore, positions: u32) -> Result<SemaphorePermit<'_>, Decline> {
+    memory.try_acquire_many(positions).map_err(|_| CROWDED)
+}
+
+/// The judge's reply, if one of the `places` is free. In a queue, every query would be given up on
+/// just as the judge came to it.
+pub(crate) async fn ask<T>(
+    places: &Semaphore,
+    query: impl Future<Output = T>,
+) -> Result<T, Decline> {
+    let _place = places.try_acquire().map_err(|_| BUSY)?;
+    timeout(JUDGE_PATIENCE, query).await.map_err(|_| NO_JUDGE)
+}
