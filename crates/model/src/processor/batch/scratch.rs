@@ -30,7 +30,7 @@ impl Grids {
         let (shape, layout, count) = (model.shape(), model.scratch_layout(), slots.len());
         let mut grids = KEPT.take();
         grids.residual.reshape(count, shape.padded_width());
-        grids.input.reshape(count, layout.input.len() / size_of::<i16>());
+        grids.input.reshape(count, layout.input.len() / size_of::<i16>() + { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PAD").map_or(0, |v| v.parse().unwrap())); *V });
         grids.input_shift.resize(count, 0);
         grids.query.reshape(count, shape.query_width());
         grids.product.reshape(count, layout.product.len() / size_of::<i32>());
@@ -51,7 +51,7 @@ impl Grids {
     /// Sets the scratch of the first slot, which must be one that samples.
     pub fn load(&mut self, scratch: &Scratch) {
         self.residual.row_mut(0).copy_from_slice(&scratch.residual);
-        self.input.row_mut(0).copy_from_slice(&scratch.input);
+        self.input.row_mut(0)[..scratch.input.len()].copy_from_slice(&scratch.input);
         self.input_shift[0] = scratch.input_shift;
         self.query.row_mut(0).copy_from_slice(&scratch.query);
         self.product.row_mut(0).copy_from_slice(&scratch.product);
@@ -61,7 +61,8 @@ impl Grids {
     /// The inverse of [`Self::load`].
     pub fn store(&self, scratch: &mut Scratch) {
         scratch.residual.copy_from_slice(self.residual.row(0));
-        scratch.input.copy_from_slice(self.input.row(0));
+        let input = &self.input.row(0)[..scratch.input.len()];
+        scratch.input.copy_from_slice(input);
         scratch.input_shift = self.input_shift[0];
         scratch.query.copy_from_slice(self.query.row(0));
         scratch.product.copy_from_slice(self.product.row(0));
