@@ -196,7 +196,7 @@ fn work(
             std::thread::sleep(PAUSE);
         } else {
             // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
-            let positions = match { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PRE").map_or(0, |v| v.parse().unwrap())); *V } { 0 => runs.len() + engine.batch_positions() - 1, n => n };
+            let positions = runs.len() + engine.batch_positions() - 1;
             let _running = pause.read();
             engine.advance(&mut runs, positions);
         }

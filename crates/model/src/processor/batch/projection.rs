@@ -51,8 +51,8 @@ impl Batch<'_, '_> {
         };
         let cycles = product_cycles(rows.len() * matrix.columns, slots);
         let (threads, best) = (self.pass.threads_for(cycles), self.isa.blocking());
-        let bands = match slots.div_ceil(best.vectors.min(1024 * { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KB").map_or(99999, |v| v.parse().unwrap())); *V } / 2 / matrix.columns)) {
-            bands if slots >= threads * { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("OWN").map_or(MIN_OWN_BAND, |v| v.parse().unwrap())); *V } => bands.next_multiple_of(threads),
+        let bands = match slots.div_ceil(best.vectors) {
+            bands if slots >= threads * MIN_OWN_BAND => bands.next_multiple_of(threads),
             bands => bands,
         };
         let across = match threads {
@@ -64,7 +64,7 @@ impl Batch<'_, '_> {
             }
         };
         let across = across.next_multiple_of(PANEL_ROWS);
-        let band = slots.div_ceil(bands).next_multiple_of({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("STEP").map_or(BAND_STEP, |v| v.parse().unwrap())); *V });
+        let band = slots.div_ceil(bands).next_multiple_of(BAND_STEP);
         let mut blocks = results.blocks(cut(0..slots, band), rows, across);
         let projection = Projection { isa: self.isa, matrix, input, input_shift, effect };
         self.pass.for_each(cycles, &mut blocks, |block| projection.fill(block));

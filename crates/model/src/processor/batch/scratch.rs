@@ -7,6 +7,10 @@ use crate::processor::grid::Grid;
 use crate::processor::{Slot, elementwise};
 use crate::spec::memory::Scratch;
 
+/// One cache line between two slots' inputs. Many models' widths are powers of two, and the inputs that a
+/// kernel reads together would then all compete for the same few sets of the processor's caches.
+const INPUT_PADDING: usize = 32;
+
 /// Each slot's [`Scratch`], and what saves it work.
 #[derive(Default)]
 pub struct Grids {
@@ -30,7 +34,7 @@ impl Grids {
         let (shape, layout, count) = (model.shape(), model.scratch_layout(), slots.len());
         let mut grids = KEPT.take();
         grids.residual.reshape(count, shape.padded_width());
-        grids.input.reshape(count, layout.input.len() / size_of::<i16>() + { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PAD").map_or(0, |v| v.parse().unwrap())); *V });
+        grids.input.reshape(count, layout.input.len() / size_of::<i16>() + INPUT_PADDING);
         grids.input_shift.resize(count, 0);
         grids.query.reshape(count, shape.query_width());
         grids.product.reshape(count, layout.product.len() / size_of::<i32>());
