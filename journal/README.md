@@ -44,6 +44,7 @@ and [rejoining](rejoining.md).
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
+| [speed-of-long-batches](speed-of-long-batches.md) | A cap that lets a server sell all the time, and is safe for short answers |
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
@@ -99,6 +100,8 @@ and [rejoining](rejoining.md).
 | [order-of-work](order-of-work.md) | Keeping deadlines without knowing them |
 | [followers](followers.md) | Challengers who owe nothing until they move or are called; one act for many challenges |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |
+| [queue-and-growth](queue-and-growth.md) | Orders wait, and a sale reserves as it grows |
+| [selling-roofline](selling-roofline.md) | A 1.7B model's sales against the hardware's limit, and llama.cpp |
 | [selling](selling.md) | How a server batches buyers, and what it keeps |
 | [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |
 | [routing](routing.md) | Choosing a server, when anyone can post an offer |
