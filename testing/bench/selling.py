@@ -22,6 +22,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -31,7 +32,6 @@ from pathlib import Path
 from typing import Any
 
 import openai
-import tomllib
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("TOLLGATE", str(ROOT / "target/release/tollgate"))
