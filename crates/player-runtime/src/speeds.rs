@@ -75,6 +75,16 @@ impl Speeds {
         Timing::of_replays(engine, setup, ReplayTrial::Prompt).speeds().by_clock
     }
 
+    /// The same server's, now that a [check](Self::check_server) has given `rate`.
+    pub fn with_prompt_rate(self, rate: Speed) -> Self {
+        Self {
+            most: Speed::new(rate.floors() / 2).max(self.opening),
+            measured: self.measured.max(rate),
+            rates: self.rates.map(|rates| ReplayRates { prompt: rate, ..rates }),
+            ..self
+        }
+    }
+
     fn outlasting_device(engine: &Engine, side: Side, measure: impl Fn(&Engine) -> Self) -> Self {
         let own = measure(engine);
         if side == Side::Server || !engine.is_on_device() {
@@ -93,12 +103,8 @@ impl Speeds {
         let timing = time(ReplayTrial::Prompt);
         let prompt = Speed::new(timing.together);
         let rates = ReplayRates { shortest, prompt, output, steered, late };
-        Self {
-            opening: Speed::new(rates.slowest().floors() / 4),
-            most: Speed::new(timing.together / 2),
-            rates: Some(rates),
-            ..timing.speeds()
-        }
+        let opening = Speed::new(rates.slowest().floors() / 4);
+        Self { opening, rates: Some(rates), ..timing.speeds() }.with_prompt_rate(prompt)
     }
 
     fn of_challenger(engine: &Engine, setup: &Setup, kind: Trial) -> Self {

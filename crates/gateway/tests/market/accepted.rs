@@ -27,7 +27,7 @@ async fn tight_square() -> (Square, Speed, u32) {
     (square, speed, long)
 }
 
-fn order(
+pub fn order(
     square: &Square,
     user: &Identity,
     server: &Listing,

@@ -6,25 +6,16 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tollgate_gateway::buyer::Listing;
-use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Identity, Lengths, Speed};
+use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Lengths, Speed};
 use tollgate_rules::Quote;
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 
+use crate::accepted::order;
 use crate::selling::Runs;
 use crate::square::{PLENTY, PROMPT, Square, TARIFF};
 
 fn lengths(output: u32) -> Lengths {
     Lengths::plain(PROMPT.len() as u32, output)
-}
-
-fn order(
-    square: &Square,
-    user: &Identity,
-    at: &Listing,
-    limit: u32,
-) -> BoxStream<'static, Delivery> {
-    let order = square.order(user, at, |order| order.task.max_tokens = limit);
-    square.seller(at).sell(order, PROMPT.to_vec())
 }
 
 /// How many tokens a sale streams, and how it ends.

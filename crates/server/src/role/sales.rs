@@ -151,13 +151,28 @@ impl Sales {
     /// is made again without them.
     fn check_speed(&self) -> Option<Speed> {
         let trial = || Speeds::check_server(&self.engine, self.player_runtime.setup());
-        let sales = || self.meters.server.borrow().as_ref().map_or(0, Server::sales_under_way);
-        let sales_before = sales();
+        let was_selling = self.is_selling();
         let mut speed = trial();
-        if sales_before + sales() > 0 && !self.player_runtime.suffices(speed) {
+        if (was_selling || self.is_selling()) && !self.player_runtime.suffices(speed) {
             self.runner.while_paused(&mut || speed = trial());
         }
         speed
+    }
+
+    /// All the trials would hold sales up for long, and would show nothing beside them. So a server that is
+    /// selling pauses for one batch, and keeps the rest of its `first` measurement.
+    fn remeasure(&self, first: Speeds) -> Speeds {
+        if self.speeds.is_some() || !self.is_selling() {
+            return self.measure();
+        }
+        let mut rate = None;
+        let setup = self.player_runtime.setup();
+        self.runner.while_paused(&mut || rate = Speeds::check_server(&self.engine, setup));
+        rate.map_or(first, |rate| first.with_prompt_rate(rate))
+    }
+
+    fn is_selling(&self) -> bool {
+        self.meters.server.borrow().as_ref().is_ok_and(|server| server.sales_under_way() > 0)
     }
 
     fn stand_by(&self, why: String) {
@@ -185,7 +200,7 @@ impl Sales {
             tokio::select! {
                 () = stop => {}
                 () = self.soundness.condemned() => {}
-                () = server.clone().remeasure_when_full(move || measurer.measure()) => {}
+                () = server.clone().remeasure_when_full(move || measurer.remeasure(speeds)) => {}
             }
             server.stop_renewing();
             drop(close);
