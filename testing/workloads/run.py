@@ -14,12 +14,19 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ONE_CORE = ["--judge-cores", "1"]
+SAMPLED = ["--checked-share", "0.01"]
+PRUNED = [*SAMPLED, "--retention", "10s"]
 # The flags that README.md asks for.
 FLAGS = {
+    "agents": PRUNED,
     "calm": ["--round-trip", "80ms"],
     "flood-transfer": ONE_CORE,
     "flood-transfers": ONE_CORE,
     "overload": ONE_CORE,
+    "real-burst": PRUNED,
+    "real-market": ["--shipped", *PRUNED],
+    "real-storm": ["--checked-share", "0.0001", "--cache-mib", "12000"],
+    "regions": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
     "surge": ONE_CORE,
 }
 

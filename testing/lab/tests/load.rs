@@ -193,6 +193,17 @@ fn a_backlog_takes_none_of_the_room_under_a_horizon() {
 }
 
 #[test]
+fn watchers_pass_over_a_made_up_surge_and_still_catch_every_lie_among_conversations() {
+    let mut workload = smoke_with(json!({
+        "faults": [], "rate": [[1, 20]], "challenge_window_s": 60, "repeat_share": 0.5,
+        "surge": { "rate": [[1, 100], [2, 200]], "made_up": true },
+    }));
+    workload["storms"][0]["challenge_s"] = json!([0, 2]);
+    let report = Bench::new().pass(&workload);
+    assert!(report["answers"]["acknowledged"].as_u64() > Some(500), "{report}");
+}
+
+#[test]
 fn a_transfer_moves_the_lead_and_is_no_fault_that_could_excuse_anything() {
     let bench = Bench::new();
     let faults = json!([{ "at_s": 4.5, "do": "transfer", "on": "leader" }]);

@@ -8,11 +8,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use rand::RngExt;
 use serde_json::json;
 use tokio::time::Instant;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AnswerId, Claim, PartyKey, Receipt, Root, Token};
+use tollgate_protocol::{AnswerId, Claim, PartyKey, Receipt, Token};
 
 use super::census::Fingerprint;
 use super::{PROGRESS_INTERVAL, Run};
@@ -82,17 +81,17 @@ impl Run {
         Ok(users.zip(receipts.into_iter().map(|receipt| receipt.body)).collect())
     }
 
-    fn make_up<'a>(
+    /// The prompt's root stands in for the cache's, so that a watcher can hold the tokens against the claim.
+    pub(super) fn make_up<'a>(
         &self,
         ticket: Ticket,
         servers: &'a [Party],
     ) -> (&'a Party, Claim, Vec<Token>, Vec<Token>) {
-        let (manifest, mut random) = (&self.manifest, self.plan.generator("made up", ticket));
+        let manifest = &self.manifest;
         let wish = self.plan.wish(ticket, manifest.vocabulary);
-        let (server, output_len) = (&servers[wish.server as usize], wish.task.max_tokens);
-        let output: Vec<_> =
-            (0..output_len).map(|_| random.random_range(0..manifest.vocabulary)).collect();
-        let cache_root = Root::from(random.random::<[u8; 32]>());
+        let server = &servers[wish.server as usize];
+        let output = self.plan.made_up_output(&wish, manifest.vocabulary);
+        let cache_root = wish.task.prompt_root;
         let order = wish.order(ticket, server.key(), manifest.root(), self.tariff());
         let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
         (server, Claim::new(order, &manifest.image, &output, cache_root), wish.prompt, output)

@@ -5,22 +5,26 @@
 
 mod cast;
 mod contest;
+mod conversations;
 mod purchase;
 mod shares;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 pub use self::cast::{Cast, Member, STAKE};
 pub use self::contest::Contest;
-pub use self::purchase::{Ticket, Wish};
+use self::conversations::Conversations;
+pub use self::purchase::{MADE_UP_SEED, Ticket, Wish};
 pub use self::shares::{Share, Split};
 use crate::workload::{Fault, Harm, Target, Workload};
 
@@ -33,12 +37,20 @@ pub struct Plan {
     wrong: Vec<Vec<bool>>,
     /// For each watcher, the places in the workload of the faults that hit it.
     watcher_faults: Vec<Vec<usize>>,
+    ordinary_conversations: Arc<Mutex<Conversations>>,
+    surge_conversations: Arc<Mutex<Conversations>>,
 }
 
 impl Plan {
     pub fn new(workload: Workload) -> Result<Self> {
-        let mut plan =
-            Self { workload, storm_servers: vec![], wrong: vec![], watcher_faults: vec![] };
+        let mut plan = Self {
+            workload,
+            storm_servers: vec![],
+            wrong: vec![],
+            watcher_faults: vec![],
+            ordinary_conversations: Arc::default(),
+            surge_conversations: Arc::default(),
+        };
         let mut servers: Vec<_> = (0..plan.workload.servers).collect();
         servers.shuffle(&mut plan.generator("storm servers", ()));
         for (index, storm) in plan.workload.storms.iter().enumerate() {

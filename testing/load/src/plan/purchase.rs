@@ -10,10 +10,14 @@ use tollgate_protocol::{Identity, LogTime, Order, PartyKey, Root, Sampling, Tari
 use tollgate_vm::tokens_root;
 
 use super::Plan;
-use crate::workload::LengthLaw;
+use super::conversations::Turn;
+use crate::workload::{LengthLaw, time_to_expect};
 
 /// How many answers in a row the backlog gets from one server, so that its batches are full.
 const BACKLOG_RUN: u64 = 16;
+
+/// The seed by which watchers know a surge's claim whose final state is made up.
+pub const MADE_UP_SEED: u64 = u64::MAX;
 
 /// A purchase's place in the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,9 +73,18 @@ impl Wish {
     }
 }
 
+struct Outline {
+    server: u32,
+    user: u32,
+    prompt_len: u32,
+    max_tokens: u32,
+}
+
 impl Plan {
-    pub fn wish(&self, ticket: Ticket, vocabulary: u32) -> Wish {
-        let (workload, mut random) = (&self.workload, self.generator("purchase", ticket));
+    /// All that is drawn before the tokens, and the generator that goes on to those.
+    fn outline(&self, ticket: Ticket) -> (Outline, impl Rng + use<>) {
+        let workload = &self.workload;
+        let mut random = self.generator("purchase", ticket);
         let any_server =
             |random: &mut dyn Rng| rank(random, workload.servers, workload.server_zipf);
         let server = match ticket {
@@ -85,14 +98,49 @@ impl Plan {
         let user = rank(&mut random, workload.users, workload.user_zipf);
         let prompt_len = length(&mut random, workload.prompt_tokens);
         let max_tokens = length(&mut random, workload.output_tokens);
-        let prompt: Vec<_> = (0..prompt_len).map(|_| random.random_range(0..vocabulary)).collect();
+        (Outline { server, user, prompt_len, max_tokens }, random)
+    }
+
+    /// The user and the prompt of a purchase that is in a conversation. Those of storms and the backlog are in none.
+    fn converse(&self, ticket: Ticket, vocabulary: u32) -> Option<(u32, Vec<Token>)> {
+        let share = self.workload.repeat_share;
+        let (conversations, numbered, index): (_, fn(u64) -> Ticket, _) = match ticket {
+            Ticket::Ordinary(index) if share > 0.0 => {
+                (&self.ordinary_conversations, Ticket::Ordinary, index)
+            }
+            Ticket::Surge(index) if share > 0.0 => {
+                (&self.surge_conversations, Ticket::Surge, index)
+            }
+            _ => return None,
+        };
+        let Turn { user, pieces } = conversations.lock().turn(index, share, |index| {
+            let (outline, _) = self.outline(numbered(index));
+            (outline.user, outline.prompt_len)
+        });
+        let pieces = pieces.iter().map(|piece| {
+            tokens(&mut self.generator("turn", numbered(piece.source)), piece.len, vocabulary)
+        });
+        Some((user, Vec::from_iter(pieces).concat()))
+    }
+
+    pub fn wish(&self, ticket: Ticket, vocabulary: u32) -> Wish {
+        let (Outline { server, user, prompt_len, max_tokens }, mut random) = self.outline(ticket);
+        let (user, prompt) = self
+            .converse(ticket, vocabulary)
+            .unwrap_or_else(|| (user, tokens(&mut random, prompt_len, vocabulary)));
+        let is_made_up = matches!(ticket, Ticket::Surge(_)) && self.workload.has_made_up_surge();
+        let seed = if is_made_up { MADE_UP_SEED } else { random.random() };
         // What an OpenAI client gets if it sets nothing.
-        let sampling =
-            Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed: random.random() };
+        let sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed };
         let prompt_root = tokens_root(&prompt);
         let task =
             Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
         Wish { ticket, user, server, prompt, task }
+    }
+
+    /// An output for which no model has been run.
+    pub fn made_up_output(&self, wish: &Wish, vocabulary: u32) -> Vec<Token> {
+        tokens(&mut self.generator("made up", wish.ticket), wish.task.max_tokens, vocabulary)
     }
 
     /// When each ordinary purchase falls due, counted from time 0. The last rate goes on for ever.
@@ -104,23 +152,13 @@ impl Plan {
         let mut expected = 0.0;
         (0..).map_while(move |index| {
             expected += gaps.map_or(1.0, |gaps| random.sample(gaps));
-            Some((Ticket::Ordinary(index), self.time_to_expect(expected)?))
+            Some((Ticket::Ordinary(index), time_to_expect(&self.workload.rate, expected)?))
         })
     }
+}
 
-    /// When the rates add up to this many purchases.
-    fn time_to_expect(&self, mut purchases: f64) -> Option<Duration> {
-        let mut start_s = 0.0;
-        for (step, &(span, rate)) in (1..).zip(&self.workload.rate) {
-            let in_step = span.0.as_secs_f64() * rate;
-            if purchases < in_step || step == self.workload.rate.len() {
-                return Duration::try_from_secs_f64(start_s + purchases / rate).ok();
-            }
-            purchases -= in_step;
-            start_s += span.0.as_secs_f64();
-        }
-        None
-    }
+fn tokens(random: &mut impl Rng, count: u32, vocabulary: u32) -> Vec<Token> {
+    (0..count).map(|_| random.random_range(0..vocabulary)).collect()
 }
 
 /// Counted from 0.

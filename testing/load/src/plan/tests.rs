@@ -68,3 +68,36 @@ fn lost_watchers_have_a_process_of_their_own_and_leave_each_wrong_answer_a_chall
         assert!(members.iter().all(is_lost) || !members.iter().any(is_lost));
     }
 }
+
+#[test]
+fn the_stated_share_of_tokens_repeats_the_same_users_last_prompt_and_lengths_keep_their_law() {
+    let wishes = |share: f64| {
+        let plan = plan(json!({ "repeat_share": share, "prompt_tokens": [100, 1.28, 1900] }));
+        // Any process may ask for any purchase first.
+        let mut wishes =
+            Vec::from_iter((0..2000).rev().map(|it| plan.wish(Ticket::Ordinary(it), 65_536)));
+        wishes.reverse();
+        wishes
+    };
+    let lengths = |wishes: &[Wish]| Vec::from_iter(wishes.iter().map(|wish| wish.prompt.len()));
+    for share in [0.0, 0.33, 0.86] {
+        let wishes_at_share = wishes(share);
+        assert_eq!(lengths(&wishes_at_share), lengths(&wishes(0.0)));
+        let mut last = BTreeMap::new();
+        let mut repeated = 0;
+        for Wish { user, prompt, .. } in &wishes_at_share {
+            let earlier = last.insert(user, prompt).into_iter().flatten();
+            repeated += earlier.zip(prompt).take_while(|(old, new)| old == new).count();
+        }
+        let measured = repeated as f64 / lengths(&wishes_at_share).iter().sum::<usize>() as f64;
+        assert!((measured - share).abs() < 0.01, "{measured} against {share}");
+    }
+}
+
+#[test]
+fn a_surge_follows_the_steps_of_its_rate() {
+    let plan = plan(json!({ "surge": { "rate": [[1, 0], [2, 1], [1, 2]] } }));
+    let surge = plan.workload.surge.unwrap();
+    let times = Vec::from_iter((0..surge.claims()).map(|index| surge.due(index).as_secs_f64()));
+    assert_eq!(times, [1.0, 2.0, 3.0, 3.5]);
+}

@@ -13,11 +13,13 @@ use tokio::task::block_in_place;
 use tollgate_adversary::Mob;
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{Side, Transcript};
+use tollgate_vm::tokens_root;
 use tollgate_watcher::{Checked, Config, Watcher, secret_share};
 
 use super::targets::Targets;
 use super::{PartyGroup, Stage};
-use crate::plan::{Contest, Member};
+use crate::control::Note;
+use crate::plan::{Contest, MADE_UP_SEED, Member};
 
 pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
     let places: BTreeMap<_, _> = stage.members.iter().copied().zip((0..).map(PartyNo)).collect();
@@ -70,7 +72,10 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
-        move |transcript: &Transcript| targets.meet(transcript).is_some() || select(transcript)
+        move |transcript: &Transcript| {
+            targets.meet(transcript).is_some()
+                || (select(transcript) && !is_made_up(&targets.stage, transcript))
+        }
     };
     let (targets, runtime) = (targets.clone(), tokio::runtime::Handle::current());
     let accuse = move |transcript: Arc<Transcript>| {
@@ -92,6 +97,22 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
         select: Arc::new(select),
         accuse: Arc::new(accuse),
     }
+}
+
+/// Whether a claim is a surge's, with nothing to replay. Its tokens are then held against its roots instead.
+fn is_made_up(stage: &Stage, transcript: &Transcript) -> bool {
+    let Transcript { id, task, prompt, output, root, .. } = transcript;
+    if task.sampling.seed != MADE_UP_SEED {
+        return false;
+    }
+    let image = &stage.manifest.image;
+    if image.final_root(task, output.len() as u32, tokens_root(output), tokens_root(prompt))
+        != *root
+    {
+        let violation = format!("a watcher got other tokens than answer {id} claims");
+        stage.recorder.note(Note::Violation(violation));
+    }
+    true
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {

@@ -1,36 +1,42 @@
 //! What a workload must meet beyond its shape.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_adversary::Play;
+use tollgate_model::Shape;
 use tollgate_model_import::ModelName;
 use tollgate_protocol::MOST_SEATS;
 use tollgate_wire::REPLICAS;
 
-use super::{Fault, Harm, LengthLaw, Storm, Target, Workload};
+use super::{Fault, Harm, LengthLaw, Seconds, Storm, Surge, Target, Workload};
 
 const CONTEXT: u32 = 2048;
 
 impl Workload {
     pub(super) fn check(&self) -> Result<()> {
-        let is_built_in = !matches!(self.model, ModelName::Gguf(_));
-        ensure!(is_built_in, "`model` must be \"tiny\", \"smollm2\", \"gemma3\" or \"7b-shape\"");
+        let is_built_in = !matches!(self.model, ModelName::Gguf(_) | ModelName::Hub(_));
+        ensure!(
+            is_built_in,
+            "`model` must be \"tiny\", \"micro\", \"smollm2\", \"gemma3\" or \"7b-shape\""
+        );
         ensure!(self.servers > 0 && self.users > 0, "there must be `servers` and `users`");
-        let is_sane = |rate: f64| (0.0..=1e7).contains(&rate);
-        let has_rates = !self.rate.is_empty() && self.rate.iter().all(|step| is_sane(step.1));
+        let has_rates = !self.rate.is_empty() && are_sane(&self.rate);
         ensure!(has_rates, "`rate` needs at least one step, and rates from 0 to 1e7");
         let shapes = [self.burst_cv, self.server_zipf, self.user_zipf];
         let has_shapes = shapes.iter().all(|shape| (0.0..=100.0).contains(shape));
         ensure!(has_shapes, "`burst_cv`, `server_zipf` and `user_zipf` go from 0 to 100");
         ensure!((0.0..=1.0).contains(&self.audit_share), "`audit_share` goes from 0 to 1");
+        ensure!((0.0..1.0).contains(&self.repeat_share), "`repeat_share` goes from 0 to under 1");
         let has_seats = self.audit_share == 0.0 || self.watchers <= MOST_SEATS;
         ensure!(has_seats, "with an `audit_share` there are at most {MOST_SEATS} `watchers`");
         for LengthLaw(median, sigma, max) in [self.prompt_tokens, self.output_tokens] {
             ensure!(median > 0.0 && sigma >= 0.0 && max > 0, "a length is [median, sigma, max]");
         }
         let longest = self.prompt_tokens.2.saturating_add(self.output_tokens.2);
+        let context =
+            if self.model == ModelName::Micro { Shape::MICRO.context as u32 } else { CONTEXT };
         ensure!(
-            longest <= CONTEXT,
-            "the longest prompt and output exceed the context of {CONTEXT}"
+            longest <= context,
+            "the longest prompt and output exceed the context of {context}"
         );
 
         let storm_servers: u64 = self.storms.iter().map(|storm| u64::from(storm.servers)).sum();
@@ -44,13 +50,24 @@ impl Workload {
         for (index, fault) in self.faults.iter().enumerate() {
             self.check_fault(fault).with_context(|| format!("fault {index}"))?;
         }
-        let is_in_order = self.surge.is_none_or(|surge| surge.claim_s.0 <= surge.claim_s.1);
-        ensure!(
-            is_in_order,
-            "the surge's `claim_s` is [from, to], and cannot end before it starts"
-        );
+        if let Some(surge) = &self.surge {
+            self.check_surge(surge).context("the surge")?;
+        }
         let losses: u64 = self.faults.iter().map(lost_disks).sum();
         ensure!(losses <= 2, "`wipe`, `restore` and `lose` may hit at most two judge replicas");
+        Ok(())
+    }
+
+    fn check_surge(&self, surge: &Surge) -> Result<()> {
+        match (surge.claims, surge.claim_s, &surge.rate[..]) {
+            (Some(_), Some((from, to)), []) => {
+                ensure!(from <= to, "`claim_s` is [from, to], and cannot end before it starts");
+            }
+            (None, None, steps @ [_, ..]) => ensure!(are_sane(steps), "rates go from 0 to 1e7"),
+            _ => bail!("it needs either `rate`, or `claims` and `claim_s`"),
+        }
+        let is_audited = surge.made_up && self.audit_share > 0.0;
+        ensure!(!is_audited, "`made_up` claims would fail their audits; take `audit_share` out");
         Ok(())
     }
 
@@ -98,6 +115,10 @@ impl Workload {
     }
 }
 
+fn are_sane(steps: &[(Seconds, f64)]) -> bool {
+    steps.iter().all(|(_, rate)| (0.0..=1e7).contains(rate))
+}
+
 fn lost_disks(fault: &Fault) -> u64 {
     match fault.on {
         _ if !fault.harm.takes_the_disk() => 0,
@@ -130,6 +151,9 @@ mod tests {
         for (from, to, hint) in [
             ("\"backlog\"", "\"backlogs\"", "backlogs"),
             ("\"backlog\"", "\"audit_share\": 2, \"backlog\"", "audit_share"),
+            ("\"backlog\"", r#""repeat_share": 1, "backlog""#, "repeat_share"),
+            ("\"backlog\"", r#""surge": {"claims": 1, "rate": [[1, 1]]}, "backlog""#, "either"),
+            ("\"backlog\"", r#""surge": {"made_up": true}, "backlog""#, "either"),
             ("anywhere", "somewhere", "somewhere"),
             ("\"limit_s\": 28", "\"limit_s\": -1", "seconds"),
             ("\"server_play\": [\"prompt\"]", "\"server_play\": [\"throw\"]", "throw"),

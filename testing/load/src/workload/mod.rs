@@ -26,6 +26,8 @@ pub struct Workload {
     pub(crate) user_zipf: f64,
     pub(crate) prompt_tokens: LengthLaw,
     pub(crate) output_tokens: LengthLaw,
+    #[serde(default)]
+    pub(crate) repeat_share: f64,
     pub(crate) backlog: u64,
     pub(crate) challenge_window_s: Seconds,
     pub(crate) response_window_s: Seconds,
@@ -90,11 +92,14 @@ pub struct Storm {
     pub honest_lag_s: Seconds,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// It has either a `rate`, or `claims` and `claim_s`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Surge {
-    pub claims: u64,
-    pub claim_s: (Seconds, Seconds),
+    claims: Option<u64>,
+    claim_s: Option<(Seconds, Seconds)>,
+    rate: Vec<(Seconds, f64)>,
+    made_up: bool,
 }
 
 fn anywhere() -> Vec<Lie> {
@@ -161,11 +166,32 @@ impl From<Seconds> for f64 {
 }
 
 impl Surge {
+    pub fn claims(&self) -> u64 {
+        let by_rate = self.rate.iter().map(|(span, rate)| span.0.as_secs_f64() * rate);
+        self.claims.unwrap_or_else(|| by_rate.sum::<f64>() as u64)
+    }
+
     /// When a claim falls due, counted from time 0.
     pub fn due(&self, index: u64) -> Duration {
-        let (Seconds(from), Seconds(to)) = self.claim_s;
-        from + (to - from).mul_f64(index as f64 / self.claims as f64)
+        let Some((Seconds(from), Seconds(to))) = self.claim_s else {
+            return time_to_expect(&self.rate, index as f64).unwrap_or_default();
+        };
+        from + (to - from).mul_f64(index as f64 / self.claims().max(1) as f64)
     }
+}
+
+/// When steps of these rates add up to `count`. The last goes on for ever.
+pub fn time_to_expect(steps: &[(Seconds, f64)], mut count: f64) -> Option<Duration> {
+    let mut start_s = 0.0;
+    for (step, &(span, rate)) in (1..).zip(steps) {
+        let in_step = span.0.as_secs_f64() * rate;
+        if count < in_step || step == steps.len() {
+            return Duration::try_from_secs_f64(start_s + count / rate).ok();
+        }
+        count -= in_step;
+        start_s += span.0.as_secs_f64();
+    }
+    None
 }
 
 impl Harm {
@@ -230,6 +256,10 @@ impl Workload {
         }
     }
 
+    pub(crate) fn has_made_up_surge(&self) -> bool {
+        self.surge.as_ref().is_some_and(|surge| surge.made_up)
+    }
+
     pub(crate) fn audit_share_ppm(&self) -> u32 {
         (self.audit_share * f64::from(MILLION)).round() as u32
     }
@@ -244,7 +274,8 @@ impl Workload {
         let idle_steps = self.rate.iter().take_while(|(_, rate)| *rate == 0.0);
         let storms = self.storms.iter().map(|storm| storm.buy_s.0);
         let faults = self.faults.iter().map(|fault| fault.at_s);
-        let starts = storms.chain(faults).chain(self.surge.map(|surge| surge.claim_s.0));
+        let starts =
+            storms.chain(faults).chain(self.surge.iter().map(|surge| Seconds(surge.due(0))));
         starts.fold(idle_steps.map(|(span, _)| span.0).sum(), |idle, start| idle.min(start.0))
     }
 
