@@ -40,6 +40,7 @@ and [rejoining](rejoining.md).
 | [late-contradictions](late-contradictions.md) | A contradiction after finality refunds the buyer out of held stake |
 | [process-numbers](process-numbers.md) | A key's processes are numbered in the log |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
+| [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |

@@ -45,7 +45,11 @@ impl Conversations {
     fn push(&mut self, drawn_user: u32, len: u32, share: f64) {
         self.shortfall += share * f64::from(len);
         let is_far_behind = self.shortfall > f64::from(len);
-        let user = self.nearest(len).filter(|_| is_far_behind).unwrap_or(drawn_user);
+        // A new user must be able to start a conversation of a length that nobody has.
+        let is_new = !self.last.contains_key(&drawn_user);
+        let fits = |last: u32| !is_new || last.abs_diff(len) <= last.min(len);
+        let nearest = self.nearest(len).filter(|&(last, _)| is_far_behind && fits(last));
+        let user = nearest.map_or(drawn_user, |(_, user)| user);
         let mut pieces = vec![];
         let mut fresh = len;
         if let Some((last_len, last)) = self.last.insert(user, (len, self.turns.len())) {
@@ -62,11 +66,10 @@ impl Conversations {
         self.turns.push(Turn { user, pieces: pieces.into() });
     }
 
-    /// The user whose last prompt is nearest to `len`. Always to take a longer one would wear all the long ones down.
-    fn nearest(&self, len: u32) -> Option<u32> {
+    /// The length and the user of the last prompt that is nearest to `len`.
+    fn nearest(&self, len: u32) -> Option<(u32, u32)> {
         let shorter = self.by_length.range(..(len, 0)).next_back();
         let longer = self.by_length.range((len, 0)..).next();
-        let nearest = shorter.into_iter().chain(longer).min_by_key(|(last, _)| last.abs_diff(len));
-        nearest.map(|(_, user)| *user)
+        shorter.into_iter().chain(longer).min_by_key(|(last, _)| last.abs_diff(len)).copied()
     }
 }
