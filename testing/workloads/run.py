@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs workloads one after another, holds each one's history against the promises, and prints a line for each.
 
-Each run leaves its report and its output in the folder `--out`. One that fails also leaves its history and its processes' logs.
+Each run leaves its report and its output in the folder `--out`.
+One that fails also leaves its history and its processes' logs.
 """
 
 import argparse
