@@ -5,6 +5,7 @@ use tollgate_protocol::{Lengths, Token};
 
 use super::error::ApiError;
 use super::request::{Endpoint, Prompt, Request};
+use super::steering_cache::SteeringCache;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
 const DEFAULT_TEXT_TOKENS: u32 = 16;
@@ -31,6 +32,7 @@ impl Prepared {
     pub fn new(
         mut request: Request,
         tokenizer: &Tokenizer,
+        cache: &SteeringCache,
         context: u32,
         vocabulary: u32,
     ) -> Result<Self, ApiError> {
@@ -46,7 +48,7 @@ impl Prepared {
             };
             prompts.push((prompt, tokens, lengths));
         }
-        let steering = request.steering(vocabulary)?;
+        let steering = request.steering(cache, vocabulary)?;
         request.shed_schemas();
         Ok(Self { request, prompts, steering })
     }
@@ -158,7 +160,8 @@ mod tests {
             "chat_template_kwargs": {"unused": bulk}, "response_format": schema});
         let request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
         let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
-        let (request, _) = Prepared::new(request, &tokenizer, 99, 288).unwrap().choice(127);
+        let (request, _) =
+            Prepared::new(request, &tokenizer, &SteeringCache::new(), 99, 288).unwrap().choice(127);
         assert!(request.is_constrained && !format!("{request:?}").contains("unused"));
     }
 }

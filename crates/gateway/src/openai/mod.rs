@@ -21,6 +21,7 @@ mod models;
 mod payer;
 mod reply;
 mod request;
+mod steering_cache;
 mod stop;
 mod usage;
 mod utility;
@@ -57,6 +58,7 @@ pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
 use self::request::{Endpoint, Request};
+use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::disk;
@@ -99,6 +101,7 @@ pub struct Gateway {
     idempotency: Idempotency,
     purchase_log: PurchaseLog,
     budgets: Budgets,
+    steering: SteeringCache,
     audit_timeout: Duration,
     places: ConcurrencyLimit,
     /// For parsing and tokenising, which can take a core for a second.
@@ -123,6 +126,7 @@ impl Gateway {
             idempotency,
             purchase_log: PurchaseLog::open(client.clone()),
             budgets: Budgets::default(),
+            steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
             client,
@@ -273,7 +277,13 @@ async fn complete(
         let request = Request::parse(endpoint, &text)?;
         let model = gateway.models.named(&request.model)?;
         let manifest = model.manifest();
-        Prepared::new(request, &model.tokenizer, manifest.context, manifest.vocabulary)
+        Prepared::new(
+            request,
+            &model.tokenizer,
+            &gateway.steering,
+            manifest.context,
+            manifest.vocabulary,
+        )
     });
     let prepared = read.await?;
     let payer = Payer::new(key.clone(), &headers, &prepared.request().model);

@@ -21,6 +21,7 @@ use self::body::Room;
 use self::fields::Fields;
 pub use self::tools::Tools;
 use super::error::ApiError;
+use super::steering_cache::SteeringCache;
 
 /// Each choice is a purchase, and takes a place at the gateway.
 const MAX_CHOICES: usize = 128;
@@ -234,8 +235,8 @@ impl Request {
     }
 
     /// The words of its order's steering. Blocks for as long as a large automaton takes.
-    pub fn steering(&self, vocabulary: u32) -> Result<Vec<u32>, ApiError> {
-        self.preferences.compile(self.temperature_q16, vocabulary).map_err(|error| {
+    pub fn steering(&self, cache: &SteeringCache, vocabulary: u32) -> Result<Vec<u32>, ApiError> {
+        cache.compile(&self.preferences, self.temperature_q16, vocabulary).map_err(|error| {
             let param = match error {
                 tollgate_constraints::Error::Setting { name, .. } => name,
                 _ => self.constraint_param,
