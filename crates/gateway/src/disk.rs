@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
@@ -80,10 +80,16 @@ pub fn flush(file: &File, path: &Path) -> io::Result<()> {
 }
 
 fn flush_name(path: &Path) -> io::Result<()> {
+    flush_names(&[path.to_owned()])
+}
+
+/// Flushes these names, which are all in one folder.
+pub fn flush_names(paths: &[PathBuf]) -> io::Result<()> {
+    let Some(path) = paths.first() else { return Ok(()) };
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
     File::open(folder.unwrap_or(Path::new(".")))?.sync_all()?;
     #[cfg(test)]
-    power::FLUSHED.lock().push(path.to_owned());
+    power::FLUSHED.lock().extend_from_slice(paths);
     Ok(())
 }
 

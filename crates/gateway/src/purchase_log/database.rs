@@ -2,6 +2,8 @@
 
 use std::path::Path;
 use std::sync::mpsc;
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use anyhow::ensure;
 use rusqlite::Connection;
@@ -13,6 +15,8 @@ use super::rows;
 const WAITING_JOBS: usize = 1 << 16;
 /// The most jobs that share a transaction.
 const BATCH: usize = 1024;
+/// How long jobs gather after a commit, unless someone waits for one. A commit costs more than its jobs.
+const GATHERING: Duration = Duration::from_millis(10);
 
 enum Job {
     Run(Box<dyn FnOnce(&Connection) + Send>),
@@ -21,7 +25,10 @@ enum Job {
 
 /// It is in memory until it is [given a file](Self::move_to). Its thread ends with its last clone.
 #[derive(Clone)]
-pub struct Database(mpsc::SyncSender<Job>);
+pub struct Database {
+    jobs: mpsc::SyncSender<Job>,
+    thread: Thread,
+}
 
 /// The database could not do a job. The cause has been logged.
 #[derive(Debug)]
@@ -37,8 +44,8 @@ impl Database {
         let (jobs, waiting) = mpsc::sync_channel(WAITING_JOBS);
         let db = Connection::open_in_memory().expect("there is memory");
         db.execute_batch(rows::SCHEMA).expect("the schema is sound");
-        std::thread::spawn(move || serve(db, &waiting));
-        Self(jobs)
+        let thread = thread::spawn(move || serve(db, &waiting)).thread().clone();
+        Self { jobs, thread }
     }
 
     /// Later jobs run on the file at `path`, which is made if need be. It blocks.
@@ -58,7 +65,7 @@ impl Database {
             rows::SCHEMA,
             rows::FORMAT
         ))?;
-        self.0.send(Job::MoveTo(db)).map_err(|_| anyhow::anyhow!("its thread has ended"))
+        self.jobs.send(Job::MoveTo(db)).map_err(|_| anyhow::anyhow!("its thread has ended"))
     }
 
     /// Queues `job` at once. It runs whether or not anyone waits for its result.
@@ -69,10 +76,14 @@ impl Database {
     {
         let (reply, result) = oneshot::channel();
         let job = move |db: &Connection| _ = reply.send(job(db).map_err(failed));
-        if self.0.try_send(Job::Run(Box::new(job))).is_err() {
+        if self.jobs.try_send(Job::Run(Box::new(job))).is_err() {
             failed("its disk is too far behind");
         }
-        async { result.await.unwrap_or(Err(Unavailable)) }
+        let thread = self.thread.clone();
+        async move {
+            thread.unpark();
+            result.await.unwrap_or(Err(Unavailable))
+        }
     }
 }
 
@@ -81,7 +92,9 @@ fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
         let mut next_db = None;
         // The last gateway may still be writing, which this waits for.
         let begun = db.execute_batch("BEGIN IMMEDIATE").map_err(failed);
-        for job in std::iter::once(first).chain(jobs.try_iter()).take(BATCH) {
+        let batch = Vec::from_iter(std::iter::once(first).chain(jobs.try_iter()).take(BATCH));
+        let is_in_a_crowd = (2..BATCH).contains(&batch.len());
+        for job in batch {
             match job {
                 Job::Run(job) => job(&db),
                 Job::MoveTo(file) => {
@@ -94,6 +107,9 @@ fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
             _ = db.execute_batch("ROLLBACK");
         }
         db = next_db.unwrap_or(db);
+        if is_in_a_crowd {
+            thread::park_timeout(GATHERING);
+        }
     }
 }
 

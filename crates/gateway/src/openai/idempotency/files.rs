@@ -31,6 +31,13 @@ pub fn draft(path: &Path) -> PathBuf {
     path.with_extension(DRAFT)
 }
 
+/// A draft's name that no purchase has. One that is saved again must not make its file out of its own spare.
+pub fn spare(path: &Path) -> PathBuf {
+    draft(
+        &path.with_file_name(hex::encode(tollgate_wire::random::<{ size_of::<PurchaseKey>() }>())),
+    )
+}
+
 fn key(name: &Path) -> Option<PurchaseKey> {
     let bytes = hex::decode(name.file_name()?.as_encoded_bytes()).ok()?;
     let (user, rest) = bytes.split_first_chunk()?;

@@ -4,10 +4,12 @@
 //! [file](super::files). A file that is not locked is free for a retry at any gateway, which moves it to its own
 //! folder. The kernel frees the locks of a gateway that dies. What a gateway remembers only says where to try.
 
+use std::collections::VecDeque;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -17,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 
+use super::batcher::Batcher;
 use super::files;
 use super::table::{Fingerprint, PurchaseKey, SHARED_FOR_S};
 use crate::disk;
@@ -29,6 +32,8 @@ const MARK: &str = "shared";
 const LOOK_TIMEOUT_MS: u32 = 1000;
 /// How often a file that could not be removed is tried again.
 const REMOVAL_POLL: Duration = Duration::from_secs(1);
+/// With so many purchases in a second, their files are used again.
+pub const BUSY_SAVES_PER_S: usize = 100;
 
 /// A purchase's file, which no other request can have until this is dropped.
 #[derive(Debug)]
@@ -69,6 +74,13 @@ impl Lock {
         // On a disk with no locks the file still serves for a restart.
         _ = lock.0.try_lock();
         fs::rename(draft, path).map(|()| lock)
+    }
+
+    /// The same, out of a `spare` file.
+    fn reuse(spare: &Path, path: &Path) -> io::Result<Self> {
+        let lock = Self::take(spare)?.ok_or(ErrorKind::WouldBlock)?;
+        lock.0.set_modified(SystemTime::now())?;
+        fs::rename(spare, path).map(|()| lock)
     }
 }
 
@@ -132,6 +144,50 @@ pub fn free_in(
     }
     free.sort_by_key(|(.., age)| std::cmp::Reverse(*age));
     Ok(free)
+}
+
+/// The files of finished purchases, which a busy gateway keeps as drafts for the next ones.
+///
+/// A new file needs an inode and two flushes of its own. A spare is on the disk already, so
+/// it needs only a rename, and one flush of the folder serves a whole batch of those.
+#[derive(Default)]
+pub struct Spares {
+    /// The oldest goes first, so that no date on the disk falls far behind.
+    files: Mutex<VecDeque<PathBuf>>,
+    unflushed: Mutex<Vec<PathBuf>>,
+    saves_this_second: AtomicUsize,
+    is_busy: AtomicBool,
+    saving: Batcher,
+    /// No removal waits for a flush.
+    removing: Batcher,
+}
+
+impl Spares {
+    /// Call this each second. A gateway that is no longer busy removes its spares.
+    pub fn tick(&self) {
+        let is_busy = self.saves_this_second.swap(0, Relaxed) >= BUSY_SAVES_PER_S;
+        self.is_busy.store(is_busy, Relaxed);
+        if !is_busy {
+            self.files
+                .lock()
+                .drain(..)
+                .for_each(|it| drop(self.removing.run(|| fs::remove_file(it))));
+        }
+    }
+
+    /// Whether the file at `path` has become a spare. It blocks.
+    fn keep(&self, path: &Path) -> bool {
+        let spare = files::spare(path);
+        let is_kept = self.is_busy.load(Relaxed) && fs::rename(path, &spare).is_ok();
+        self.files.lock().extend(is_kept.then_some(spare));
+        is_kept
+    }
+
+    /// It blocks.
+    fn flush(&self) -> io::Result<()> {
+        let mut unflushed = self.unflushed.lock();
+        disk::flush_names(&unflushed).map(|()| unflushed.clear())
+    }
 }
 
 /// How a request's attempt to take up a purchase ends.
@@ -218,7 +274,16 @@ impl FileLock {
 
     /// Dates and flushes the file, which is made if `hold` has none. A disk that fails stops no purchase, since
     /// memory still serves until a restart. It is false only after a [shortage](disk::is_shortage), which passes.
-    pub async fn save(self: Arc<Self>, path: PathBuf, hold: Weak<Hold>) -> bool {
+    pub async fn save(
+        self: Arc<Self>,
+        path: PathBuf,
+        hold: Weak<Hold>,
+        spares: &Arc<Spares>,
+    ) -> bool {
+        spares.saves_this_second.fetch_add(1, Relaxed);
+        if self.clone().save_in_spare(path.clone(), hold.clone(), spares).await.is_some() {
+            return true;
+        }
         let save = move || {
             let mut last_seen = self.last_seen.lock();
             let Some(hold) = hold.upgrade() else { return Ok(()) };
@@ -242,13 +307,45 @@ impl FileLock {
         true
     }
 
+    /// None unless that has given a new purchase its file, and flushed it.
+    async fn save_in_spare(
+        self: Arc<Self>,
+        path: PathBuf,
+        hold: Weak<Hold>,
+        spares: &Arc<Spares>,
+    ) -> Option<()> {
+        hold.upgrade().filter(|hold| hold.get().is_none())?;
+        let spare = spares.files.lock().pop_front()?;
+        let shared = spares.clone();
+        let rename = move || {
+            let mut last_seen = self.last_seen.lock();
+            let reused =
+                hold.upgrade().and_then(|hold| hold.set(Lock::reuse(&spare, &path).ok()?).ok());
+            if reused.is_some() {
+                *last_seen = Place::Here;
+                shared.unflushed.lock().push(path);
+            } else {
+                _ = fs::remove_file(spare);
+            }
+            Box::new(move || reused.and(shared.flush().ok())) as _
+        };
+        spares.saving.run_in_two_steps(Box::new(rename)).await?
+    }
+
     /// The file stays locked until it has gone. This goes ahead whether or not anyone waits for the first try.
-    pub fn remove(self: Arc<Self>, path: PathBuf, hold: Arc<Hold>) -> impl Future + Send {
-        spawn_blocking(move || {
+    pub fn remove(
+        self: Arc<Self>,
+        path: PathBuf,
+        hold: Arc<Hold>,
+        spares: &Arc<Spares>,
+    ) -> impl Future + Send + use<> {
+        let shared = spares.clone();
+        spares.removing.run(move || {
             let last_seen = self.last_seen.lock();
             let elsewhere = self.found_at.lock().clone().filter(|_| *last_seen == Place::Elsewhere);
             let path = elsewhere.unwrap_or(path);
-            if try_remove(&path) || hold.get().is_none() {
+            let is_own = *last_seen == Place::Here && hold.get().is_some();
+            if is_own && shared.keep(&path) || try_remove(&path) || hold.get().is_none() {
                 drop(hold);
             } else {
                 tokio::spawn(self.clone().remove_later(path, hold));
@@ -301,11 +398,11 @@ fn is_missing(error: &io::Error) -> bool {
 }
 
 /// [Removes](FileLock::remove) a file when it is dropped, and keeps it locked until then.
-pub struct Removal(Option<(Arc<FileLock>, PathBuf, Arc<Hold>)>);
+pub struct Removal(Option<(Arc<FileLock>, PathBuf, Arc<Hold>, Arc<Spares>)>);
 
 impl Removal {
-    pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>) -> Self {
-        Self(Some((file, path, hold)))
+    pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>, spares: Arc<Spares>) -> Self {
+        Self(Some((file, path, hold, spares)))
     }
 
     pub fn call_off(mut self) {
@@ -315,8 +412,8 @@ impl Removal {
 
 impl Drop for Removal {
     fn drop(&mut self) {
-        if let (Some((file, path, hold)), Ok(_)) = (self.0.take(), Handle::try_current()) {
-            drop(file.remove(path, hold));
+        if let (Some((file, path, hold, spares)), Ok(_)) = (self.0.take(), Handle::try_current()) {
+            drop(file.remove(path, hold, &spares));
         }
     }
 }

@@ -8,10 +8,11 @@
 //! |---|---|
 //! | [`table`] | Which purchase a request belongs to |
 //! | `store` | The table, and the files that let it outlast a restart and reach peer gateways |
-//! | `files`, `locks`, `call_log` | Those files |
+//! | `files`, `locks`, `call_log`, `batcher` | Those files, and the threads that write them |
 //! | `ticket` | One request's hold on its purchase |
 //! | `turns` | Keeps a retry from overtaking the request that its client gave up |
 
+mod batcher;
 mod call_log;
 mod files;
 mod locks;

@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use super::batcher::Batcher;
 use super::call_log::{CallReader, CallWriter};
 use super::files;
-use super::locks::{self, FileLock, Hold};
+use super::locks::{self, FileLock, Hold, Spares};
 use super::table::{PurchaseKey, Table, Try};
 use crate::disk;
 use crate::openai::error::ApiError;
@@ -39,6 +40,8 @@ pub struct Store {
     has_peers: AtomicBool,
     /// The locks on the files that requests here have saved.
     under_way: Mutex<Vec<Weak<Hold>>>,
+    pub spares: Arc<Spares>,
+    writing_calls: Batcher,
 }
 
 struct Disk {
@@ -55,6 +58,8 @@ impl Store {
             is_stopping: AtomicBool::new(false),
             has_peers: AtomicBool::new(true),
             under_way: Mutex::default(),
+            spares: Arc::default(),
+            writing_calls: Batcher::default(),
         }
     }
 
@@ -118,6 +123,7 @@ impl Store {
             if disk::has_a_file_to_spare() {
                 store.with_table(Table::tick);
             }
+            store.spares.tick();
             // Refused tries wait for this, or for the next purchase. One write at a time is enough for a disk that hangs.
             if store.disk.get().is_some_and(|disk| !disk.writer.is_locked()) {
                 drop(store.write_calls());
@@ -201,6 +207,6 @@ impl Store {
         let is_due =
             |disk: &Disk| self.with_table(|it| it.has_records()) || disk.writer.is_locked();
         let runtime = runtime.filter(|_| self.disk.get().is_some_and(is_due));
-        OptionFuture::from(runtime.map(|runtime| runtime.spawn_blocking(write)))
+        OptionFuture::from(runtime.map(|_| self.writing_calls.run(write)))
     }
 }

@@ -89,7 +89,7 @@ impl Ticket {
         self.held.lock().iter_mut().for_each(|held| held.may_be_ordered = true);
         let Some((handle, path, hold)) = self.file() else { return true };
         self.store.keep_dated(hold.clone());
-        handle.file.clone().save(path, hold).await
+        handle.file.clone().save(path, hold, &self.store.spares).await
     }
 
     /// The purchase has no answer to give, so the next try of the same call must buy another.
@@ -129,8 +129,10 @@ impl Ticket {
         let hold = std::mem::take(&mut held.hold);
         let file = held.handle.file.clone();
         let (kept, removal) = match held.path.clone() {
-            Some(path) if is_in_doubt => (Some(Removal::new(file, path, hold)), None),
-            path => (None, path.map(|path| file.remove(path, hold))),
+            Some(path) if is_in_doubt => {
+                (Some(Removal::new(file, path, hold, store.spares.clone())), None)
+            }
+            path => (None, path.map(|path| file.remove(path, hold, &store.spares))),
         };
         Some(move |turn| {
             store.with_table(|table| finished.map(|finished| table.reopen(finished)));

@@ -400,3 +400,26 @@ async fn gateways_that_share_a_cache_never_give_two_requests_one_purchase() {
     };
     tokio::task::JoinSet::from_iter((0..8).map(client)).join_all().await;
 }
+
+#[tokio::test]
+async fn a_busy_gateway_uses_a_file_again_and_only_its_new_purchase_outlasts_a_power_cut() {
+    let ann = Identity::from_secret([1; 32]);
+    let cache = tempfile::tempdir().unwrap();
+    let last = beside(cache.path(), 1);
+    let mut delivered = ordered(&last, &ann, b"old").await;
+    for _ in 0..locks::BUSY_SAVES_PER_S {
+        delivered.save().await;
+    }
+    last.store.spares.tick();
+    let file = std::fs::File::open(delivered.path().unwrap()).unwrap();
+    drop(delivered.finish_for_now(false));
+    file.lock().and_then(|()| file.unlock()).unwrap();
+
+    let cut_short = ordered(&last, &ann, b"new").await;
+    assert!(file.try_lock().is_err(), "the new purchase does not hold the old one's file");
+    crate::disk::power::cut(cache.path());
+    kill(&last);
+    let next = beside(cache.path(), 11);
+    assert_eq!(request(&next, &ann, b"new").await.nonce, cut_short.nonce);
+    assert!(!request(&next, &ann, b"old").await.is_retry);
+}
