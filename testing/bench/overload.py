@@ -241,6 +241,11 @@ def main() -> int:
         "share_of_best": round(goodput / best, 3),
         # Under 1 if the core was shared, or something else ran out first.
         "gateway_core_share": {"steady": round(steady_s / 24, 2), "overload": round(sum(overload_s) / args.seconds, 2)},
+        # These depend less than the rates do on what else the machine is doing.
+        "gateway_ms_per_answer": {
+            "steady": round(1000 * steady_s / (8 * sum(steady.values())), 2),
+            "overload": round(1000 * sum(overload_s) / (args.seconds * goodput), 2),
+        },
         "overload": dict(events),
         "delivered": len(total.delivered_at),
         "distinct": len(total.ids),

@@ -1,5 +1,7 @@
 //! Tools for every model: through its template where that has a place for them, and otherwise as text.
 
+use std::collections::BTreeMap;
+
 use super::TextError;
 use super::call_format::{CallFormat, Render, unless_refused};
 use super::conversation::{Conversation, Message};
@@ -39,9 +41,10 @@ impl ToolSupport {
         let CallFormat { open, middle, close, .. } = &format;
         let list = String::from_iter(tools.iter().map(|tool| format!("{tool}\n")));
         let guide = format!(
-            "You can call these tools:\n<tools>\n{list}</tools>\n\nTo call one, write:\n\
+            "You can call these tools:\n<tools>\n{list}</tools>\n\n\
+             If a tool can help, your reply MUST be a call in exactly this format, with NO other text:\n\
              {open}NAME{middle}{{\"PARAMETER\": VALUE}}{close}\n\n\
-             Its result comes back in <tool_response> tags. If you need no tool, answer in words."
+             If you need no tool, answer in words."
         );
         match chat.messages.first_mut() {
             Some(first) if first.role == "system" => first.content += &format!("\n\n{guide}"),
@@ -52,16 +55,21 @@ impl ToolSupport {
     }
 }
 
-/// Calls become the assistant's words, and their results one turn of the user's.
+/// Calls become the assistant's words, and their results one turn of the user's. A result has no tags,
+/// since a model that was not trained on them copies them into its answer.
 fn as_plain_turns(messages: Vec<Message>, format: &CallFormat) -> Vec<Message> {
     let mut turns: Vec<Message> = Vec::new();
+    let mut names = BTreeMap::new();
     let mut follows_result = false;
     for mut message in messages {
         let is_result = message.role == "tool";
         if is_result {
-            let content = format!("<tool_response>\n{}\n</tool_response>", message.content);
+            let name = message.tool_call_id.and_then(|id| names.get(&id));
+            let name = name.map(|name| format!(" {name}")).unwrap_or_default();
+            let content = format!("The tool{name} returned: {}", message.content);
             message = Message::new("user", content);
         } else if !message.tool_calls.is_empty() {
+            names.extend(message.tool_calls.iter().map(|it| (it.id.clone(), it.name.clone())));
             let gap = if message.content.is_empty() || message.content.ends_with('\n') {
                 ""
             } else {

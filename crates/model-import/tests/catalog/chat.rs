@@ -142,7 +142,7 @@ fn a_template_with_no_tools_is_given_them_as_text_in_turns_that_alternate() {
         assert_eq!(format, CallFormat::fallback());
         let text = prompt(&tokenizer, &chat).unwrap();
         let call = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"x\": \"x\"}}\n</tool_call>";
-        let results = "<tool_response>\na\n</tool_response>\n<tool_response>\nb\n</tool_response>";
+        let results = "The tool f returned: a\nThe tool f returned: b";
         assert!(text.starts_with(first) && text.contains("\n{\"name\": \"x\"}\n"), "{text}");
         assert!(
             text.ends_with(&format!("hi[assistant]{call}\n{call}[user]{results}\nso?")),
