@@ -398,6 +398,8 @@ impl<'a, R: Route> Buying<'a, R> {
         self.last_expiry = order.expires_at;
         if self.hold.is_some() || !self.streamed.is_empty() {
             self.save().await;
+        } else if let (Some(file), Some(_)) = (&mut self.file, &self.purchase.stream) {
+            file.prepare(order.expires_at);
         }
         let placed = self.purchase.user.place(client.cluster(), order.clone());
         let Purchase { user, early_end, logprobs, .. } = self.purchase;

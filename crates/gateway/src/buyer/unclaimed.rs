@@ -15,9 +15,11 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tollgate_protocol::{AnswerId, ClusterId, LogTime, PartyKey, Signed, SignedTokens, encode};
 
 use crate::disk;
@@ -68,10 +70,11 @@ pub(super) struct Contents {
     pub is_damaged: bool,
 }
 
-/// One try's file, which is not made until it is first saved.
+/// One try's file, which is not made until it is prepared or first saved.
 pub(super) struct OrderFile {
     path: PathBuf,
     has_been_opened: bool,
+    preparing: Option<JoinHandle<()>>,
     /// What is known to be in it.
     expiry: LogTime,
     excerpts: usize,
@@ -133,7 +136,14 @@ impl Unclaimed {
         let &Folder { ref path, writer, .. } = self.folder.get()?;
         let name = Name { user, id, writer, attempt: tollgate_wire::random() };
         let path = path.join(name.to_file_name());
-        Some(OrderFile { path, has_been_opened: false, expiry: LogTime(0), excerpts: 0, bytes: 0 })
+        Some(OrderFile {
+            path,
+            has_been_opened: false,
+            preparing: None,
+            expiry: LogTime(0),
+            excerpts: 0,
+            bytes: 0,
+        })
     }
 
     /// The files for this answer in the folders of other gateways that share the cache.
@@ -194,8 +204,23 @@ impl Drop for Hold {
 }
 
 impl OrderFile {
+    /// Starts making the file while the server reads the prompt, so that the first token waits for only one flush.
+    pub fn prepare(&mut self, expiry: LogTime) {
+        let path = self.path.clone();
+        let make = move || {
+            if disk::update(&path, |file| file.write_all_at(&encode(&expiry), 0)).is_err() {
+                _ = fs::remove_file(path);
+            }
+        };
+        if !std::mem::replace(&mut self.has_been_opened, true) {
+            self.preparing = Some(spawn_blocking(make));
+        }
+    }
+
     /// Adds what is new. A disk that fails stops no purchase, since memory still serves until a restart.
     pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+        OptionFuture::from(self.preparing.as_mut()).await;
+        self.preparing = None;
         let count = excerpts.borrow().len();
         while (self.expiry, self.excerpts) != (expiry, count) {
             let (path, head) = (self.path.clone(), encode(&expiry));
@@ -224,8 +249,11 @@ impl OrderFile {
     }
 
     pub fn remove(self) {
-        if self.has_been_opened {
-            spawn_blocking(|| fs::remove_file(self.path));
+        let remove = || drop(spawn_blocking(|| fs::remove_file(self.path)));
+        match self.preparing {
+            Some(preparing) => drop(tokio::spawn(preparing.map(|_| remove()))),
+            None if self.has_been_opened => remove(),
+            None => {}
         }
     }
 }
