@@ -115,6 +115,8 @@ and [rejoining](rejoining.md).
 | [paying-once](paying-once.md) | Failing over between servers |
 | [sdk-retries](sdk-retries.md) | Telling an SDK's retry from its next call, in one pure table |
 | [overload-at-a-gateway](overload-at-a-gateway.md) | Which connection a full port closes, and a goal for goodput that was missed |
+| [cost-of-a-request](cost-of-a-request.md) | What a gateway adds to the first token, and where a saturated one spends its core |
+| [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |

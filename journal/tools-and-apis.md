@@ -55,3 +55,25 @@ rest count. To refuse a default limit that the balance cannot cover was simpler,
 ## `max_tokens: 0`
 
 An order is for at least one token. Scoring a prompt buys that token and hides it, and `usage` counts it, since it is paid for.
+
+## The fallback's wording
+
+On SmolLM2-1.7B all three agent frameworks failed at first. The model copied `<tool_response>` into its answers. Five small tasks with two tools, at temperature 0:
+
+| The guide and the results | Finished |
+|---|--:|
+| "To call one, write", and results in tags | 1 |
+| The same, and results in words | 0: it talks of the tool |
+| **"Your reply MUST be a call", and results in words** | 3 |
+| The same with calls in a JSON list | 3 |
+| Either, with a reminder after each result that it may call again | 0: it never stops |
+
+The wording was chosen on these five, and `examples/agent.py` asks one of the three. It runs to its end in LangChain and Pydantic AI. Under OpenAI's Agents SDK the model makes both calls rightly, and then calls on until the limit of turns.
+The two tasks that always failed need one tool's result as the other's argument.
+
+## Reasoning, and a call that is cut off
+
+Only a `<think>` at the very start counts, or one that the template has left open. An output under a schema cannot close that, so it is all answer; the order's automaton is asked whether it allows the tags.
+No model that reasons has run here, so the tests use a server that says such text.
+
+What the parser still holds when an answer ends in `length` is dropped. That may be a last `<` of ordinary text, which `receipt.tokens` still has.
