@@ -20,6 +20,7 @@ The gateway keeps a ledger for each user (`openai/budget.rs`). A request waits i
 Those behind it share that reading.
 
 If newcomers could take every free credit, each answer in a crowd would end at 128 tokens. So a call starts only if all under way can reach 512, or if it is alone.
+At first it held only its 128. On `tiny`, three fast runs then overshot their shorter orders and took the credits of five slow ones, which got a 503. Each now holds 384 from the start.
 
 A server kept only the longest shorter order, so a limit that is signed ahead would have hidden a later stop string. It now keeps two.
 

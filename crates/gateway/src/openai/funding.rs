@@ -17,10 +17,12 @@ use super::models::Model;
 use super::payer::Payer;
 use super::request::Request;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
-use crate::buyer::{FUNDED_AHEAD_TOKENS, Failure, JUDGE_PATIENCE};
+use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
 
-/// A purchase with a default limit starts only if it and those under way can all grow this long, or if it is alone.
+/// A purchase with a default limit holds credits for so many tokens from the start, which no faster one can take.
+const ASSURED_TOKENS: u32 = 384;
+/// Such a purchase starts only if it and those under way can all grow this long, or if it is alone.
 const HEADROOM_TOKENS: u32 = 512;
 
 /// Prices the purchases of one request.
@@ -69,7 +71,7 @@ impl<'a> Pricing<'a> {
             let output = self.request.max_tokens.unwrap_or(tokens).min(lengths.output);
             self.quote(Lengths { output, ..lengths }).map(|quote| quote.most)
         };
-        let first = most_for(FUNDED_AHEAD_TOKENS)?;
+        let first = most_for(ASSURED_TOKENS)?;
         Ok(Need {
             least: self.quote_shortest(lengths)?.least,
             first,
