@@ -1,6 +1,6 @@
 # What a request costs the gateway
 
-All figures are from optimised debug builds on a machine whose load was 30 to 105 on 32 cores. They show proportions, and are no benchmark.
+All figures are from optimised debug builds on a machine whose load was 30 to 135 on 32 cores. They show proportions, and are no benchmark.
 
 ## The first token
 
@@ -19,6 +19,7 @@ The worst gap was compiling the same tools at every turn. With the cache, strict
 I had guessed at the chat template too, but all of `/tokenize` takes under 3 ms with it.
 
 The rest is mostly four flushes in a row: a file and its name for the purchase, and the same for the signed tokens. The second file is now made while the server reads the prompt, which leaves three.
+That gain was lost in the noise: at a load of over 100, typical requests on `micro` then took 5.5 to 8.5 ms. The goal is not shown.
 
 ## A saturated core
 

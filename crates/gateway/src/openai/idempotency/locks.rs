@@ -398,22 +398,25 @@ fn is_missing(error: &io::Error) -> bool {
 }
 
 /// [Removes](FileLock::remove) a file when it is dropped, and keeps it locked until then.
-pub struct Removal(Option<(Arc<FileLock>, PathBuf, Arc<Hold>, Arc<Spares>)>);
+pub struct Removal {
+    held: Option<(Arc<FileLock>, PathBuf, Arc<Hold>)>,
+    spares: Arc<Spares>,
+}
 
 impl Removal {
     pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>, spares: Arc<Spares>) -> Self {
-        Self(Some((file, path, hold, spares)))
+        Self { held: Some((file, path, hold)), spares }
     }
 
     pub fn call_off(mut self) {
-        self.0 = None;
+        self.held = None;
     }
 }
 
 impl Drop for Removal {
     fn drop(&mut self) {
-        if let (Some((file, path, hold, spares)), Ok(_)) = (self.0.take(), Handle::try_current()) {
-            drop(file.remove(path, hold, &spares));
+        if let (Some((file, path, hold)), Ok(_)) = (self.held.take(), Handle::try_current()) {
+            drop(file.remove(path, hold, &self.spares));
         }
     }
 }
