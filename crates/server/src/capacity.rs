@@ -10,6 +10,7 @@
 //! The judge knows nothing of a run until its claim, and so would let the speed be lowered under it. The
 //! claim would then need more collateral than was set aside, or pass the cap. So the speed only rises while any sale is open.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ use crate::shortfalls::{Basis, Shortfalls};
 
 /// How long a server that is full stays so before it asks the judge again.
 pub(crate) const FULL_FOR: Duration = Duration::from_secs(1);
+
+/// An order is worth queueing if an answer's window closes within this long, or has just closed.
+const SOON: Duration = Duration::from_secs(60);
 
 /// Why a server takes no orders for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +93,8 @@ struct State {
     claimed_us: u64,
     claims: u64,
     last_claim_at: Instant,
+    /// When it made the claims of about the last window, oldest first and some seconds apart.
+    claim_times: VecDeque<Instant>,
     reservations: u64,
     shortfalls: Shortfalls,
     full: Option<(Full, Instant)>,
@@ -120,6 +126,7 @@ impl Capacity {
             claimed_us: 0,
             claims: 0,
             last_claim_at: Instant::now(),
+            claim_times: VecDeque::new(),
             reservations: 0,
             shortfalls: Shortfalls::new(manifest, slack),
             full: None,
@@ -150,18 +157,34 @@ impl Capacity {
         self.state.lock().full.filter(|(_, at)| at.elapsed() < FULL_FOR).map(|(why, _)| why)
     }
 
-    /// Whether an answer of these `lengths` would be granted if no other sale were under way.
-    pub fn would_fit_alone(&self, lengths: Lengths) -> bool {
+    /// Whether an answer of these `lengths` will be granted once other sales are over, or answers that are
+    /// about to be settled.
+    pub fn will_fit_soon(&self, lengths: Lengths) -> bool {
+        let is_settling = self.is_settling();
         let state = self.state.lock();
-        let load = Work(state.pending_us.saturating_add(self.load_of(lengths).0));
+        let staying_us = if is_settling { 0 } else { state.pending_us };
+        let load = Work(staying_us.saturating_add(self.load_of(lengths).0));
         self.admit(state.declared, self.settings().least_speed(load)).is_ok()
-            && state.shortfalls.admits_alone(lengths)
+            && (is_settling || state.shortfalls.admits_alone(lengths))
+    }
+
+    /// Whether some answer is about to be settled, and so to free its stake and its part of the cap.
+    pub fn is_settling(&self) -> bool {
+        let window = self.window();
+        let state = self.state.lock();
+        let oldest =
+            state.claim_times.iter().map(Instant::elapsed).find(|&age| age < window + SOON);
+        oldest.is_some_and(|age| age + SOON > window)
+    }
+
+    fn window(&self) -> Duration {
+        Duration::from_millis(self.settings().challenge_window_ms)
     }
 
     /// Goes back to the opening speed once a busy spell's answers are all settled, if the higher one limits
     /// the sale of short answers.
     pub fn lower_speed_if_idle(self: &Arc<Self>) {
-        let window = Duration::from_millis(self.settings().challenge_window_ms);
+        let window = self.window();
         let state = self.state.lock();
         let is_idle = state.open_sales == 0 && state.last_claim_at.elapsed() > window;
         if is_idle
@@ -321,7 +344,12 @@ impl Reservation {
         state.pending_us = state.pending_us.saturating_add(load.0);
         state.claimed_us += load.0;
         state.claims += 1;
-        state.last_claim_at = Instant::now();
+        let now = Instant::now();
+        state.last_claim_at = now;
+        state.claim_times.pop_front_if(|at| now - *at > self.capacity.window() + SOON);
+        if state.claim_times.back().is_none_or(|&at| now - at > SOON / 10) {
+            state.claim_times.push_back(now);
+        }
         state.shortfalls.add_claim(lengths);
         drop(state);
         self.set(None);

@@ -214,7 +214,7 @@ impl<'a> Room<'a> {
         self.memory.merge(take_memory(&self.deal.shared.memory, positions)?);
 
         let capacity = &self.deal.provider().capacity;
-        let why_full = |_| if capacity.would_fit_alone(lengths) { CROWDED } else { AT_CAP };
+        let why_full = |_| if capacity.will_fit_soon(lengths) { CROWDED } else { AT_CAP };
         let speed = timeout(JUDGE_PATIENCE, self.reservation.extend(lengths)).await;
         let speed = speed.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
         self.hold_stake(self.deal.collateral(output, speed)).await?;
@@ -235,15 +235,19 @@ impl<'a> Room<'a> {
         let more = collateral.max(self.collateral) - self.collateral;
         let stake = &self.deal.provider().stake;
         let estimate = *stake.lock();
+        let mut coming_free = Credits::ZERO;
         if !estimate.covers(more) {
             let account = shared.config.client.account(order.body.server);
             let account = ask(&shared.customer_queries, account).await?;
-            let free = account.map_or(Credits::ZERO, |account| account.funds.stake);
-            stake.lock().handle_reading(estimate.mark(), free);
+            let funds = account.map(|account| account.funds).unwrap_or_default();
+            stake.lock().handle_reading(estimate.mark(), funds.stake);
+            if self.deal.provider().capacity.is_settling() {
+                coming_free = funds.locked;
+            }
         }
         let mut stake = stake.lock();
         if !stake.covers(more) {
-            return Err(if collateral <= stake.known() { CROWDED } else { NO_STAKE });
+            return Err(if collateral <= stake.known() + coming_free { CROWDED } else { NO_STAKE });
         }
         stake.reserve(more);
         self.collateral += more;

@@ -10,11 +10,11 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_protocol::{BusyCause, Decline};
 
-/// The order would fit if other sales were over.
+/// The order would fit if other sales were over, or settled as they soon will be.
 pub(crate) const CROWDED: Decline = Decline::busy(BusyCause::Sales, 250);
 
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// How often the order at the front tries again.
+/// How soon the order at the front tries again. A try may ask the judge, so they get rarer as it waits.
 const BETWEEN_TRIES: Duration = Duration::from_millis(20);
 
 /// One provider's.
@@ -54,12 +54,13 @@ impl Queue {
         let _place = Counted(&self.waiting);
         let deadline = Instant::now() + LONGEST_WAIT;
         let _front = timeout_at(deadline, self.front.lock()).await.map_err(|_| CROWDED)?;
+        let at_front_since = Instant::now();
         loop {
             match attempt().await {
                 Err(decline) if decline == CROWDED && Instant::now() < deadline => {}
                 result => return result,
             }
-            sleep(BETWEEN_TRIES).await;
+            sleep(BETWEEN_TRIES.max(at_front_since.elapsed() / 8)).await;
         }
     }
 
@@ -89,14 +90,14 @@ mod tests {
         let order = async |at_ms| {
             sleep(Duration::from_millis(at_ms)).await;
             let take = || async { room.try_acquire().map(|it| it.forget()).map_err(|_| CROWDED) };
-            (queue.admit(take).await.is_ok(), start.elapsed().as_millis())
+            (queue.admit(take).await.is_ok(), start.elapsed().as_millis() / 500)
         };
         let free = async {
             sleep(Duration::from_millis(990)).await;
             room.add_permits(2);
         };
-        // The third comes when there is room, and the fourth when the queue is full.
+        // The third comes when there is room, and the fourth when the queue is full. Ends are in half seconds.
         let ends = tokio::join!(order(0), order(1), order(991), order(992), free);
-        assert_eq!(ends, ((true, 1000), (true, 1000), (false, 2991 + 9), (false, 992), ()));
+        assert_eq!(ends, ((true, 2), (true, 2), (false, 6), (false, 1), ()));
     }
 }

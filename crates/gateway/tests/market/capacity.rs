@@ -1,9 +1,9 @@
 //! A server under the judge's cap.
 
 use futures::future::join_all;
-use tollgate_gateway::buyer::{Failure, Listing};
+use tollgate_gateway::buyer::{Failure, Listing, Purchase};
 use tollgate_player_runtime::{ReplayRates, Speeds, slack};
-use tollgate_protocol::{Decline, GameParams, Lengths, Side, Speed};
+use tollgate_protocol::{BusyCause, Decline, GameParams, Lengths, Side, Speed};
 use tollgate_server::{Config, Full, Server};
 
 use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, purchase};
@@ -90,6 +90,27 @@ async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_
         let each = rates.shortfall(&square.manifest, lengths, account.speed);
         let all_us = account.obligations[0].answers * each.0;
         assert!((1..=slack.0).contains(&all_us), "{name}: {all_us} of {slack:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_at_the_cap_is_told_to_wait_only_if_a_window_is_about_to_close() {
+    for (challenge_window_ms, expected) in
+        [(55_000, BusyCause::Sales), (3_600_000, BusyCause::Speed)]
+    {
+        let params =
+            GameParams { horizon_ms: HORIZON_MS, challenge_window_ms, ..GameParams::default() };
+        let square = Square::open_with(params).await;
+        let user = square.party(PLENTY).await;
+        let listing = square.server("server", |_| {}).await;
+        // The cap has room for one of these.
+        let long = || Purchase { prompt: vec![1; 2000], ..purchase(&user, &[&listing]) };
+        square.buyer.buy(long()).await.unwrap();
+        let Err(Failure::Declined(Decline::Busy { cause, .. })) = square.buyer.buy(long()).await
+        else {
+            panic!("the second was not declined");
+        };
+        assert_eq!(cause, expected);
     }
 }
 
