@@ -109,6 +109,16 @@ def pin(pid: int, cores: set[int]) -> None:
             os.sched_setaffinity(int(thread.name), cores)
 
 
+def speeds(server_url: str) -> Figures:
+    """A server that nobody has been watching reads its account only after the first request."""
+    for _ in range(2):
+        with urllib.request.urlopen(f"{server_url}/metrics") as reply:
+            metrics = reply.read().decode()
+        time.sleep(1)
+    pattern = r"^tollgate_(declared_speed|needed_speed|refused_claims)\w* (\S+)"
+    return {name: float(value) for name, value in re.findall(pattern, metrics, re.MULTILINE)}
+
+
 def sell(args: argparse.Namespace, up_flags: list[str]) -> Figures:
     with tempfile.TemporaryDirectory() as directory:
         command = [BINARY, "up", "--json", "--dir", directory, "--port", "0", "--model", args.model, *up_flags]
@@ -123,10 +133,7 @@ def sell(args: argparse.Namespace, up_flags: list[str]) -> Figures:
                 seconds = 2 * settings["challenge_window_ms"] / 1000
                 figures = buy(market["gateway"], market["api_key"], market["model"], args.warm_up, seconds)
                 server = next(node for node in market["nodes"] if node["role"] == "server")
-                with urllib.request.urlopen(f"{server['http']}/metrics") as reply:
-                    pattern = r"^tollgate_(declared_speed|needed_speed|refused_claims)\w* (\S+)"
-                    metrics = re.findall(pattern, reply.read().decode(), re.MULTILINE)
-                return figures | {"seconds": seconds} | {name: float(value) for name, value in metrics}
+                return figures | {"seconds": seconds} | speeds(server["http"])
             finally:
                 up.send_signal(signal.SIGTERM)
 
