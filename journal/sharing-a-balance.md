@@ -27,6 +27,6 @@ A server kept only the longest shorter order, so a limit that is signed ahead wo
 ## What it costs
 
 - An answer can end in `length` while another call holds credits that it will not use. A retry with its key then gets a 422 if the balance could pay for it again.
-- A server that is over 128 tokens ahead of what the gateway has read can overdraw the ledger. With two servers, one claim can then fail.
+- A server that is over 128 tokens ahead of what the gateway has read can overdraw the ledger. With two servers, one claim can then fail. On `tiny`, 2 of 240 endless chats that ran a balance dry still got a 503.
 - A key's limit does not grow with the output, since nothing but the order enforces it. A call reserves its whole default limit, or all that the key has left, and others wait.
 - Two gateways with one user do not share a ledger, so their race still ends in a 503.
