@@ -25,6 +25,9 @@ An answer can be final a few ticks before it is paid. A contradiction is told `B
 
 The change passed the rules' tests twice, and landed. On a later run the hostile crowd drew a seed that contradicted a final answer, which the reference model still refused. The model now has the rule, and the seed is kept.
 
+The gateway's test then failed once on a very busy machine. It read the answer as soon as the purchase had ended, but a purchase gives up on the judge after 30 s and goes on in the background.
+That cause is by reading. The test now waits for the refund, and a second one forces that path.
+
 ## Limits
 
 A late contradiction costs the server one price, and not its collateral. So a server that knows its buyer's link to be hopeless risks only its takings. After the retention nothing is refunded.

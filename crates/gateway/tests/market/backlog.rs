@@ -115,11 +115,12 @@ async fn a_contradiction_does_not_wait_behind_the_reads_of_a_full_gateway() {
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
 }
 
-/// Each read takes half of the window, as on a link that is full.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_streamed_lie_is_refunded_however_slow_the_link_to_the_judge_is() {
-    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
-    let square = Square::open_with(settings).await;
+/// Streams a lie to a buyer whose reads are delayed, and passes the purchase's failure to `then`.
+async fn assert_streamed_lie_is_refunded(
+    square: &Square,
+    delay: Delay,
+    then: impl FnOnce(Failure),
+) {
     let user = square.party(PLENTY).await;
     let liar = square.rogue("liar", async |deal| {
         deal.claim(&deal.truth).await.unwrap();
@@ -127,18 +128,46 @@ async fn a_streamed_lie_is_refunded_however_slow_the_link_to_the_judge_is() {
     });
     let (stream, _tokens) = mpsc::unbounded_channel();
     let lie = Purchase { stream: Some(stream), ..purchase(&user, &[&liar.await]) };
-    let client = square.client.clone();
-    let slowly = move || until_log_time(client.clone(), client.now().after(4000)).boxed();
-    let buyer = square.slowed_buyer(Arc::new(slowly)).await;
+    let buyer = square.slowed_buyer(delay).await;
 
     let id = buyer.id(&lie);
-    _ = buyer.buy(lie).await;
-    eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
-        .await;
-    let view = square.client.answer(AnswerRef::Id(id)).await.unwrap();
+    let Err(failure) = buyer.buy(lie).await else { panic!("a lie has passed for the answer") };
+    then(failure);
+    let view = async || square.client.answer(AnswerRef::Id(id)).await.unwrap();
+    // A purchase that has run out of patience goes on with its proof in the background.
+    eventually("the lie is refunded", async || view().await.is_refunded()).await;
+    let view = view().await;
     assert_eq!((view.status, view.refunded_by), (Status::Final, Some(view.server)));
     let funds = square.client.account(user.key()).await.unwrap().funds;
     assert_eq!(funds.balance, funds.total_issued, "the user has paid for a streamed lie");
+}
+
+/// Each read takes half of the window, as on a link that is full.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_streamed_lie_is_refunded_however_slow_the_link_to_the_judge_is() {
+    let settings = GameParams { challenge_window_ms: 8000, ..GameParams::default() };
+    let square = Square::open_with(settings).await;
+    let client = square.client.clone();
+    let slowly = move || until_log_time(client.clone(), client.now().after(4000)).boxed();
+    assert_streamed_lie_is_refunded(&square, Arc::new(slowly), drop).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_streamed_lie_is_refunded_though_its_purchase_has_given_up_on_the_judge() {
+    let settings = GameParams { challenge_window_ms: 2000, ..GameParams::default() };
+    let square = Square::open_with(settings).await;
+    let (give_up, has_given_up) = watch::channel(false);
+    let client = square.client.clone();
+    let held = move || {
+        let mut has_given_up = has_given_up.clone();
+        let window_is_over = until_log_time(client.clone(), client.now().after(4000));
+        window_is_over.then(async move |()| drop(has_given_up.wait_for(|&it| it).await)).boxed()
+    };
+    let then = |failure| {
+        assert!(matches!(failure, Failure::JudgeAway), "{failure:?}");
+        give_up.send_replace(true);
+    };
+    assert_streamed_lie_is_refunded(&square, Arc::new(held), then).await;
 }
 
 /// A purchase that gives up frees its place, and goes on reading. So places do not bound the line.
