@@ -13,7 +13,7 @@
 | A long queue at the server | A buyer cannot tell it from a dead server without a new message, and is stuck there while another server is idle |
 | **256 orders for 2 s at the server, and then the gateway's** | No timeout or message changes |
 
-The order at the front tries again every 20 ms. Room comes from lanes, memory, stake and the cap, and one poll replaces a signal from each.
+The order at the front tries again after 20 ms, and then less often. Room comes from lanes, memory, stake and the cap, and one poll replaces a signal from each.
 A lane now takes 10 s of prompts for each of its threads, and a prompt leaves that backlog as it is read. So the next one is there before the last batch of this one.
 
 A prompt was already read in pieces, one with each decoding step. I had expected to build that. [Smaller pieces](selling-roofline.md) gained no throughput.

@@ -42,7 +42,7 @@ A watcher still times short moves, and declares for its processor. It must decod
 
 ## The prediction against real moves
 
-`cargo bench -p tollgate-server --bench defence`, in the test profile, with nothing cached. One run each on an AMD EPYC whose other cores were busy. The margin allows 1.5.
+`cargo bench -p tollgate-server --bench defence`, in the test profile, with nothing cached. One run on `tiny` and two on 1.7B, on an AMD EPYC whose other cores were busy. The margin allows 1.5.
 
 | Answer | `tiny`, 2 threads: floors | Real ÷ predicted | 1.7B, 8 threads: floors | Real ÷ predicted |
 |---|--:|--:|--:|--:|
