@@ -437,3 +437,21 @@ fn an_audit_whose_game_is_the_last_of_a_crowds_to_be_lost_is_drawn_again_after_a
     room.wait(0);
     assert_eq!((room.staffing().seats, room.staffing().waiting), (0, 1));
 }
+
+#[test]
+fn a_lost_seats_audits_are_all_drawn_again_though_the_judge_restarts_before_every_tick() {
+    let mut room = Harness::new();
+    room.sit(WATCHER);
+    let (truth, lie) = (Run::honest(), Run::lying(7, 2));
+    let answers = [(); 200].map(|()| room.sell_with_audit_ordered(&truth));
+    room.draw();
+    room.challenge(WATCHER, answers[0]);
+    let proof = room.play_to_proof(answers[0], &truth, (WATCHER, &lie));
+    room.must(WATCHER, proof);
+    assert_eq!((room.staffing().seats, room.staffing().waiting), (0, 1), "steps are left");
+    for _ in answers {
+        room.restart();
+        room.rules.tick(0);
+    }
+    assert_eq!(room.staffing().waiting, 200);
+}

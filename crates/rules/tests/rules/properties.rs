@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollgate_protocol::{AnswerNo, AssertionNo, LogTime, Side, Status, Transaction};
+use tollgate_protocol::{AnswerNo, AssertionNo, Event, LogTime, Side, Status, Transaction};
 
 use crate::harness::*;
 use crate::toy::{NODES, Run};
@@ -89,6 +89,23 @@ impl World {
         }
     }
 
+    /// Takes a step a tick at a time, and checks that each clock has a whole window from its start.
+    fn take_timed(&mut self, step: &Step) {
+        let tick_ms = SETTINGS.max_tick_ms;
+        if let &Step::Wait(ms) = step
+            && ms > tick_ms
+        {
+            (0..ms / tick_ms).for_each(|_| self.take_timed(&Step::Wait(tick_ms)));
+            return self.take_timed(&Step::Wait(ms % tick_ms));
+        }
+        self.take(step);
+        for event in self.room.rules.events() {
+            if let Event::Demanded { deadline, .. } = event {
+                assert!(deadline.since(self.room.rules.now()) >= SETTINGS.response_window_ms);
+            }
+        }
+    }
+
     fn answers(&self) -> impl Iterator<Item = AnswerNo> + use<> {
         (0..self.sold.len() as u64).map(AnswerNo)
     }
@@ -134,7 +151,7 @@ proptest! {
         let (mut world, mut past) = (World::new(), Past::default());
         for step in &steps {
             let before = world.room.rules.now();
-            world.take(step);
+            world.take_timed(step);
             world.room.assert_conserved();
             world.answers().for_each(|answer| past.check(&world.room, answer, before));
         }
