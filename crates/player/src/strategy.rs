@@ -249,6 +249,7 @@ mod tests {
             deadline: None,
             sequence: None,
             following: None,
+            standby_for: None,
         };
         let nodes_a_position = model.graph().nodes_per_position();
         let mut trace = Decoding { reached: 0, nodes_a_position, comparisons: 0 };

@@ -436,6 +436,9 @@ pub struct PendingMove {
     /// The contest's challenge, if the party has not been called: as a
     /// [backup challenger](crate::Effect::Following), which may move but need not, or as a volunteer.
     pub following: Option<AssertionNo>,
+    /// The server whose game this is, if the party is only named as its standby. Any server may name any
+    /// key, so a party must ignore the move unless it has chosen to stand by for that server.
+    pub standby_for: Option<PartyKey>,
 }
 
 /// The next move.

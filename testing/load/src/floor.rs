@@ -117,6 +117,7 @@ fn play(
         deadline: None,
         sequence: None,
         following: None,
+        standby_for: None,
     };
     let mut rounds = 0;
     let mut bytes = 0;

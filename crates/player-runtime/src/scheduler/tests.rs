@@ -109,6 +109,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
         deadline,
         sequence,
         following: None,
+        standby_for: None,
     };
     if scheduler.add(Line::default(), pending_move) {
         scheduler.supply(transcript(answer));
@@ -119,6 +120,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 fn pick(answer: u64, sequence: Option<u64>) -> PendingMove {
     PendingMove {
         following: None,
+        standby_for: None,
         answer: AnswerNo(answer),
         interval: PICKED_AT,
         side: Side::Challenger,

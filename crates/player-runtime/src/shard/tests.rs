@@ -133,6 +133,7 @@ impl Rig {
             deadline: Some(LogTime(60_000 + answer)),
             sequence: Some(SequenceNo(answer)),
             following: None,
+            standby_for: None,
         };
         let scope = Scope::Only(answers.clone().map(AnswerNo).collect());
         self.0.0.shared.inboxes.send_pending_moves(

@@ -76,6 +76,7 @@ impl GameTracker {
             deadline: None,
             sequence,
             following: None,
+            standby_for: None,
         };
         self.requests.push_back(Request::Respond(Line::default(), pending_move));
     }

@@ -180,6 +180,14 @@ impl GameTracker {
         side == Side::Server || self.is_watching()
     }
 
+    /// A stranger may name any key as its standby. Its game would take time that no deadline of ours allows
+    /// for, and would take the place of our challenge of that answer.
+    fn is_ours(&self, pending_move: &PendingMove) -> bool {
+        let stands_by_for =
+            |server| matches!(&self.role, Role::Standby(it) if it.contains(&server));
+        self.plays(pending_move.side) && pending_move.standby_for.is_none_or(stands_by_for)
+    }
+
     fn hear(&mut self, answer: AnswerNo, assertion: AssertionView) {
         let (no, parent) = (assertion.no, assertion.parent);
         self.heard.insert(answer, assertion);
@@ -207,7 +215,7 @@ impl GameTracker {
     pub fn handle_pending_moves(&mut self, party: PartyNo, scope: &Scope, moves: Vec<PendingMove>) {
         let mut open = BTreeSet::new();
         for pending_move in moves {
-            if !self.settled.contains(pending_move.answer) && self.plays(pending_move.side) {
+            if !self.settled.contains(pending_move.answer) && self.is_ours(&pending_move) {
                 open.extend((pending_move.turn != Turn::Audit).then_some(pending_move.answer));
                 self.handle_pending_move(party, pending_move);
             }

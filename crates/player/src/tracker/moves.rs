@@ -153,6 +153,7 @@ impl GameTracker {
                     deadline: clock.filter(|_| !is_watching).map(|(deadline, _)| deadline),
                     sequence,
                     following: None,
+                    standby_for: None,
                 };
                 dispute.solutions.insert((at, game.line), Solution::Asked(sequence));
                 self.requests.push_back(Request::Respond(game.line, pending_move));

@@ -2,6 +2,7 @@
 
 mod absences;
 mod liar;
+mod strangers;
 mod world;
 
 use rand::RngExt;

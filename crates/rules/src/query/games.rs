@@ -122,7 +122,10 @@ impl<S: Store> Rules<S> {
         let mut moves = Vec::new();
         let mut passed_over = 0;
         for player in players.filter(|player| dispute.tree.is_in_play(player)) {
-            moves.extend(self.pending_moves_of(dispute, &player));
+            let owner = account(player.id);
+            let standby_for = (owner != party).then(|| self.state.ledger[owner].key);
+            let owed = self.pending_moves_of(dispute, &player).into_iter();
+            moves.extend(owed.map(|owed| PendingMove { standby_for, ..owed }));
             let contest = dispute.tree.contest();
             // Against the server alone, a challenger has only one path.
             if player.id.side == Side::Server || contest.is_some_and(|it| it.server.is_none()) {
@@ -139,6 +142,7 @@ impl<S: Store> Rules<S> {
                 deadline: Some(debt.deadline),
                 sequence: Some(sequence),
                 following: None,
+                standby_for: None,
             });
         }
         (passed_over, moves)
@@ -247,5 +251,6 @@ fn pending_move(dispute: &Dispute, id: PlayerId, at: &Assertion, turn: Turn) -> 
         deadline: None,
         sequence: None,
         following: None,
+        standby_for: None,
     }
 }

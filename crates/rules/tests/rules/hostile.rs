@@ -202,6 +202,7 @@ impl Riot {
             deadline: None,
             sequence: None,
             following: None,
+            standby_for: None,
         };
         match segment.filter(|_| !is_step) {
             Some(segment) => case.run.pick(self.bisection(), &at, segment),

@@ -124,7 +124,7 @@ fn no_sequence_in_which_seats_report_late_or_falsely_costs_the_honest_anything()
 }
 
 fn run_seeds(step: fn(&mut RandomPlay)) {
-    let seeds = std::env::var("BEDLAM_SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("RANDOM_PLAY_SEEDS").unwrap_or("0..40".into());
     let (from, to) = seeds.split_once("..").expect("write from..to");
     let mut seen = BTreeMap::<String, u64>::new();
     for seed in from.parse::<u64>().unwrap()..to.parse().unwrap() {
@@ -834,12 +834,13 @@ impl RandomPlay {
                 let is_due = |pending_move: &PendingMove| {
                     pending_move.deadline.is_some_and(|due| due < then)
                 };
-                for pending_move in self.pending_moves(party, no).into_iter().filter(is_due) {
+                for mut pending_move in self.pending_moves(party, no).into_iter().filter(is_due) {
                     let mut signer = party;
                     if party == SERVER && self.is_server_lost {
                         let contest = self.sold[no.0 as usize].contest;
                         _ = self.transact(STANDBY, Transaction::Volunteer { answer: no, contest });
                         signer = STANDBY;
+                        pending_move.standby_for = Some(key(SERVER));
                     }
                     // An earlier move may have ended the contest, and a standby makes none for its server.
                     if !self.pending_moves(signer, no).contains(&pending_move) {

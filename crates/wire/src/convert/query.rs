@@ -77,7 +77,9 @@ messages! {
     GameHistory => Story { game, start_root, rounds, proof }
     HistoryRound => StoryRound { side, span, end_asserted_by, roots }
     Span => Span { interval, start, end }
-    PendingMove => Duty { answer, side, assertion, interval, turn, deadline, sequence, following }
+    PendingMove => Duty {
+        answer, side, assertion, interval, turn, deadline, sequence, following, standby_for
+    }
     LateServer => LateServer { answer, server, contest }
 
     AuditView => AuditView {

@@ -104,6 +104,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let deadline = Some(LogTime(0));
     let pending_move = PendingMove {
         following: Some(first),
+        standby_for: Some(KEY),
         answer,
         side,
         assertion: first,

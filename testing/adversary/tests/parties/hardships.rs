@@ -132,6 +132,7 @@ impl Pauper {
             deadline: None,
             sequence: Some(SequenceNo(1)),
             following: None,
+            standby_for: None,
         };
         self.tracker.handle_pending_moves(PARTY, &Scope::Only(vec![]), vec![audit]);
         news(&mut self.tracker);

@@ -1,0 +1,56 @@
+//! A server may name any key as its standby, and so hand it a game that an accomplice has begun.
+
+use tollgate_player::Role;
+use tollgate_protocol::{AnswerNo, AssertionNo, By, Status, Transaction};
+
+use crate::world::{HONEST, SERVER, World, key};
+use crate::{FALLS_BY_STEP, RIVAL, STANDBY, VOLUNTEERS, WATCHER, liar};
+
+/// An answer that [`RIVAL`] has challenged, and whose standby's game has passed to [`WATCHER`].
+fn with_an_unwilling_standby(world: &mut World, is_right: bool) -> AnswerNo {
+    let answer = world.sell(is_right, false);
+    world.must(RIVAL, Transaction::challenge(answer));
+    world.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(key(STANDBY)) });
+    world.must(STANDBY, Transaction::Volunteer { answer, contest: AssertionNo(0) });
+    world.must(SERVER, Transaction::NameStandby { version: 2, standby: Some(key(WATCHER)) });
+    answer
+}
+
+#[test]
+fn a_watcher_that_a_cheater_names_as_its_standby_still_challenges_the_lie() {
+    let mut world = World::new(0);
+    let answer = with_an_unwilling_standby(&mut world, false);
+    let watcher = world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    world.run_for(200);
+    world.challenge(watcher, answer);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
+    world.assert_idle();
+}
+
+/// No deadline of its own would allow for that work.
+#[test]
+fn no_party_makes_a_move_for_a_stranger_that_names_it_as_its_standby() {
+    for role in [Role::Servers, Role::Standby([key(9)].into()), VOLUNTEERS] {
+        let mut world = World::new(0);
+        let answer = with_an_unwilling_standby(&mut world, true);
+        let victim = world.add(role.clone(), &[WATCHER], HONEST.clone());
+        while world.answer(answer).status == Status::Pending {
+            world.restart(victim);
+            world.run_for(1000);
+        }
+        assert_eq!(world.processes[victim].sent.len(), 0, "{role:?}");
+        assert_eq!(world.answer(answer).status, Status::Overturned(By::Timeout));
+    }
+}
+
+#[test]
+fn a_standby_that_starts_after_its_predecessor_was_called_finds_that_game() {
+    let mut world = World::new(0);
+    let answer = with_an_unwilling_standby(&mut world, false);
+    let servers_deadline = world.rules.next_move(answer).unwrap().deadline;
+    world.run_until(|world| world.rules.now() > servers_deadline);
+    let successor = world.add(Role::Standby([key(SERVER)].into()), &[WATCHER], liar(20, 9));
+    world.run_for(1000);
+    assert!(matches!(world.processes[successor].sent[..], [Transaction::Move(_)]));
+}
