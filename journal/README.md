@@ -40,6 +40,7 @@ and [rejoining](rejoining.md).
 | [late-contradictions](late-contradictions.md) | A contradiction after finality refunds the buyer out of held stake |
 | [process-numbers](process-numbers.md) | A key's processes are numbered in the log |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
+| [attack-on-the-tree](attack-on-the-tree.md) | An independent attack on the tree and its fingerprints: what fell, what held, and which tests had lost strictness |
 | [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
@@ -321,6 +322,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X37](bug-X37-stopped-as-it-starts.md) | A watcher that was stopped as it started kept its seat | No |
 | [X38](bug-X38-staked-again.md) | A watcher's restart staked again what had been unstaked | No |
 | [X39](bug-X39-no-data-directory.md) | A watcher that could not make its data directory did not start | No |
+| [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasts the quoted bound | [Yes](known-issues.md) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |

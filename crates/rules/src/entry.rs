@@ -129,6 +129,9 @@ impl State {
     ///
     /// A volunteer's bond follows from its own speed, since that sets how long it can stall. It is
     /// refused past its cap, as a server's claim is. A standby plays on its server's clock and collateral.
+    ///
+    /// A volunteer must keep as much stake free as all such bonds lock. To be late on right answers costs a
+    /// cheater far less than those bonds, so it could otherwise leave every watcher unable to challenge.
     pub fn volunteer(
         &mut self,
         dispute: &mut Dispute,
@@ -156,7 +159,8 @@ impl State {
         if !is_standby {
             self.check_cap(self.bonded(signer)?, Side::Challenger, answer)?;
             bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
-            self.ledger.covering(signer, Fund::Stake, bond)?;
+            let kept_free = self.ledger[party].volunteer_bonds + bond;
+            self.ledger.covering(signer, Fund::Stake, bond + kept_free)?;
         }
         let allowance =
             AnswerAllowance::new(Allowance::half(&self.genesis.settings, self.head.now));
@@ -165,6 +169,7 @@ impl State {
 
         if !is_standby {
             self.ledger.lock(party, bond);
+            self.ledger[party].volunteer_bonds += bond;
             self.ledger[party].obligations.open(Side::Challenger, &dispute.answer);
         }
         Ok(())

@@ -50,6 +50,8 @@ pub(crate) struct Account {
     /// The part of its locked stake that is held for [late refunds](crate::late_refund).
     pub held_for_refunds: Credits,
     pub processes: Processes,
+    /// The part of its locked stake that is the bonds of its open games as a volunteer.
+    pub volunteer_bonds: Credits,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -76,6 +78,7 @@ impl Account {
             auditor: None,
             held_for_refunds: Credits::ZERO,
             processes: Processes::default(),
+            volunteer_bonds: Credits::ZERO,
             is_changed: false,
             is_reported: false,
         }

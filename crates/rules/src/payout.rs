@@ -93,6 +93,7 @@ impl State {
             Risk::Defence(_) if party == dispute.answer.server => return,
             Risk::Defence(defence) => {
                 self.ledger.unlock(party, defence.bond);
+                self.ledger[party].volunteer_bonds -= defence.bond;
                 return self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }
         };

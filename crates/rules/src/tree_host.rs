@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tollgate_game_tree::{
-    Assertion, Ending, Foul, Host, PlayerId, Reply, Settlement, Standing, Task, Tree,
+    Allowance, Assertion, Ending, Foul, Host, PlayerId, Reply, Settlement, Standing, Task, Tree,
 };
 use tollgate_protocol::{
     AssertionNo, AssertionView, Bisection, By, DissectionHash, Event, Fingerprint, LogTime,
     Refusal, Side,
 };
 
-use crate::clock::Debt;
+use crate::clock::{AnswerAllowance, Debt};
 use crate::dispute::Dispute;
 use crate::effort::Effort;
 use crate::players::{Owed, Player, Risk, Stance, account, stance_key, standby_id};
@@ -80,13 +80,19 @@ impl TreeHost<'_> {
             == (self.dispute.answer.server, Side::Server, player.contest.0)
     }
 
-    fn start_clock(&mut self, player: &Player, effort: Effort) -> Debt {
+    fn start_clock(&mut self, player: &Player, at: &Assertion, effort: Effort) -> Debt {
+        let is_called = at.depth == Assertion::CHALLENGE_DEPTH && !self.is_server(player);
         let answer = &self.dispute.answer;
         let stretch = self.state.stretch(answer.model);
         let State { genesis, head, ledger, .. } = &mut *self.state;
         let clock = &mut ledger[account(player.id)].clock;
         let (settings, now) = (&genesis.settings, head.now);
         match player.deposit {
+            // A volunteer's allowance would otherwise have grown since it enrolled.
+            Risk::Defence(_) if is_called => {
+                let allowance = AnswerAllowance::new(Allowance::half(settings, now));
+                clock.owe_defence(settings, now, effort, stretch, allowance)
+            }
             Risk::Defence(defence) => {
                 clock.owe_defence(settings, now, effort, stretch, defence.allowance)
             }
@@ -207,7 +213,7 @@ impl Host for TreeHost<'_> {
         let (model, lengths) = (self.dispute.answer.model, self.dispute.answer.lengths);
         let side = player.id.side;
         let effort = Effort::of_move(&settings, self.state.manifest(model), lengths, side, at);
-        let debt = self.start_clock(player, effort);
+        let debt = self.start_clock(player, at, effort);
         // Neither the lead's other debts nor its allowance count, since it could choose those.
         if self.is_lead(player.id) {
             let due_at = now.after(settings.response_window_ms).after(effort.total().ms());

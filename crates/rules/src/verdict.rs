@@ -77,6 +77,7 @@ impl State {
                 let burned = defence.bond.percent(self.head.terms.burn_percent);
                 self.ledger.burn(party, burned);
                 self.ledger.reward(party, winner, defence.bond - burned);
+                self.ledger[party].volunteer_bonds -= defence.bond;
                 self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }
         }

@@ -49,6 +49,7 @@ mod standbys;
 mod tariffs;
 mod toy;
 mod unkept;
+mod volunteer_abuse;
 mod volunteer_sieges;
 mod volunteers;
 mod waits;

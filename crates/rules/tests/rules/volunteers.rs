@@ -247,7 +247,8 @@ fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its
 
     let terms = room.overview().terms;
     let slow = Quote::new(&room.genesis.settings, terms, &TOY.manifest, LENGTHS, Speed::FLOOR);
-    let needed = slow.bond + slow.reserve;
+    let bond = slow.bond + slow.reserve;
+    let needed = bond.times(2);
     assert!(slow.reserve > room.quote().reserve);
     let available = needed - Credits(1);
     room.must(OTHER, Transaction::Unstake { total: STAKE - available });
@@ -257,7 +258,7 @@ fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its
     );
 
     answers[..57].iter().for_each(|&answer| _ = room.must(VOLUNTEER, volunteer(answer)));
-    assert_eq!(room.account(VOLUNTEER).funds.locked, needed.times(57));
+    assert_eq!(room.account(VOLUNTEER).funds.locked, bond.times(57));
     let needed = Speed::new(2);
     assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[57])), Refusal::OverCap { needed });
 }

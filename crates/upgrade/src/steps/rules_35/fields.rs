@@ -30,8 +30,8 @@ fn account(row: &mut Rewriter) -> io::Result<()> {
             seat.add((0_u8, [0_u64; 2]))
         })
     })?;
-    // It holds nothing for late refunds, and none of its processes has a number.
-    row.add([0_u64; 3])
+    // It holds nothing for late refunds, none of its processes has a number, and it is no volunteer.
+    row.add([0_u64; 4])
 }
 
 /// Where each of the latest raises of three totals began, and its id.
