@@ -86,7 +86,7 @@ And no game with moves out of turn was long enough for one to cost the server an
 
 ## The design in the rules
 
-The commits "rules: play the game on the tree" and "player: one game tracker for both sides" build this section. The sections after it are not built.
+The commits "rules: play the game on the tree" and "player: one game tracker for both sides" build this section.
 
 | Transaction | Who | What it does |
 |---|---|---|
@@ -144,15 +144,13 @@ A standby or false volunteers as fast as the server add the same moves again and
   The old dissections fitted by luck, at the default arity. The least credit is now two ticks' guaranteed cost.
 - A subscriber to games alone was woken only by games' events, and `ServerLate` is not one.
 
-## Still to build
+## Around the tree
 
 **Finality and the forced audit** are in [finality](finality.md).
 
 **Late contradictions** are [built](late-contradictions.md), and so are [numbered processes](process-numbers.md).
 
-**Open games in an upgrade** start again from the top, as one new contest. Their challengers keep their ranks, bonds and refunds, and the fees that they have paid count toward the smaller reserve. Every old debt is waived.
-The first design kept each game's interval as the top of a tree of its own. That needs a kind of assertion that only an upgrade makes, and volunteers would have to start from the top anyway. A whole new game is about half of an old one.
-Old games, open or ended, are converted to dead assertions so that they stay readable. A timeout that was resumed becomes a game of its own.
+**Open games in an upgrade** [start again from the top](upgrade-onto-the-tree.md). **A stalled storm** gains [less than was hoped](stalled-storm.md).
 
 **Sets of challenges** need nothing of the tree. It only counts backups (`add_backup`), and asks its host for the next one when they are called.
 
@@ -175,7 +173,3 @@ The wrong guess was that one tree for both sides would be less code than one sid
 - A lie waits only for a *majority* of honest seats. Of two seats, one false one passes it.
 - Crowds on both sides are [bounded](pairs.md), and past a thousand keys on one answer they can add delay.
 - A fee prices delay at the server's speed. Accomplices that burden a slow false volunteer buy it up to 11 times cheaper at the default rates (calculated).
-
-## The first wiring
-
-A first wiring of the tree into the rules, the wire and the player is in the history, as the second parent of the commit "Keep the unfinished wiring of the game tree". That merge changes no file.

@@ -1,0 +1,39 @@
+# The stalled storm on the tree: 104 s, where 80 was the goal
+
+`storm-stalling.json` has 8,000 wrong answers whose server makes every move at the last moment. Three runs of each build, by turns, on a quiet 32-core machine:
+
+| | Verdict p99, s | Log, MB | The parties' processor time, s | A replica's memory, MiB |
+|---|---|--:|---|---|
+| `4071d756` | 124.4, 124.3, 124.1 | 61 | 190, 214, 194 | 356 to 363 |
+| `de80e7ad` | 104.3, 104.3, 104.1 | 49 | 169, 197, 176 | 386 to 393 |
+
+Every lie fell in all six. The old build's second run failed the rule on the clock's readings, while its host was busy.
+
+## Why half the moves is not half the time
+
+The guess was that a staller's six windows would become three. They become four: with six rounds the challenger dissects last, and the server must still pick the step.
+And half of the time is not windows at all. By the deadline formula (calculated, and fitted only in the margin):
+
+| Part | Before, s | Now, s |
+|---|--:|--:|
+| The allowance, once | 30 | 30 |
+| Delivering 8,000 first moves at the rate that an overloaded judge guarantees | 10 | 10 |
+| The same again, since a server that was really cut off would still be that far behind | 10 | 10 |
+| Response windows | 60 | 40 |
+| What is left: each window's margin for a crash and the longest move, and the challengers' own moves | 14 | 14 |
+
+So the allowance and four windows, with their margins, come to over 80 s, with one answer or with 8,000.
+
+## What could close the gap
+
+None of these is built. The gains are calculated.
+
+| | Gains, s | Cost |
+|---|--:|---|
+| Allow for each move's own size, and not the widest | 2 to 3 | Little. No move counts for less than 1,024 bytes |
+| Five rounds, by an arity of about 150 | Less than 0 | It saves a window of 13 s, and each delivery grows from 10 s to over 20 |
+| Count what is behind net of the response window | 10 | An honest server could lose if its whole window went on a stall |
+| Guarantee a party ten times the rate of moves | 18 | Moves must first be that much cheaper for the judge |
+| Let one round span a phase's end, so that five rounds do at arity 64 | 13 | A move that must run a node's VM for many nodes at once |
+
+Only the last two together reach 80 s. The first of them follows from making the judge faster.
