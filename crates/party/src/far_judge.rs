@@ -101,6 +101,10 @@ impl FarJudge {
                 };
                 self.account.lock().unwrap().seats = vec![seat];
             }
+            if let &Transaction::SuspendSeat { version, .. } = transaction {
+                let seat = &mut self.account.lock().unwrap().seats[0];
+                (seat.version, seat.is_taken) = (version, false);
+            }
         }
         let response = Response::Outcomes(vec![Ok(Effect::Accepted); transactions.len()]);
         Ack { id, credit: None, response, entry: None }

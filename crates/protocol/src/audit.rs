@@ -128,8 +128,15 @@ pub struct SeatView {
     pub bond: Credits,
     /// The audits that it owes or has challenged.
     pub audits: u64,
-    /// Its reports, while it is taken.
+    /// Its reports, while it is taken or [suspended](crate::Transaction::SuspendSeat).
     pub reports: Option<ReportView>,
+}
+
+impl SeatView {
+    /// Whether it is taken or suspended.
+    pub fn is_held(&self) -> bool {
+        self.is_taken || self.reports.is_some()
+    }
 }
 
 /// Where a seat stands with its [reports](crate::Transaction::Report).

@@ -195,6 +195,14 @@ pub enum Transaction {
         /// Whether it is starting.
         is_running: bool,
     },
+    /// A seat is drawn for no more audits until it is [taken](Self::Seat) again. It keeps its bond and its
+    /// place in the ration, and still owes [reports](Self::Report), so answers go on waiting for it.
+    SuspendSeat {
+        /// As for a [`Seat`](Self::Seat) transaction, which this counts as.
+        version: u64,
+        /// The model's root.
+        model: Root,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -288,6 +296,7 @@ impl Transaction {
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Seat { .. }
+            | Self::SuspendSeat { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
             | Self::Amend { .. } => TrafficClass::Other,
@@ -316,6 +325,7 @@ impl Transaction {
             | Self::Register(_)
             | Self::Pass { .. }
             | Self::Seat { .. }
+            | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
@@ -357,6 +367,7 @@ impl Transaction {
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Seat { .. }
+            | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }
@@ -402,6 +413,7 @@ impl Transaction {
             | Self::NameStandby { .. }
             | Self::Pass { .. }
             | Self::Seat { .. }
+            | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Prune { .. }

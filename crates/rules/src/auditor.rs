@@ -50,6 +50,7 @@ pub(crate) struct Tenure {
     pub bond: Credits,
     /// Those that it owes or has challenged.
     pub audits: u64,
+    /// It has been left or suspended, and is drawn no more.
     pub is_leaving: bool,
 }
 
@@ -58,8 +59,15 @@ impl Seat {
         self.tenure.is_some_and(|tenure| !tenure.is_leaving)
     }
 
+    /// Whether it is taken or suspended.
+    pub fn is_held(&self) -> bool {
+        matches!(self.reports, Reports::Owed(_))
+    }
+
     pub fn lists(&self) -> impl Iterator<Item = List> {
-        let held = self.tenure.map(|it| if it.is_leaving { List::Finishing } else { List::Taken });
+        // No audit waits for an idle seat that is suspended, since that may last for ever.
+        let at_work = self.tenure.filter(|it| !it.is_leaving || it.audits > 0);
+        let held = at_work.map(|it| if it.is_leaving { List::Finishing } else { List::Taken });
         let is_awaited = matches!(self.awaited, Awaited::Swamped | Awaited::Until(_));
         held.into_iter().chain(is_awaited.then_some(List::Awaited))
     }
@@ -76,7 +84,7 @@ impl Auditor {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum List {
     Taken,
-    /// They have been left, and still have audits in hand.
+    /// They have been left or suspended, and still have audits in hand.
     Finishing,
     Awaited,
 }

@@ -238,6 +238,9 @@ impl<S: Store> Rules<S> {
             Transaction::Seat { version, model, is_taken } => {
                 self.state.take_or_leave_seat(party, *version, *model, *is_taken)
             }
+            Transaction::SuspendSeat { version, model } => {
+                self.state.suspend_seat(party, *version, *model)
+            }
             Transaction::Report { model, checked_before } => {
                 self.state.report(party, *model, *checked_before)
             }

@@ -18,7 +18,7 @@ pub(crate) type SeatId = (ModelNo, AccountNo);
 /// What a seat's row holds of its reports.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reports {
-    /// The seat is not taken. To take it again does not restore its allowance.
+    /// The seat is neither taken nor suspended. To take it again does not restore its allowance.
     Idle(Allowance),
     Owed(Reporter),
 }
@@ -37,11 +37,13 @@ pub(crate) struct Frontiers {
     late_moves: BTreeMap<ModelNo, LogTime>,
     /// The models whose frontier may be able to move. They take turns.
     stale: VecDeque<ModelNo>,
-    /// This and `deadlines` mirror the seats that are taken.
+    /// This and the next two mirror the seats that are held.
     #[borsh(skip)]
     reporters: BTreeMap<SeatId, Reporter>,
     #[borsh(skip)]
     deadlines: BTreeSet<(LogTime, SeatId)>,
+    #[borsh(skip)]
+    counts: BTreeMap<ModelNo, usize>,
 }
 
 impl Frontiers {
@@ -62,6 +64,11 @@ impl Frontiers {
 
     pub fn has_had_a_seat(&self, model: ModelNo) -> bool {
         self.by_model.contains_key(&model)
+    }
+
+    /// How many of a model's seats are taken or suspended.
+    pub fn seats_held(&self, model: ModelNo) -> usize {
+        self.counts.get(&model).copied().unwrap_or(0)
     }
 
     pub fn view(&self, model: ModelNo, reports: Reports, now: LogTime) -> Option<ReportView> {
@@ -114,6 +121,7 @@ impl Frontiers {
         charge(Unit::Step, 2);
         if let Some(old) = self.reporters.remove(&seat) {
             self.deadlines.remove(&(old.deadline(), seat));
+            self.counts.entry(seat.0).and_modify(|count| *count -= 1);
         }
         *reports = changed;
         self.mirror(seat, changed);
@@ -127,6 +135,7 @@ impl Frontiers {
         if let Reports::Owed(reporter) = reports {
             self.reporters.insert(seat, reporter);
             self.deadlines.insert((reporter.deadline(), seat));
+            *self.counts.entry(seat.0).or_default() += 1;
         }
     }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
     Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
-    Refusal, Root, Signed, Speed, Token, Total, Transaction,
+    Refusal, Root, SeatView, Signed, Speed, Token, Total, Transaction,
 };
 
 use tollgate_wire::random;
@@ -283,15 +283,27 @@ impl Party {
     /// Sees that the party has a seat for the audits of `model`, or that it has left it.
     pub async fn seat(&self, model: Root, is_taken: bool) -> Result<(), Refusal> {
         loop {
-            let account = self.client().account(self.key()).await;
-            let seat = account.into_iter().flat_map(|it| it.seats).find(|it| it.model == model);
-            let (version, was_taken) = seat.map_or((0, false), |it| (it.version, it.is_taken));
-            if was_taken == is_taken {
+            let seat = self.read_seat(model).await;
+            if seat.map_or(!is_taken, |it| if is_taken { it.is_taken } else { !it.is_held() }) {
                 return Ok(());
             }
-            self.ensure(Transaction::Seat { version: version.saturating_add(1), model, is_taken })
-                .await?;
+            let version = seat.map_or(0, |it| it.version).saturating_add(1);
+            self.ensure(Transaction::Seat { version, model, is_taken }).await?;
         }
+    }
+
+    /// Sees that any seat that the party has for `model` is [suspended](Transaction::SuspendSeat).
+    pub async fn suspend_seat(&self, model: Root) -> Result<(), Refusal> {
+        while let Some(seat) = self.read_seat(model).await.filter(|it| it.is_taken) {
+            let version = seat.version.saturating_add(1);
+            self.ensure(Transaction::SuspendSeat { version, model }).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_seat(&self, model: Root) -> Option<SeatView> {
+        let account = self.client().account(self.key()).await?;
+        account.seats.into_iter().find(|seat| seat.model == model)
     }
 
     async fn ensure(&self, transaction: Transaction) -> Result<(), Refusal> {

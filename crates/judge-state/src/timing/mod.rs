@@ -89,7 +89,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Process { .. }
         | Transaction::NameStandby { .. } => "a change to an account",
         Transaction::Pass { .. } => "a pass",
-        Transaction::Seat { .. } => "a change of seat",
+        Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",
         Transaction::Report { .. } => "a seat's report",
         Transaction::Issue { .. }
         | Transaction::Register(_)

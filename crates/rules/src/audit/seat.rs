@@ -6,7 +6,9 @@
 //! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
 //! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
 //!
-//! A seat that is taken owes [reports](crate::reports), and is left if it misses one.
+//! A seat that is taken owes [reports](crate::reports), and is left if it misses one. So does a seat that is
+//! *suspended*: that is drawn no more, but keeps its bond and its place. A watcher can thus stop with no risk of
+//! missing a new audit, and lies still wait for its return.
 //!
 //! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
 //! be barred would make false challenges free.
@@ -21,6 +23,7 @@ use crate::answer::Answer;
 use crate::auditor::{Awaited, List, Seat, Tenure};
 use crate::numbers::{AccountNo, ModelNo, TenureNo};
 use crate::quote::seat_bond;
+use crate::reports::SeatId;
 use crate::state::State;
 
 impl State {
@@ -31,18 +34,48 @@ impl State {
         model: Root,
         is_taken: bool,
     ) -> Result<(), Refusal> {
+        let (model, party) = self.seat_to_change(signer, version, model)?;
+        if !is_taken {
+            self.end_reports(party, model);
+        }
+        self.set_in_draws((model, party), version, is_taken)
+    }
+
+    pub fn suspend_seat(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        model: Root,
+    ) -> Result<(), Refusal> {
+        self.set_in_draws(self.seat_to_change(signer, version, model)?, version, false)
+    }
+
+    fn seat_to_change(
+        &self,
+        signer: Option<AccountNo>,
+        version: u64,
+        model: Root,
+    ) -> Result<SeatId, Refusal> {
         let party = self.account_of(signer)?;
         let model = self.find_model(model)?;
+        let is_new = version > self.seat(party, model).version;
+        if is_new { Ok((model, party)) } else { Err(Refusal::Repeated) }
+    }
+
+    /// Only to take a seat can be refused.
+    fn set_in_draws(
+        &mut self,
+        (model, party): SeatId,
+        version: u64,
+        is_taken: bool,
+    ) -> Result<(), Refusal> {
         let mut seat = self.seat(party, model);
-        if version <= seat.version {
-            return Err(Refusal::Repeated);
-        }
         if is_taken && !seat.is_taken() {
             self.check_may_sit(party, model)?;
         }
         if is_taken && seat.tenure.is_none() {
             let bond = seat_bond(self.head.terms, self.manifest(model));
-            self.ledger.covering(signer, Fund::Stake, bond)?;
+            self.ledger.covering(Some(party), Fund::Stake, bond)?;
             self.ledger.lock(party, bond);
             self.head.last_tenure.0 += 1;
             let no = self.head.last_tenure;
@@ -62,7 +95,7 @@ impl State {
 
     /// Whether `party` has taken a seat for `model`, and has not left it.
     pub fn has_seat(&self, party: AccountNo, model: ModelNo) -> bool {
-        self.seat(party, model).is_taken()
+        self.seat(party, model).is_held()
     }
 
     pub fn report(
@@ -102,7 +135,21 @@ impl State {
         }
     }
 
+    fn end_reports(&mut self, party: AccountNo, model: ModelNo) {
+        let mut seat = self.seat(party, model);
+        if seat.is_held() {
+            self.set_reporting((model, party), &mut seat, false);
+            self.seat_mut(party, model).reports = seat.reports;
+        }
+    }
+
+    fn set_reporting(&mut self, id: SeatId, seat: &mut Seat, is_held: bool) {
+        let State { genesis, head, finality, .. } = self;
+        finality.frontiers.set_taken(&genesis.settings, head.now, id, &mut seat.reports, is_held);
+    }
+
     fn leave_seat(&mut self, party: AccountNo, model: ModelNo) {
+        self.end_reports(party, model);
         let seat = self.seat(party, model);
         let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: true, ..tenure });
         self.set_seat(party, model, Seat { tenure, ..seat });
@@ -150,7 +197,9 @@ impl State {
             Some(Permit { is_granted: false, .. }) => 0,
             None => self.head.terms.seat_ration,
         };
-        let is_free = self.rosters.of(model).len() < ration as usize;
+        let others =
+            self.finality.frontiers.seats_held(model) - usize::from(self.has_seat(party, model));
+        let is_free = others < ration as usize;
         if is_free && !self.is_swamped(party) { Ok(()) } else { Err(Refusal::NoSeat) }
     }
 
@@ -309,9 +358,11 @@ impl State {
     /// One of a seat's audits is over.
     pub(super) fn relieve_seat(&mut self, party: AccountNo, model: ModelNo) {
         let tenure = self.tenure_mut(party, model);
-        tenure.audits -= 1;
+        let relieved = Tenure { audits: tenure.audits - 1, ..*tenure };
         if tenure.is_leaving {
-            self.set_seat(party, model, self.seat(party, model));
+            self.set_seat(party, model, Seat { tenure: Some(relieved), ..self.seat(party, model) });
+        } else {
+            *tenure = relieved;
         }
     }
 
@@ -342,18 +393,14 @@ impl State {
         if is_leaving && seat.awaited != Awaited::Elsewhere && self.is_swamped(party) {
             seat.awaited = Awaited::Swamped;
         }
-        if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
+        let is_left = is_leaving && !seat.is_held();
+        if let Some(done) = seat.tenure.take_if(|tenure| is_left && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
         }
-        let State { genesis, head, finality, .. } = self;
-        let is_taken = seat.is_taken();
-        finality.frontiers.set_taken(
-            &genesis.settings,
-            head.now,
-            (model, party),
-            &mut seat.reports,
-            is_taken,
-        );
+        if !is_leaving {
+            let is_taken = seat.is_taken();
+            self.set_reporting((model, party), &mut seat, is_taken);
+        }
         self.rosters.set(model, party, &self.seat(party, model), &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
     }

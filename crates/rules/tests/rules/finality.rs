@@ -41,6 +41,11 @@ impl Harness {
         self.wait(0);
     }
 
+    fn suspend(&mut self, party: Party) {
+        let version = self.seat(party).map_or(0, |seat| seat.version) + 1;
+        self.must(party, Transaction::SuspendSeat { version, model: TOY.manifest.root() });
+    }
+
     fn reports(&self, party: Party) -> ReportView {
         self.seat(party).unwrap().reports.expect("the seat is taken")
     }
@@ -75,6 +80,60 @@ fn a_lie_waits_for_the_only_seat_which_may_challenge_it_after_its_window() {
     assert_eq!((room.status(lie), room.paid()), (Status::Overturned(By::Step), 1));
     room.leave(WATCHER);
     room.assert_at_rest();
+}
+
+#[test]
+fn a_lie_waits_for_a_suspended_seat_which_is_given_no_audit() {
+    for is_taken_again in [true, false] {
+        let mut room = watched_by(&[WATCHER]);
+        let truth = room.sell(&TRUTH);
+        room.suspend(WATCHER);
+        let lie = room.sell(&LIE);
+        room.sell_with_audit_ordered(&TRUTH);
+        room.draw();
+        room.wait(WINDOW_MS + ALLOWANCE_MS);
+        room.restart();
+        assert_eq!([room.status(lie), room.status(truth)], [Status::Pending; 2]);
+        assert_eq!((room.staffing().seats, room.seat(WATCHER).unwrap().audits), (0, 0));
+
+        if is_taken_again {
+            room.sit_silently(WATCHER);
+        }
+        room.challenge(WATCHER, lie);
+        room.report_now(WATCHER);
+        room.play_out(lie, &[(SERVER, &LIE), (WATCHER, &TRUTH)]);
+        assert_eq!(room.status(lie), Status::Overturned(By::Step));
+        assert_eq!(room.status(truth), Status::Final);
+    }
+}
+
+#[test]
+fn a_suspended_seat_keeps_its_bond_and_its_place_until_it_is_late_or_left_or_barred() {
+    let ends: [fn(&mut Harness); 3] = [
+        |room| room.wait(ALLOWANCE_MS + 1),
+        |room| room.leave(WATCHER),
+        |room| _ = room.must(OPERATOR, permit(WATCHER, 1, false)),
+    ];
+    for end in ends {
+        let mut room = watched_by(&[WATCHER]);
+        room.amend(|terms| terms.seat_ration = 1);
+        room.suspend(WATCHER);
+        room.sit_silently(WATCHER);
+        room.suspend(WATCHER);
+        room.sell(&TRUTH);
+        room.wait(WINDOW_MS);
+        room.restart();
+        assert_eq!((room.paid(), room.seat(WATCHER).unwrap().bond), (0, room.seat_bond()));
+        assert_eq!(room.refusal(RIVAL, &room.seat_transaction(RIVAL, true)), Refusal::NoSeat);
+
+        end(&mut room);
+        room.wait(0);
+        assert_eq!((room.paid(), room.gain(WATCHER)), (1, 0));
+        room.suspend(WATCHER);
+        assert_eq!(room.seat(WATCHER).unwrap().reports, None, "it has no seat to suspend");
+        room.assert_at_rest();
+        room.sit(RIVAL);
+    }
 }
 
 #[test]

@@ -622,7 +622,12 @@ impl RandomPlay {
             self.models[usize::from(party != AUDITOR && self.rng.random_ratio(1, 3))].root();
         let is_taken = self.rng.random_ratio(3, 4);
         let version = self.next_seat_version(party, model);
-        _ = self.transact(party, Transaction::Seat { version, model, is_taken });
+        let change = if is_taken || version.is_multiple_of(2) {
+            Transaction::Seat { version, model, is_taken }
+        } else {
+            Transaction::SuspendSeat { version, model }
+        };
+        _ = self.transact(party, change);
     }
 
     fn next_seat_version(&self, party: u32, model: Root) -> u64 {

@@ -69,7 +69,19 @@ fn every_lie_falls_though_the_only_watcher_returns_after_the_window_with_an_empt
     unwatched.assert_rightly_settled(&local);
 }
 
-/// A watcher that is slower than it has declared leaves its seat, which would let the lies through.
+#[test]
+fn every_lie_falls_though_the_only_watcher_is_stopped_in_good_order_for_longer_than_the_window() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), FLAGS);
+    signal(local.node(WATCHER).pid, Signal::TERM);
+    let alive = format!("{}/livez", local.node(WATCHER).http);
+    eventually("it has stopped", || get(&alive).is_none().then_some(()));
+    let unwatched = Unwatched::buy(&local);
+    local.restart(WATCHER, &[]);
+    unwatched.assert_rightly_settled(&local);
+}
+
+/// A watcher that is slower than it has declared takes no audits, which must not let the lies through.
 #[test]
 fn every_lie_falls_though_the_only_watcher_returns_after_the_window_on_a_slower_machine() {
     let dir = tempfile::tempdir().unwrap();

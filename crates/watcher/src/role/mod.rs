@@ -169,7 +169,7 @@ impl Starting {
         let leaving = async {
             match self.seat.get() {
                 Some(seat) => seat.leave().await,
-                None => seat::leave_all(party).await,
+                None => seat::suspend_all(party).await,
             }
         };
         tokio::join!(leaving, obligations.warn());
@@ -225,7 +225,6 @@ async fn start(
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
-    view.inspect(|account| seat.observe(account));
     starting.seat.get_or_init(|| seat.clone());
     let soundness = Arc::<Soundness>::default();
     let first_new = AnswerNo(overview.counts.claimed);
@@ -372,7 +371,7 @@ fn mind_speed_and_seat(
 
 /// Whether a start with `model` may have a seat to leave, or games that it would abandon.
 fn has_other_models(account: &AccountView, model: Root) -> bool {
-    account.seats.iter().any(|seat| seat.is_taken && seat.model != model)
+    account.seats.iter().any(|seat| seat.is_held() && seat.model != model)
         || account.obligations.iter().any(|obligation| obligation.model != model)
 }
 

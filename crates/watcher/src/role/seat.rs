@@ -1,10 +1,8 @@
 //! Holding a seat for the model's audits, for as long as this machine is fit for one.
 //!
-//! A seat that misses an audit or loses a game costs its bond. So a watcher leaves its seat when it stops,
-//! and does not take one that it may not be able to serve.
-//!
-//! But answers stop waiting for a seat that is left. So it stays, even if it is slow or is stopping, while
-//! answers whose windows have closed are waiting for its report.
+//! A seat that misses an audit or loses a game costs its bond. But answers stop waiting for a seat that is
+//! left. So a watcher that is stopping or is too slow suspends its seat: it is given no audits, and lies still
+//! wait for it. It leaves the seat only if it is told to, or computes wrongly.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,43 +10,29 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, SeatView, Speed};
+use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
 /// It gets so many round trips more: a read, the transaction and another read, and one to spare.
 const LEAVING_TRIPS: u32 = 4;
 
-const STAYING: &str = "it keeps its seat, since unchecked answers would become final without it; \
-    start it again, or the bond may be lost";
-
-/// Whether answers whose windows have closed may be waiting for `seat`.
-fn is_awaited(client: &Client, seat: &SeatView) -> bool {
-    let window_ms = client.genesis().settings.challenge_window_ms;
-    let waiting_since = seat.reports.map(|it| it.checked_before.max(it.frontier));
-    waiting_since.is_some_and(|since| since.after(window_ms) <= client.now())
-}
-
 /// Leaves the seats that `party` has for any model but `model`, whose audits this process could not do.
 pub async fn leave_others(party: &Party, model: Root) -> Result<(), Refusal> {
     let seats = party.client().account(party.key()).await.into_iter().flat_map(|it| it.seats);
-    for seat in seats.filter(|seat| seat.is_taken && seat.model != model) {
+    for seat in seats.filter(|seat| seat.is_held() && seat.model != model) {
         party.seat(seat.model, false).await?;
         tracing::warn!("it has left this key's seat for model {:.16}", seat.model);
     }
     Ok(())
 }
 
-/// Leaves every seat that `party` has, for a process that is stopping before it knows its model.
-pub async fn leave_all(party: &Party) {
+/// Suspends every seat that `party` has, for a process that is stopping before it knows its model.
+pub async fn suspend_all(party: &Party) {
     let leaving = async {
         let seats = party.client().account(party.key()).await.into_iter().flat_map(|it| it.seats);
-        let (awaited, others): (Vec<_>, Vec<_>) =
-            seats.filter(|seat| seat.is_taken).partition(|seat| is_awaited(party.client(), seat));
-        if !awaited.is_empty() {
-            tracing::warn!("{STAYING}");
-        }
-        try_join_all(others.iter().map(|seat| party.seat(seat.model, false))).await
+        let taken = seats.filter(|seat| seat.is_taken);
+        try_join_all(taken.map(|seat| party.suspend_seat(seat.model))).await
     };
     if !matches!(
         party.client().within(LEAVING_TIMEOUT, LEAVING_TRIPS + 1, leaving).await,
@@ -68,26 +52,15 @@ pub struct Seat {
     is_stopping: AtomicBool,
     /// Whether a transaction that takes it may be on its way.
     is_being_taken: AtomicBool,
-    /// See [`is_awaited`], as of the last account that it has seen.
-    is_awaited: AtomicBool,
     /// Why it has none, if it has none. It starts with no reason.
     absence: Mutex<Option<String>>,
 }
 
 impl Seat {
     pub fn new(party: Party, model: Root, is_wanted: bool) -> Self {
-        let (has_lost_a_step, is_stopping, is_being_taken, is_awaited) = Default::default();
+        let (has_lost_a_step, is_stopping, is_being_taken) = Default::default();
         let absence = Mutex::new(Some(String::new()));
-        Self {
-            party,
-            model,
-            is_wanted,
-            has_lost_a_step,
-            is_stopping,
-            is_being_taken,
-            is_awaited,
-            absence,
-        }
+        Self { party, model, is_wanted, has_lost_a_step, is_stopping, is_being_taken, absence }
     }
 
     pub fn client(&self) -> &Client {
@@ -103,24 +76,32 @@ impl Seat {
         self.has_lost_a_step.store(true, Ordering::Relaxed);
     }
 
-    /// Notes whether answers are waiting for the seat.
-    pub fn observe(&self, account: &AccountView) {
-        let mut own = account.seats.iter().filter(|seat| seat.model == self.model);
-        self.is_awaited.store(own.any(|seat| is_awaited(self.client(), seat)), Ordering::Relaxed);
+    /// Takes the seat out of the draws. Answers go on waiting for it if this machine may yet check them.
+    async fn withdraw(&self) -> Result<(), Refusal> {
+        if self.is_wanted && !self.has_lost_a_step.load(Ordering::Relaxed) {
+            self.party.suspend_seat(self.model).await
+        } else {
+            self.party.seat(self.model, false).await
+        }
     }
 
-    /// Takes the seat or leaves it, as `account` and the `measured` speed call for.
+    /// Takes the seat or withdraws it, as `account` and the `measured` speed call for.
     pub async fn review(&self, account: &AccountView, measured: Speed, is_too_slow: bool) {
         if self.is_stopping.load(Ordering::Relaxed) {
             return;
         }
-        self.observe(account);
         let mut absence = self.objection(account, measured, is_too_slow).map(str::to_owned);
-        let is_taken = account.seats.iter().any(|seat| seat.model == self.model && seat.is_taken);
-        self.is_being_taken.store(!is_taken && absence.is_none(), Ordering::Relaxed);
-        if is_taken != absence.is_none()
-            && let Err(refusal) = self.party.seat(self.model, !is_taken).await
-        {
+        let seat = account.seats.iter().find(|seat| seat.model == self.model);
+        let is_to_take = absence.is_none() && !seat.is_some_and(|it| it.is_taken);
+        self.is_being_taken.store(is_to_take, Ordering::Relaxed);
+        let changed = if is_to_take {
+            self.party.seat(self.model, true).await
+        } else if absence.is_some() && seat.is_some_and(|it| it.is_held()) {
+            self.withdraw().await
+        } else {
+            Ok(())
+        };
+        if let Err(refusal) = changed {
             absence = Some(match refusal {
                 Refusal::Unfunded { needed, .. } => format!(
                     "a seat's bond needs {needed} credits of free stake; see `tollgate stake`"
@@ -149,8 +130,6 @@ impl Seat {
             Some("it was started with --no-seat")
         } else if self.has_lost_a_step.load(Ordering::Relaxed) {
             Some("it has lost a game on a step; check this machine, and start it again")
-        } else if self.is_awaited.load(Ordering::Relaxed) {
-            None
         } else if is_too_slow || account.speed > measured {
             Some("it is slower than the speed that it is held to")
         } else if account.speed.time_for(account.load).ms() > MOST_SEAT_LOAD_MS {
@@ -160,22 +139,9 @@ impl Seat {
         }
     }
 
-    /// It may have reported since its last review.
-    async fn is_still_awaited(&self) -> bool {
-        if self.is_awaited.load(Ordering::Relaxed) {
-            let reading = self.client().account(self.party.key());
-            let account = self.client().within(LEAVING_TIMEOUT, 1, reading).await;
-            account.flatten().inspect(|account| self.observe(account));
-        }
-        self.is_awaited.load(Ordering::Relaxed)
-    }
-
-    /// The audits that it has been given are still owed.
+    /// Withdraws the seat of a process that is ending. The audits that it has been given are still owed.
     pub async fn leave(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        if self.is_wanted && self.is_still_awaited().await {
-            return tracing::warn!("{STAYING}");
-        }
         let is_being_taken = self.is_being_taken.load(Ordering::Relaxed);
         // Before its first review it may have the seat of its last life.
         let is_surely_absent = self
@@ -189,7 +155,7 @@ impl Seat {
             if is_being_taken {
                 _ = self.party.seat(self.model, true).await;
             }
-            self.party.seat(self.model, false).await
+            self.withdraw().await
         };
         let trips = LEAVING_TRIPS * (1 + u32::from(is_being_taken));
         let leaving = self.client().within(LEAVING_TIMEOUT, trips, leaving);

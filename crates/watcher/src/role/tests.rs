@@ -151,13 +151,17 @@ async fn a_watcher_that_is_stopped_keeps_its_seat_while_closed_windows_wait_for_
     let overdue_at = client.overview().await.now.after(settings.challenge_window_ms);
     until(async || client.now() > overdue_at).await;
 
-    seat::leave_all(&watcher).await;
+    let held = async || client.account(watcher.key()).await.unwrap().seats[0];
+    let reports = held().await.reports;
+    seat::suspend_all(&watcher).await;
+    assert_eq!((held().await.is_taken, held().await.reports), (false, reports));
     // The second was started with `--no-seat`.
     for is_wanted in [true, false] {
-        let seat = Seat::new(watcher.clone(), model.root(), is_wanted);
-        seat.observe(&client.account(watcher.key()).await.unwrap());
-        seat.leave().await;
-        assert_eq!(client.account(watcher.key()).await.unwrap().seats[0].is_taken, is_wanted);
+        watcher.seat(model.root(), true).await.unwrap();
+        Seat::new(watcher.clone(), model.root(), is_wanted).leave().await;
+        let seat = held().await;
+        assert_eq!((seat.is_taken, seat.reports), (false, reports.filter(|_| is_wanted)));
+        assert_eq!(seat.is_held(), is_wanted);
     }
 }
 

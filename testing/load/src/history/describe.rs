@@ -99,6 +99,7 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
         | Transaction::Offer { .. }
         | Transaction::Confine { .. }
         | Transaction::Process { .. }
+        | Transaction::SuspendSeat { .. }
         | Transaction::NameStandby { .. }
         | Transaction::Issue { .. }
         | Transaction::Register(_)
