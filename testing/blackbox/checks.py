@@ -142,6 +142,11 @@ class Record:
     def faults(self, start, end, on=None):
         return [f for f in self.of["fault"] if f["begun"] <= end and start <= f["lifted"] and (not on or on in f["on"] + f.get("others", []))]
 
+    def has_overstayed(self, name, time):
+        """Whether by this time the party had been lost for good, or kept away for longer than its allowance at a stretch."""
+        return any(f["what"] == "lose" or 1000 * (min(f["lifted"], time) - f["begun"]) > self.settings["allowance"]
+                   for f in self.faults(0, time) if name in f["on"] and f["what"] in ("lose", "pause", "kill", "wipe"))
+
     def when(self, event):
         return f"{event.get('at', 'a client')} at {event['back'] - self.zero:.2f} s"
 
@@ -255,6 +260,34 @@ def finality(r):
                          lambda: f"{r.when(read)}, log time {read['now']}: still pending with nothing open: {r.tell(read)}")
 
 
+@check("86")
+def reports_awaited(r):
+    """An honest watcher's seat never stops counting. Once an answer is final, half of those seats show a report past its claim."""
+    seats = grouped(r.of["seat"], "of")
+    times = {name: [read["sent"] for read in reads] for name, reads in seats.items()}
+    for read in r.of["seat"]:
+        yield unless(read["reported"] is not None or r.has_overstayed(read["of"], read["back"]),
+                     lambda: f"at {read['back'] - r.zero:.1f} s, finality no longer waited for {read['of']}")
+    for read in r.of["read"]:
+        if read["status"] == "final" and "claimed_at" in read:
+            later = [seats[name][bisect.bisect(times[name], read["back"]):][:1] for name in seats]
+            if later and all(later):
+                reports = [seat["reported"] for seat, in later if seat["reported"] is not None]
+                yield unless(2 * sum(report > read["claimed_at"] for report in reports) >= len(reports),
+                             lambda: f"{r.when(read)}: final, though the seats then showed the reports {reports}: {r.tell(read)}")
+
+
+@check("87")
+def forced_audits(r):
+    """An answer on which a challenger has timed out is final only after an audit. No other audit is forced."""
+    for end in r.ends.values() if r.of["seat"] else []:
+        late = [game["party"] for game in end["games"] if game["winner"] == "server" and game["by"] == "timeout"]
+        if late and end["status"] == "final":
+            yield unless(end["audit"], lambda: f"a timeout forced no audit: {r.tell(end)}")
+        if end["audit"] and end["audit"]["forced_by"] and not end["pruned"]:
+            yield unless(end["audit"]["forced_by"] in late, lambda: f"an audit was forced on a party that had not timed out: {r.tell(end)}")
+
+
 @check("7, 8")
 def fresh_reads(r):
     """No read shows an earlier log time than a reply that came back before it was sent."""
@@ -313,11 +346,10 @@ def right_stands(r):
             yield unless(end["status"] != "overturned" and all(g["winner"] != "challenger" for g in end["games"]), lambda: f"a right answer fell: {r.tell(end)}")
         elif r.is_right(end):
             yield unless(end["by"] != "step", lambda: f"a right claim fell to a step: {r.tell(end)}")
-    # Volunteers would hide a server's own timeout. Only one that has a standby is ever kept away for that long.
-    has_standby = any(party["role"] == "standby" for party in r.parties.values())
+    # Volunteers would hide a server's own timeout.
     for bulletin in r.of["bulletin"]:
         for loss in bulletin["dismissed"]:
-            yield unless(r.role(loss["party"]) != "server" or has_standby and r.faults(0, bulletin["back"], r.named[loss["party"]]),
+            yield unless(r.role(loss["party"]) != "server" or r.has_overstayed(r.named[loss["party"]], bulletin["back"]),
                          lambda: f"{r.named[loss['party']]} lost its own game on answer {loss['no']}")
 
 
@@ -565,6 +597,19 @@ def early_ends(r):
             for a in r.attempts[claim["n"]]:
                 if a["outcome"] == "ok" and claim["id"] in a["ids"]:
                     yield unless(claim["output"] == whole["tokens"], lambda: f"{about}, and it was delivered as a whole answer")
+
+
+@check("89")
+def streamed_lies(r):
+    """A buyer is refunded if a cheater streamed it other text than it claimed, even if the claim is right and final."""
+    for a in r.of["attempt"]:
+        purchase, end = r.purchases[a["n"]], a["ids"] and r.ends.get(a["ids"][0])
+        if not end or purchase["body"].get("provider") != {"only": [r.named[end["server"]]]} or not r.is_right(end) or r.is_ended_early(r.claims[end["id"]]):
+            continue
+        text = purchase["prompt"] * bool(purchase["body"].get("echo")) + r.reference(end["id"])["text"]
+        has_lost_proof = any(f["what"] in ("wipe", "old") for f in r.faults(a["sent"], end["back"], a["gateway"]))
+        if not text.startswith(a["text"]) and not has_lost_proof:
+            yield unless(end["refunded"], lambda: f"purchase {a['n']} was streamed {a['text'][:40]!r}, and paid for {text[:40]!r}: {r.tell(end)}")
 
 
 @check("24")

@@ -319,6 +319,8 @@ class Clients:
             for node in self.market.of("server", "watcher"):
                 account = judge.account(node.key)
                 self.note("allowance", of=node.name, sent=judge.sent, back=now(), left=account["allowance"], owed=account["owed_moves"])
+                for seat in account["seats"]:
+                    self.note("seat", of=node.name, sent=judge.sent, back=now(), reported=seat["reports"] and seat["reports"]["checked_before"])
             time.sleep(0.5)
 
     def read_whole(self, judge, no, kind="read"):
@@ -516,6 +518,6 @@ class Challenger:
             if deadlines:
                 self.clients.note("deadlines", by=self.name, back=now(), owed=deadlines)
             self.send_all(accusations)
-            self.send_all(picks)
+            self.send_all(picks, 30)  # Each may take a kilobyte, and a batch 32.
             self.send_all(proofs, 10)
             time.sleep(0.2)

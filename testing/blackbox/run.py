@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import absences  # noqa: F401 (it registers scenarios)
 import checks
 import doctor
 import judge_faults  # noqa: F401 (it registers scenarios)

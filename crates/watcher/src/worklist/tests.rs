@@ -321,3 +321,34 @@ fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {
     }
     assert_eq!(market.checked_of(&lies), lies.len(), "a lie was never checked");
 }
+
+/// How many of 1,000 answers a seat checks if it is awake for one second in every `period_s`, in which it can
+/// check `pace`. It cannot plan or report while it sleeps. The allowance is four windows, as by default.
+fn checked_by_a_dozing_seat(period_s: u64, pace: usize) -> usize {
+    let mut market = Market::new(1, 0);
+    let answers = market.sell(1, 1000);
+    let params = GameParams { allowance_ms: 4 * WINDOW_S * 1000, ..market.worklist.settings };
+    let mut reporter = Frontier::default().seat(&params, market.now, Allowance::default());
+    let mut planner = ReportPlanner::new(params);
+    while market.now <= reporter.deadline() && market.worklist.backlog() > 0 {
+        let (checked_before, deadline) = (reporter.checked_before(), reporter.deadline());
+        let seat = ReportView { checked_before, deadline, frontier: checked_before };
+        let plan = planner.plan(market.now, LogTime(0), Some(seat));
+        if let Some(report) = plan.report {
+            reporter.report(&params, market.now, report).unwrap();
+        }
+        market.passed_before = reporter.checked_before();
+        market.worklist.handle_reports(plan.passed_before);
+        market.checks_a_second = pace;
+        market.pass(1);
+        market.now = market.now.after((period_s - 1) * 1000);
+    }
+    market.checked_of(&answers)
+}
+
+#[test]
+fn a_starved_seat_has_a_quarter_of_its_allowance_or_after_long_pauses_three() {
+    // A window and a quarter of the allowance are 40 s. With three quarters they are 80 s.
+    assert_eq!([125, 100].map(|pace| checked_by_a_dozing_seat(5, pace)), [1000, 800]);
+    assert_eq!(checked_by_a_dozing_seat(16, 200), 1000);
+}
