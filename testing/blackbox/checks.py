@@ -206,6 +206,9 @@ def has_branches(answer):
 def moves_survive(r):
     """An acknowledged challenge or pick, and a game, round or verdict that a read has shown, is in every later read."""
     acknowledged = grouped((a for a in r.acts if a["outcome"] in ("done", "repeated") and a["act"][0] != "prove"), lambda a: a["act"][1])
+    for owed in r.of["still-owed"]:
+        replies = [a for a in acknowledged.get(owed["no"], []) if a["act"][0] == "pick" and (a["key"], a["act"][4]) == (r.parties[owed["by"]]["key"], owed["assertion"])]
+        yield unless(all(a["back"] > owed["sent"] for a in replies), lambda: f"{owed['by']} was asked again for an acknowledged move on answer {owed['no']}")
     for id, reads in r.reads.items():
         reads = [read for read in reads if "games" in read]
         facts = [{**game, "back": read["back"]} for read in reads for game in read["games"] + read["defences"]]
@@ -262,9 +265,12 @@ def finality(r):
 
 @check("86")
 def reports_awaited(r):
-    """An honest watcher's seat never stops counting. Once an answer is final, half of those seats show a report past its claim."""
+    """An honest watcher's seat never stops counting. Once an answer is final, half of those seats show a report past its claim.
+
+    Once half do, it waits no longer than a second."""
     seats = grouped(r.of["seat"], "of")
     times = {name: [read["sent"] for read in reads] for name, reads in seats.items()}
+    shown, clock = {name: Best(reads, lambda seat: seat["back"]) for name, reads in seats.items()}, [read["now"] for read in r.of["clock"]]
     for read in r.of["seat"]:
         yield unless(read["reported"] is not None or r.has_overstayed(read["of"], read["back"]),
                      lambda: f"at {read['back'] - r.zero:.1f} s, finality no longer waited for {read['of']}")
@@ -275,6 +281,11 @@ def reports_awaited(r):
                 reports = [seat["reported"] for seat, in later if seat["reported"] is not None]
                 yield unless(2 * sum(report > read["claimed_at"] for report in reports) >= len(reports),
                              lambda: f"{r.when(read)}: final, though the seats then showed the reports {reports}: {r.tell(read)}")
+        elif read["status"] == "pending" and "games" in read and not read["games"] and not read["audit"] and read["now"] >= read["closes"] + 1000:
+            then = r.of["clock"][max(bisect.bisect(clock, read["now"] - 1000) - 1, 0)]["sent"]
+            passed = sum(((shown[name].before(then) or {}).get("reported") or 0) > read["claimed_at"] for name in seats)
+            yield unless(2 * passed < sum(party["role"] in ("watcher", "auditor") for party in r.parties.values()),
+                         lambda: f"{r.when(read)}: still pending, though {passed} seats had reported past it: {r.tell(read)}")
 
 
 @check("87")

@@ -495,7 +495,7 @@ class Challenger:
                 self.taken.add(no)
             self.send_all(challenges)
             accusations, picks, proofs, deadlines = [], [], [], []
-            party = field(1, self.signer.public)
+            party, asked = field(1, self.signer.public), now()
             for duty in list(self.judge.pages("duties", lambda start: field(8, party + field(2, field(1, start))))):
                 if (no := duty["no"]) not in self.clients.claims:
                     continue
@@ -507,6 +507,9 @@ class Challenger:
                     deadlines.append([no, round, duty["deadline"], duty["assertion"]])
                 if duty["audit"] is not None:
                     accusations.append(("challenge", no, int(self.refunds_audits)))
+                if duty["reply"] is not None and turn in self.made and (turn, "again") not in self.seen:
+                    self.seen.add((turn, "again"))
+                    self.clients.note("still-owed", by=self.name, no=no, assertion=duty["assertion"], sent=asked, back=now())
                 if turn in self.made or duty["reply"] is None and duty["prove"] is None:
                     continue
                 self.made.add(turn)

@@ -208,6 +208,17 @@ def _(r, events):
         read["now"] += round(1000 * (fault["end"] - fault["start"])) * (read["back"] > fault["end"])
 
 
+@spoils("moves-survive", "a move is owed again")
+def _(r, events):
+    batch, i = our_act(r, "pick", "done")
+    events.append({"kind": "still-owed", "by": batch["by"], "no": batch["acts"][i][1], "assertion": batch["acts"][i][4], "sent": batch["back"] + 1})
+
+
+@spoils("reports-awaited", "pending after every report")
+def _(r, events):
+    events.append({**end_of(r, "server", "final", lambda e: not e["games"] and not e["audit"]), "kind": "read", "status": "pending"})
+
+
 @spoils("quorum-needed", "a minority answers a read")
 def _(r, events):
     fault = next(f for f in r.of["fault"] if f["minority"] and f["end"] - f["start"] > 3)
