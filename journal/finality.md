@@ -62,12 +62,11 @@ Through 43 such faults, all 742 lies fell and all 2,181 right answers became fin
 | Fault | Found by | Now |
 |---|---|---|
 | An answer counted as late only if its model's own cursor paid it. If the frontier moved before a lagging common cursor came, its tokens went too soon | Random play, seeds 11 and 16 | Each model notes when its frontier last moved late |
-| A watcher that came back on a slower machine left its seat before its first challenge, and every lie that it held became final. So did one that was stopped while it caught up | Reading | It stays while answers past their windows wait for it |
+| A watcher that came back on a slower machine left its seat before its first challenge, and every lie that it held became final. So did one that was stopped while it caught up | Reading | It [suspends its seat](sixteenth-check.md#a-stop-in-good-order-let-lies-through) |
 | A check left its answer to any replay in hand. A wrong orphan is not challenged, so a cheater that was late in an accomplice's game escaped the check | Reading | A check gives way only to an audit |
 
 ## Limits
 
-- A watcher that is stopped in good order leaves its seat. If that was the only one, finality waits for nobody until it is back. To keep the seat would cost its bond to whoever stops for good.
 - Seats with `--share 0` report at once. If they are half of the seats, nothing waits for those that check.
 - A flood that outlasts a watcher's holding back still buries lies, but for those that are audited.
 - On a model whose seats have all gone, one lost bond holds an answer for the audit's wait.
