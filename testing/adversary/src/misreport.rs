@@ -47,7 +47,7 @@ impl Misreport {
                 vec![reports.checked_before.after(4 * margin_ms).min(now)]
             }
             Self::Never | Self::Late => vec![],
-            Self::Falsely => vec![LogTime(u64::MAX), now],
+            Self::Falsely => vec![now.after(3_600_000), now],
         }
     }
 }

@@ -393,3 +393,26 @@ fn a_viewer_of_the_explorer_is_served_during_a_run() {
     let said = bench.succeed(bench.load(&workload("smoke.json")).arg("--explorer"));
     assert!(said.contains("the explorer served") && !said.contains("served 0 "), "{said}");
 }
+
+#[test]
+fn false_volunteers_false_seats_and_varied_dissections_save_no_lie() {
+    let mut workload = smoke_with(json!({
+        "rate": [[2, 10]], "backlog": 10, "max_cutoff_s": 6, "limit_s": 120, "faults": [],
+        "audit_share": 0.01,
+    }));
+    let storm = &mut workload["storms"][0];
+    storm["server_play"] = json!(["silent"]);
+    storm["false_challengers"] = 3.into();
+    storm["false_play"] = json!(["vary"]);
+    storm["accomplices"] = json!([
+        { "volunteer": "throw" }, { "volunteer": "last_moment" },
+        { "seat": "late" }, { "seat": "falsely" },
+    ]);
+    let bench = Bench::new();
+    bench.pass(&workload);
+    let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
+    let sent = Vec::from_iter(history.lines().filter(|line| line.contains(r#""accomplices-0""#)));
+    for deed in [r#""volunteer""#, r#""move""#, r#""report""#] {
+        assert!(sent.iter().any(|line| line.contains(deed)), "no accomplice sent a {deed}");
+    }
+}

@@ -12,6 +12,7 @@ use tollgate_protocol::{Credits, Economics, MILLION, Manifest, Permit, Refusal, 
 use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
 use super::plan::{Plan, Wishes, write_whole};
+use crate::cheater::CheaterPlay;
 
 /// The name of the key whose credits the API key spends.
 pub const USER: &str = "user";
@@ -57,7 +58,7 @@ impl Local {
         let client = Client::connect(layout.cluster());
         let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
         let parties = parties(&layout, &plan, &mut ports)?;
-        endow(&client, &layout, manifest, &parties).await?;
+        endow(&client, &layout, manifest, &parties, &plan).await?;
         if let Some(share) = wishes.audit_share {
             let audit_share_ppm = (share * f64::from(MILLION)).round() as u32;
             let operator = client.party(layout.operator()?);
@@ -174,7 +175,11 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
             Role::Cheater => {
                 let node = selling(node, ports.take()?).flag("stake", CHEATER_STAKE);
                 match plan.cheater_play {
-                    Some(play) => node.flag("play", format!("{play:?}")),
+                    Some(play @ CheaterPlay::Alone(_)) => node.flag("play", play),
+                    Some(play) => {
+                        let key = Layout::key_path(layout.dir(), &accomplice_name(index));
+                        node.flag("play", play).flag("accomplice-key", key.display())
+                    }
                     None => node,
                 }
             }
@@ -182,6 +187,10 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
         })
     };
     roles.into_iter().map(node).collect()
+}
+
+fn accomplice_name(cheater: usize) -> String {
+    format!("accomplice-{cheater}")
 }
 
 fn explorer(layout: &Layout, plan: &Plan, http: SocketAddr) -> anyhow::Result<Node> {
@@ -204,11 +213,17 @@ async fn endow(
     layout: &Layout,
     manifest: Manifest,
     parties: &[Node],
+    plan: &Plan,
 ) -> anyhow::Result<()> {
     let operator = client.party(layout.operator()?);
     operator.register(manifest).await.context("cannot register the model")?;
+    let has_help = matches!(plan.cheater_play, Some(CheaterPlay::With(_)));
+    let accomplices =
+        Vec::from_iter((0..plan.cheaters.into()).filter(|_| has_help).map(accomplice_name));
     let watchers = parties.iter().filter(|node| node.role == Role::Watcher);
-    let parties = parties.iter().map(|node| (node.name.as_str(), STAKE));
+    let watchers = watchers.map(|node| &node.name).chain(&accomplices);
+    let parties = parties.iter().map(|node| &node.name).chain(&accomplices);
+    let parties = parties.map(|name| (name.as_str(), STAKE));
     for (name, total) in parties.chain([(USER, USER_CREDITS)]) {
         operator
             .issue(layout.identity(name)?.key(), total)
@@ -216,7 +231,7 @@ async fn endow(
             .context("cannot issue credits")?;
     }
     for watcher in watchers {
-        let to = layout.identity(&watcher.name)?.key();
+        let to = layout.identity(watcher)?.key();
         // A resumed cluster has this version already, and keeps what its operator has decided since.
         match operator
             .transact(Transaction::Permit { to, permit: Permit { version: 1, is_granted: true } })

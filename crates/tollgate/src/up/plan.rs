@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tollgate_adversary::Play;
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{GameParams, Lengths, Manifest, Side};
+
+use crate::cheater::CheaterPlay;
 
 /// What was asked for. Whatever is left out stays as it was, or is the default for a new cluster.
 #[derive(Default, clap::Args)]
@@ -27,10 +28,10 @@ pub struct Wishes {
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
-    /// How the cheaters defend their lies: prompt, last_moment, silent, garbage or scatter
-    /// [default: prompt]
+    /// How the cheaters defend their lies: prompt, last_moment, silent, garbage or scatter; or with an
+    /// accomplice, as `tollgate cheater --help` lists [default: prompt]
     #[arg(long, value_name = "PLAY", value_parser = crate::cheater::play)]
-    pub cheater_play: Option<Play>,
+    pub cheater_play: Option<CheaterPlay>,
     /// Watchers, each of which checks every answer and has a seat for audits [default: 1]
     #[arg(long, value_name = "N")]
     pub watchers: Option<u8>,
@@ -70,7 +71,7 @@ pub struct Plan {
     founded_on: Option<ModelName>,
     pub servers: u8,
     pub cheaters: u8,
-    pub cheater_play: Option<Play>,
+    pub cheater_play: Option<CheaterPlay>,
     pub watchers: u8,
 }
 

@@ -145,3 +145,15 @@ fn cheaters_that_up_tells_to_send_garbage_lose_by_timeout() {
     let answer = local.settled(&local.buy("cheater-0"));
     assert_eq!(verdict(&answer), ["overturned", "challenger", "timeout"]);
 }
+
+#[test]
+fn a_cheaters_volunteer_loses_a_step_and_does_not_save_the_lie() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--servers 0 --cheaters 1 --cheater-play volunteer_throw --response-window 2s --allowance 8s";
+    let local = Local::up(dir.path(), flags);
+    let answer = local.settled(&local.buy("cheater-0"));
+    assert_eq!(answer["status"], "overturned");
+    let volunteer = answer["games"].as_array().unwrap().iter().find(|it| it["side"] == "server");
+    let verdict = volunteer.unwrap_or_else(|| panic!("{answer}"));
+    assert_eq!([&verdict["winner"], &verdict["by"]], ["challenger", "step"], "{answer}");
+}

@@ -1,8 +1,13 @@
-//! A watcher is away for so long that it times out, and is back while the window is open.
+//! A party is away for so long that it times out.
 
-use tollgate_protocol::{By, Event, Status, Transaction};
+use std::sync::Arc;
 
-use crate::world::{Side, WINDOW_MS, Weather, World};
+use tollgate_player::{GameTracker, Honest, Role};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, By, Event, GameParams, LogTime, PartyKey, Status, Transaction,
+};
+
+use crate::world::{Side, TINY, WINDOW_MS, Weather, World};
 use crate::{FOUL, step, watchers};
 
 #[derive(Clone, Copy, Debug)]
@@ -104,4 +109,19 @@ fn late_news_of_a_timeout_does_not_end_a_second_game() {
     let games = world.view(0).games.items;
     let ends = games.iter().map(|game| (game.verdict.unwrap().by, game.serial));
     assert_eq!(Vec::from_iter(ends), [(By::Timeout, 0), (By::Step, 1)].repeat(2));
+}
+
+#[test]
+fn a_standby_enrols_in_time_though_its_replay_has_not_ended() {
+    let params = GameParams::default();
+    let [server, standby] = [1, 2].map(|byte| PartyKey([byte; 32]));
+    let honest = Arc::new(Honest::single_threaded(TINY.clone()));
+    let mut tracker = GameTracker::new(Role::Standby([server].into()), &[standby], params, honest);
+    let answer = AnswerNo(0);
+    let contest = AssertionNo(0);
+    tracker.handle_event(&Event::ServerLate { answer, server, contest });
+    assert_eq!(tracker.poll_transactions(), None, "a quick replay may yet show a lie");
+    tracker.handle_time(LogTime(params.late_warning_ms() / 4));
+    let sent = tracker.poll_transactions().map(|(_, sent)| sent);
+    assert_eq!(sent, Some(vec![Transaction::Volunteer { answer, contest }]));
 }

@@ -104,8 +104,9 @@ pub fn seats(evidence: &Evidence, finding: &mut Finding) {
     for (answer, dossier) in &evidence.answers {
         let claimed_ms = dossier.receipt().map_or(0, |receipt| receipt.claimed_at_ms);
         for audit in dossier.audits() {
-            let is_watcher =
-                audit.auditor.is_none_or(|it| evidence.role(&it) == Some(Role::Watcher));
+            let is_watcher = audit.auditor.is_none_or(|it| {
+                evidence.role(&it) == Some(Role::Watcher) || evidence.log.seated.contains_key(&it)
+            });
             require!(finding, is_watcher, "answer {answer}'s auditor is no watcher");
             let given = audit.deadline_ms.map_or(window_ms, |due| due.saturating_sub(claimed_ms));
             require!(finding, given >= window_ms, "answer {answer}'s auditor got {given} ms");

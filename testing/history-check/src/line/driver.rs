@@ -50,6 +50,8 @@ pub enum Role {
     Standby,
     Watcher,
     FalseChallenger,
+    /// A false volunteer or a false seat.
+    Accomplice,
     Gateway,
 }
 

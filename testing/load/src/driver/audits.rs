@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::sleep;
+use tollgate_adversary::Accomplice;
 use tollgate_client::{News, Party};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, Economics, Event, MOST_SEATS, Topics,
@@ -29,6 +30,12 @@ impl Run {
         (0..self.plan.workload.watchers).map(Member::Watcher)
     }
 
+    fn seat_holders(&self) -> Vec<Member> {
+        let false_seats =
+            self.plan.accomplices().filter(|(_, it)| matches!(it, Accomplice::Seat(_)));
+        self.watchers().chain(false_seats.map(|(member, _)| member)).collect()
+    }
+
     /// Gives every watcher a seat, and has the workload's share drawn from now on.
     pub(super) async fn start_audits(&self, operator: &Party) -> Result<()> {
         if !self.has_audits() {
@@ -41,9 +48,12 @@ impl Run {
             let watcher = operator.client().party(self.cast.identity(watcher));
             watcher.seat(self.manifest.root(), true).await
         };
-        try_join_all(self.watchers().map(sit)).await.context("cannot seat the watchers")?;
+        try_join_all(self.seat_holders().into_iter().map(sit))
+            .await
+            .context("cannot seat the watchers")?;
         let now = operator.client().overview().await.now;
-        for key in self.watchers().map(|watcher| self.cast.identity(watcher).key()) {
+        for key in self.seat_holders().into_iter().map(|watcher| self.cast.identity(watcher).key())
+        {
             self.recorder.record(move || json!({ "kind": "seat", "key": key, "taken_by_ms": now }));
         }
         Ok(())

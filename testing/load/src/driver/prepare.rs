@@ -100,6 +100,7 @@ impl Run {
                     Member::Standby(_) => "standby",
                     Member::Watcher(_) => "watcher",
                     Member::Gateway(_) => "gateway",
+                    Member::Accomplice { .. } => "accomplice",
                     Member::FalseChallenger { .. } => "false_challenger",
                 };
                 let key = self.cast.identity(member).key();

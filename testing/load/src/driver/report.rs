@@ -264,7 +264,7 @@ fn clearing(Fight { contest, cleared, .. }: &Fight, zero: Moment) -> Option<Wait
 }
 
 fn is_server_or_watcher(share: Share) -> bool {
-    !matches!(share, Share::Users(_) | Share::Challengers(_))
+    !matches!(share, Share::Users(_) | Share::Challengers(_) | Share::Accomplices(_))
 }
 
 impl fmt::Display for Report {

@@ -1,6 +1,7 @@
 //! A run's parties and their keys.
 
 use serde::{Deserialize, Serialize};
+use tollgate_adversary::Accomplice;
 use tollgate_protocol::{AnswerId, ClusterId, Credits, Identity, Root};
 
 use super::{Plan, Wish};
@@ -21,6 +22,11 @@ pub enum Member {
     Watcher(u32),
     /// That of the share of users with this number. Its stake lets it in ahead of strangers.
     Gateway(u32),
+    /// One of a storm's false volunteers and false seats.
+    Accomplice {
+        storm: u32,
+        index: u32,
+    },
     FalseChallenger {
         storm: u32,
         index: u32,
@@ -81,8 +87,17 @@ impl Plan {
         let false_challengers = (0..).zip(&self.workload.storms).flat_map(|(storm, it)| {
             (0..it.false_challengers).map(move |index| Member::FalseChallenger { storm, index })
         });
+        let accomplices = self.accomplices().map(|(member, _)| member);
         let standbys =
             (0..self.workload.servers).filter_map(|it| self.standby_of(Member::Server(it)));
-        servers.chain(watchers).chain(false_challengers).chain(standbys)
+        servers.chain(watchers).chain(false_challengers).chain(standbys).chain(accomplices)
+    }
+
+    pub fn accomplices(&self) -> impl Iterator<Item = (Member, Accomplice)> {
+        (0..).zip(&self.workload.storms).flat_map(|(storm, it)| {
+            (0..)
+                .zip(&it.accomplices)
+                .map(move |(index, &part)| (Member::Accomplice { storm, index }, part))
+        })
     }
 }

@@ -137,6 +137,7 @@ impl Plan {
             | Member::Retired(_)
             | Member::Gateway(_)
             | Member::Standby(_)
+            | Member::Accomplice { .. }
             | Member::FalseChallenger { .. } => vec![],
         }
     }

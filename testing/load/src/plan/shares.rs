@@ -38,6 +38,8 @@ pub enum Share {
     Watchers(u32),
     /// `challengers-N`: the false challengers of that storm.
     Challengers(u32),
+    /// `accomplices-N`: the false volunteers and false seats of that storm.
+    Accomplices(u32),
     /// `server-N`: one server that is in no storm, as `tollgate server`. They count from the busiest.
     Server(u32),
     /// `storm-server-N`: one server of a storm. They count on from one storm to the next.
@@ -67,6 +69,7 @@ impl fmt::Display for Share {
             Self::Standby(index) => write!(f, "standby-{index}"),
             Self::Watchers(index) => write!(f, "watchers-{index}"),
             Self::Challengers(index) => write!(f, "challengers-{index}"),
+            Self::Accomplices(index) => write!(f, "accomplices-{index}"),
             Self::Server(index) => write!(f, "server-{index}"),
             Self::StormServer(index) => write!(f, "storm-server-{index}"),
             Self::StormStandby(index) => write!(f, "storm-standby-{index}"),
@@ -87,6 +90,7 @@ impl FromStr for Share {
             Self::Standby,
             Self::Watchers,
             Self::Challengers,
+            Self::Accomplices,
             Self::Server,
             Self::StormServer,
             Self::StormStandby,
@@ -131,6 +135,7 @@ impl Plan {
                     let group = (watcher % split.watchers, self.faults_on(member));
                     *watcher_groups.entry(group).or_insert(next)
                 }
+                Member::Accomplice { storm, .. } => Share::Accomplices(storm),
                 Member::FalseChallenger { storm, .. } => Share::Challengers(storm),
             };
             shares.entry(share).or_default().push(member);

@@ -142,6 +142,16 @@ pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {
     watch(stage, player_runtime, config(stage, select, drop)).await
 }
 
+pub fn start_accomplices(stage: &Stage, storm: u32) -> PartyGroup {
+    let cheat = stage.cheat(storm);
+    let accomplices = &stage.plan.workload.storms[storm as usize].accomplices;
+    for (party, accomplice) in stage.parties().into_iter().zip(accomplices) {
+        tokio::spawn(accomplice.run(party, cheat.clone(), stage.honest_setup()));
+    }
+    // Only honest parties' replays are reported.
+    Box::new(|| 0)
+}
+
 fn config(
     stage: &Stage,
     select: impl Fn(&Transcript) -> bool + Send + Sync + 'static,

@@ -160,6 +160,7 @@ impl Stage {
             Share::Standby(_) => servers::start_standbys(&self),
             Share::Watchers(_) => challengers::start_watchers(&self).await,
             Share::Challengers(storm) => challengers::start_mob(&self, storm).await,
+            Share::Accomplices(storm) => challengers::start_accomplices(&self, storm),
             Share::Server(_)
             | Share::StormServer(_)
             | Share::StormStandby(_)

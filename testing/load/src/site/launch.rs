@@ -51,7 +51,9 @@ pub(super) fn node(
             Role::Server
         }
         Share::Watchers(_) | Share::Watcher(_) => Role::Watcher,
-        Share::Storm(_) | Share::StormServer(_) | Share::Challengers(_) => Role::Cheater,
+        Share::Storm(_) | Share::StormServer(_) | Share::Challengers(_) | Share::Accomplices(_) => {
+            Role::Cheater
+        }
     };
     let (name, program) = (share.to_string(), std::env::current_exe()?.display().to_string());
     let node = Node::new(&name, role, [&program, "load-share", &name], data.clone());

@@ -1,7 +1,7 @@
 //! What a workload must meet beyond its shape.
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_adversary::Play;
+use tollgate_adversary::{Accomplice, Play};
 use tollgate_model::Shape;
 use tollgate_model_import::ModelName;
 use tollgate_protocol::MOST_SEATS;
@@ -80,6 +80,8 @@ impl Workload {
         let lists = [storm.lie.len(), storm.server_play.len(), storm.false_play.len()];
         ensure!(!lists.contains(&0), "a list of lies or plays cannot be empty");
         ensure!(!storm.server_play.contains(&Play::Throw), "only challengers can `throw`");
+        let has_seat = storm.accomplices.iter().any(|it| matches!(it, Accomplice::Seat(_)));
+        ensure!(!has_seat || self.audit_share_ppm() > 0, "a `seat` needs an `audit_share`");
         let has_watchers = storm.honest_challengers <= self.watchers;
         ensure!(has_watchers, "`honest_challengers` cannot exceed `watchers`");
         Ok(())

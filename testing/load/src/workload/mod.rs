@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tollgate_adversary::{Lie, Play};
+use tollgate_adversary::{Accomplice, Lie, Play};
 use tollgate_model_import::ModelName;
 use tollgate_protocol::{GameParams, MILLION};
 
@@ -83,6 +83,8 @@ pub struct Storm {
     pub false_challengers: u32,
     #[serde(default = "prompt")]
     pub false_play: Vec<Play>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub accomplices: Vec<Accomplice>,
     // With standbys, all 330 right answers of lost servers became final in `lost-server.json`. They
     // are off by default, as for a real server. Turn them on if a fault keeps the storm's servers
     // away for longer than `max_cutoff_s`. See journal/standbys.md.
