@@ -135,8 +135,9 @@ impl GameParams {
     }
 
     /// How long before a server's deadline volunteers are told that it is late, beside the time of a replay.
+    /// One that is away for all of its allowance still has half a window in which to enrol.
     pub fn late_warning_ms(&self) -> u64 {
-        self.standby_allowance_ms().max(self.response_window_ms / 2)
+        self.standby_allowance_ms() + self.response_window_ms / 2
     }
 
     /// The log time that it takes to get a move of `bytes` to a judge that is overloaded, and so

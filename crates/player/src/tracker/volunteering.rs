@@ -1,7 +1,7 @@
 //! Defending the right answers of a server that is late.
 //!
-//! The judge says so when the server has the time of one replay and half an allowance left. A watcher
-//! draws a time in the next quarter of an allowance, so that a cheater that is a little late makes only a few
+//! The judge says so when the server has the time of one replay, half an allowance and half a window left. A
+//! watcher draws a delay of up to half of the last two, so that a cheater that is a little late makes only a few
 //! replay. It volunteers whoever else has, since the others may be the challenger's accomplices.
 //!
 //! A standby replays the answer at once. It may have all of its server's answers to replay, and it risks no
@@ -33,7 +33,7 @@ impl GameTracker {
     ) {
         let warning_ms = self.params.late_warning_ms();
         let delay_ms = match &self.role {
-            Role::Standby(servers) if servers.contains(&server) => warning_ms / 8,
+            Role::Standby(servers) if servers.contains(&server) => 0,
             Role::Watchers { lot: Some(lot) } => draw(lot, answer) % (warning_ms / 2).max(1),
             Role::Servers | Role::Standby(_) | Role::Watchers { lot: None } => return,
         };
@@ -51,13 +51,12 @@ impl GameTracker {
                 answer,
                 Orphan { contest, is_replaying: false, is_right: false, is_sent: false },
             );
-            if self.is_watching() {
-                self.lots.insert((due_at, answer));
-            } else {
-                self.lots.insert((self.now, answer));
-                self.enrolments.push(VOLUNTEER, due_at, answer);
+            self.lots.insert((due_at, answer));
+            if !is_fresh {
+                // The deadline may be at hand. Only a standby's enrolment goes out before its replay.
+                self.enrolments.push(VOLUNTEER, self.now, answer);
+                self.replay_due_orphans();
             }
-            self.replay_due_orphans();
         }
     }
 
@@ -68,6 +67,9 @@ impl GameTracker {
                 self.orphans.get_mut(&answer).filter(|it| !it.is_replaying && !it.is_right)
             {
                 orphan.is_replaying = true;
+                if !self.is_watching() {
+                    self.enrolments.push(VOLUNTEER, self.now.after(self.patience_ms()), answer);
+                }
                 if !self.is_replaying_audit(answer) {
                     self.ask_for_replay(answer, None);
                 }

@@ -117,7 +117,7 @@ fn a_watcher_defends_the_right_answer_of_a_lost_server_and_not_the_wrong_one() {
     let watcher = world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
     let rival = world.add(CHALLENGERS, &[RIVAL], liar(7, 1));
     [right, wrong].into_iter().for_each(|answer| world.challenge(rival, answer));
-    world.run_for(PARAMS.response_window_ms + PARAMS.allowance_ms / 2);
+    world.run_for((PARAMS.response_window_ms + PARAMS.allowance_ms) / 2);
     assert_eq!(world.processes[watcher].replays, 0, "the server is not late yet");
     assert_eq!(world.settle(wrong), Status::Overturned(By::Timeout));
     assert_eq!(world.settle(right), Status::Final);

@@ -78,7 +78,9 @@ fn volunteers_are_asked_for_once_when_the_server_is_down_to_a_replay_and_half_of
     let replay_ms = TOY.manifest.floor.work(Side::Server, LENGTHS, 0).ms();
     assert!(replay_ms > 0);
     room.wait_until(LogTime(
-        room.deadline(SERVER, answer).0 - SETTINGS.allowance_ms / 2 - replay_ms,
+        room.deadline(SERVER, answer).0
+            - (SETTINGS.allowance_ms + SETTINGS.response_window_ms) / 2
+            - replay_ms,
     ));
     assert_eq!((asks(&mut room), late_servers(&room)), (0, vec![]));
     room.wait(1);

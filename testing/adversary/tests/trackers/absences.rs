@@ -120,8 +120,9 @@ fn a_standby_enrols_in_time_though_its_replay_has_not_ended() {
     let answer = AnswerNo(0);
     let contest = AssertionNo(0);
     tracker.handle_event(&Event::ServerLate { answer, server, contest });
+    tracker.handle_time(LogTime(60_000));
     assert_eq!(tracker.poll_transactions(), None, "a quick replay may yet show a lie");
-    tracker.handle_time(LogTime(params.late_warning_ms() / 4));
+    tracker.handle_time(LogTime(60_000 + params.response_window_ms / 4));
     let sent = tracker.poll_transactions().map(|(_, sent)| sent);
     assert_eq!(sent, Some(vec![Transaction::Volunteer { answer, contest }]));
 }

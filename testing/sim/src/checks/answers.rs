@@ -91,7 +91,7 @@ impl History {
         require!(self.story, Finality, lets_it_stand || !is_final, "{no} has {game:?}");
     }
 
-    /// A watcher hears of a late server a replay and half an allowance ahead. Its lot may take a quarter.
+    /// A watcher hears of a late server a replay and over half an allowance ahead. Its lot may take half of the latter.
     fn check_orphan(&mut self, scenario: &Scenario, view: &AnswerView) {
         let Receipt { answer: no, claimed_at, .. } = view.receipt;
         let spare_ms = scenario.genesis.settings.allowance_ms / 6;
@@ -163,7 +163,9 @@ impl History {
                 // A server has an allowance for each answer, and a volunteer half of one.
                 (Node::SERVER, _) => {
                     is_past(settings.allowance_ms)
-                        && (!has_honest_standby || away_since_claim(Node::STANDBY) > spare_ms)
+                        && (!has_honest_standby
+                            || away_since_claim(Node::STANDBY)
+                                > settings.standby_allowance_ms().max(spare_ms))
                 }
                 // It may enrol before its replay has ended, and makes no move for a lie.
                 (Node::STANDBY, _) if !self.is_right(&view.receipt) => true,
