@@ -352,7 +352,9 @@ async fn a_watcher_that_has_become_too_slow_starts_no_new_game() {
             tokio::task::spawn_blocking(job);
         }
     });
-    test_market.until("it had challenged", async || counts().await.games == 2).await;
+    // It also starts a second game on the first lie, so the count of games does not tell.
+    let has_challenged = async || test_market.view(&lies[1]).await.games.items.len() == 1;
+    test_market.until("it had challenged", has_challenged).await;
     assert!(trials.load(SeqCst) >= 2);
 }
 
