@@ -41,6 +41,7 @@ and [rejoining](rejoining.md).
 | [process-numbers](process-numbers.md) | A key's processes are numbered in the log |
 | [game-tree](game-tree.md) | One tree in which anyone may defend and both sides dissect: its model check, and the faults in its first design |
 | [attack-on-the-tree](attack-on-the-tree.md) | An independent attack on the tree and its fingerprints: what fell, what held, and which tests had lost strictness |
+| [game-tree-simulation](game-tree-simulation.md) | What the adversary and the simulator found in the tree and its player, and the warning that volunteers need |
 | [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |

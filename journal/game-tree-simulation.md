@@ -1,0 +1,56 @@
+# The game tree under the adversary and the simulator
+
+## The problem
+
+The [tree](game-tree.md) was model-checked, and its player had ten tests of its own. Neither had met the old player's 30 tests of order and absence, a slow model, or faults.
+The simulator also excused every loss of a server that was away, so it could not have shown that open defence works.
+
+## What the simulator now holds
+
+| Promise | Broken when | Kind of run |
+|---|---|---|
+| `OpenDefence` | A right answer falls by timeout beside a watcher that has a core to spare, and has been away for at most a sixth of an allowance since the claim | All, and above all `orphans` |
+| `Durability` | A game's verdict changes or is gone, or an assertion's parent, pick or dissection changes | All |
+| `Soundness` | A lie is final while more than half of the seats are honest and within their allowance | `finality` |
+| `Progress` | An undisputed answer is pending a response window after its own, while half of the seats are honest and live | `finality` |
+| `Audits` | A challenger has timed out, and the answer has no audit | `finality` |
+| `Conservation` | A final answer that is contradicted while its tokens are kept is not refunded, or is refunded twice | `finality` |
+
+`orphans` loses the server for good, beside up to three false volunteers. In a quarter of its runs a replay takes longer than half an allowance.
+`finality` sends seated watchers away for one to three challenge windows, beside up to three seats that report never, late or falsely. In both, each process takes a number, which must exceed its predecessor's.
+
+Not simulated: that log time stops waiting for a process that has said it has stopped, and the bound on pairs of challengers and volunteers, which takes more parties than a run has.
+
+## Volunteers had no time to replay
+
+`standby` seed 21 lost a right answer beside an honest standby. That run has no allowance, so the judge never called the server late.
+The same cause is worse with a large model: the warning was half an allowance whatever a replay costs, and a volunteer replays before it enrols. The old standby had the server's whole deadline.
+
+| Option | For | Against |
+|---|---|---|
+| A standby enrols in every contest at once | It survives any absence | A transaction and a listed game for each contest of a healthy server. It does nothing for watchers. Not built |
+| Warn `max(half an allowance, half a window)` and one replay ahead | Passed every run | A standby that is away for just its allowance has no time left to enrol. Commit "rules: give volunteers the time of a replay" |
+| **Warn half an allowance, half a window and one replay ahead** | A deadline counts the largest move twice, so a server that has its speed is still not called late | A staller makes watchers replay half a window sooner |
+
+A standby may have all of its server's answers to replay, and risks no bond. So it waits a quarter of a window for the replay, and then enrols anyway. If the answer is a lie, that costs the challenger one more deadline.
+The first version counted that wait from the feed's last batch. A resting server's feed seldom has one, so the standby enrolled at once, for lies too. A test on real processes showed that, and the simulator did not.
+
+## Faults in the tracker
+
+Five of the 30 old tests failed on the new tracker.
+
+| Fault | Showed as | Now |
+|---|---|---|
+| A called challenger saw that another had made its move, and did not look further down | 4.6 s to a verdict behind accomplices that throw, where 3 s is the limit | It follows the path as a backup does |
+| The same, so it worked nothing out ahead | One request where two were due | |
+| With a feed that lags, it never learned that its game had ended | A tracker that stayed busy for ever | Each look for games then doubts them all |
+| A backup's proof did not wait for its fellows' challenges | A verdict after 0.7 s that shut one out | One rule says when a move is due |
+| A call, or a move on a dead branch, caused a query | Two queries where none was due | A demand waits for the end of its batch, and a move that was not owed is dropped |
+
+By reading: each acknowledgement and each dismissal went through all of a process's games on the answer, which is quadratic in a crowd. Both now touch one party. That is not measured.
+
+## False challengers
+
+A false challenger must now dissect. It needs no false run for that: it states the truth up to a cut of its choice, and random fingerprints after it, and so steers the defender.
+An accomplice must not state a true fingerprint just after the lie in the last round, or the cheater would pick the step that it loses.
+All six golden games end at the same step as before, with proofs of the same size.
