@@ -17,6 +17,7 @@ and [rejoining](rejoining.md).
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
 | [hub-models](hub-models.md) | Safetensors and Hugging Face through the one importer, old markets' models, and `micro` |
 | [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |
+| [counters](counters.md) | A counter in the steering for strings of any length, and revisions of the routines that keep old roots |
 | [json-grammar](json-grammar.md) | Every escape and bounded numbers, and schemas as zod and pydantic write them, within 64 KiB |
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [tokenizers](tokenizers.md) | Our own merging in place of two libraries, and chat templates with tools and a date |

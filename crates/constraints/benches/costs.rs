@@ -40,13 +40,15 @@ fn main() {
         ("any object", Constraint::Schema(json!({"type": "object"}))),
         ("100 characters", Constraint::Schema(json!({"maxLength": 100}))),
         ("200 characters", Constraint::Schema(json!({"maxLength": 200}))),
+        ("255 characters", Constraint::Schema(json!({"maxLength": 255}))),
+        ("a million characters", Constraint::Schema(json!({"maxLength": 1_000_000}))),
         ("2^40 states", regex("[ab]*a[ab]{40}")),
         ("large sets", regex(r"(?s)(.?){3000}\w")),
         ("a long chain", regex("a{16000}")),
     ] {
         let preferences = Preferences { constraint: Some(constraint), ..Preferences::default() };
         let start = Instant::now();
-        let words = preferences.compile(1 << 16, shape.vocabulary as u32);
+        let words = preferences.compile(1 << 16, shape.vocabulary as u32, shape.revision);
         print!("{name}: {:.1?} to compile, ", start.elapsed());
         match words {
             Ok(words) => {
@@ -57,14 +59,15 @@ fn main() {
     }
     let constraint = Some(regex("([a-m].|[^a-m][aeiou ])*"));
     let dearest = Preferences { top_k: 100, min_p: 0.1, constraint, ..Preferences::default() };
-    let words = dearest.compile(1 << 16, shape.vocabulary as u32).unwrap();
+    let words = dearest.compile(1 << 16, shape.vocabulary as u32, shape.revision).unwrap();
     println!("with top_k and min_p: {:.1?} a token", cost(&model, &words));
     println!("no steering: {:.1?} a token", cost(&model, &[]));
 }
 
 /// The least time to steer random logits in the automaton's first state, and to draw with top-p.
 fn cost(model: &Model, words: &[u32]) -> Duration {
-    let (steering, spellings) = (Steering::new(words), model.weights().spellings());
+    let (steering, spellings) =
+        (Steering::new(words, model.shape().revision), model.weights().spellings());
     let context = Context { spellings, prompt: &[1; 64], output: &[], stop: &[0], state: START };
     let sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 60_000, seed: 0 };
     let once = |seed| {

@@ -13,6 +13,7 @@ use rand::rngs::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::Value;
 use tollgate_constraints::{Constraint, Preferences};
+use tollgate_model::Revision;
 
 const OUTPUTS: usize = 20;
 
@@ -32,7 +33,11 @@ fn main() -> std::io::Result<()> {
 fn try_schema(path: &Path) -> Option<usize> {
     let schema: Value = serde_json::from_slice(&std::fs::read(path).ok()?).ok()?;
     let constraint = Some(Constraint::Schema(schema.clone()));
-    let words = Preferences { constraint, ..Preferences::default() }.compile(1 << 16, 288);
+    let words = Preferences { constraint, ..Preferences::default() }.compile(
+        1 << 16,
+        288,
+        Revision::LATEST,
+    );
     let words = words.inspect_err(|why| println!("refused {}: {why}", path.display())).ok()?;
     let Ok(validator) = jsonschema::options().should_validate_formats(true).build(&schema) else {
         println!("unchecked {}: the validator refuses the schema", path.display());

@@ -10,9 +10,10 @@ use regex_automata::hybrid::dfa::{Cache, Config, DFA};
 use regex_automata::nfa::thompson::NFA;
 use regex_automata::util::start;
 use regex_automata::{Anchored, MatchKind};
-use tollgate_model::spec::automaton::{END, FIRST_CLASS, START, SYMBOL_BITS};
+use tollgate_model::spec::automaton::{END, FIRST_CLASS, ROW_BITS, START, SYMBOL_BITS};
 use tollgate_vm::MAX_STEERING;
 
+use crate::counting::{self, Guard, Lengths, Place, Row};
 use crate::error::{Deadline, Error};
 
 /// For the DFA and the sets of NFA states that it is made from.
@@ -20,17 +21,17 @@ const MAX_DFA_BYTES: usize = 8 << 20;
 /// The transitions that merging may look at, over all its rounds.
 const MERGING_STEPS: usize = 20_000_000;
 
-/// A state's symbols in ascending order, each with the state that it leads to. Others lead nowhere.
-type Row = Vec<(u32, usize)>;
-
-/// The words for the texts that `nfa` accepts, or `None` if there are no such texts.
-pub fn words(nfa: NFA, deadline: Deadline) -> Result<Option<Vec<u32>>, Error> {
+/// The words for the texts that `nfa` accepts, or `None` if there are no such texts. Its patterns after
+/// the first are `marks`.
+pub fn words(nfa: NFA, marks: &[Lengths], deadline: Deadline) -> Result<Option<Vec<u32>>, Error> {
     let mut dfa = LazyDfa::new(nfa, MAX_DFA_BYTES)?;
     let mut classes = std::array::from_fn(|byte| dfa.dfa.byte_classes().get(byte as u8));
-    let mut rows = prune(rows(&mut dfa, &classes, deadline)?);
+    let (rows, places) = rows(&mut dfa, &classes, marks, deadline)?;
+    let mut rows = prune(rows);
     if rows[0].is_empty() {
         return Ok(None);
     }
+    counting::add_guards(&mut rows, &places)?;
     // The first pass shortens the rows that merging reads. Merged states then make more bytes equal.
     merge_classes(&mut rows, &mut classes);
     let mut rows = merge(rows);
@@ -68,22 +69,42 @@ impl LazyDfa {
         let last = self.dfa.next_eoi_state(&mut self.cache, state);
         last.map(|last| last.is_match()).map_err(|_| Error::TooLarge)
     }
+
+    /// Whether the first pattern may end in `state`, and those of `marks` whose patterns may.
+    fn endings(
+        &mut self,
+        state: LazyStateID,
+        marks: &[Lengths],
+    ) -> Result<(bool, Vec<Lengths>), Error> {
+        let last = self.dfa.next_eoi_state(&mut self.cache, state).map_err(|_| Error::TooLarge)?;
+        let count = if last.is_match() { self.dfa.match_len(&self.cache, last) } else { 0 };
+        let patterns =
+            (0..count).map(|it| self.dfa.match_pattern(&self.cache, last, it).as_usize());
+        let found = Vec::from_iter(patterns.filter_map(|it| Some(marks[it.checked_sub(1)?])));
+        Ok((found.len() < count, found))
+    }
 }
 
 /// The states that can be reached, with the start first. [`END`] leads back to the start.
-fn rows(dfa: &mut LazyDfa, classes: &[u8; 256], deadline: Deadline) -> Result<Vec<Row>, Error> {
-    let mut states = vec![dfa.start];
-    let mut numbers = HashMap::from([(dfa.start, 0)]);
+fn rows(
+    dfa: &mut LazyDfa,
+    classes: &[u8; 256],
+    marks: &[Lengths],
+    deadline: Deadline,
+) -> Result<(Vec<Row>, Vec<Place>), Error> {
+    let mut states = vec![(dfa.start, Place::Outside)];
+    let mut numbers = HashMap::from([(states[0], 0)]);
     let mut bytes: Vec<u8> = (0..=255).collect();
     bytes.dedup_by_key(|byte| classes[usize::from(*byte)]);
     let mut rows = Vec::new();
-    while let Some(&state) = states.get(rows.len()) {
+    while let Some(&(state, place)) = states.get(rows.len()) {
         // Memory does not bound the time well, since any transition may visit the whole NFA.
         deadline.check()?;
-        let mut row = Row::from_iter(dfa.accepts(state)?.then_some((END, 0)));
+        let mut row = Row::from_iter(dfa.endings(state, marks)?.0.then_some((END, 0)));
         for &byte in &bytes {
             let next = dfa.step(state, byte)?;
             if !next.is_dead() {
+                let next = (next, place.after(byte, &dfa.endings(next, marks)?.1)?);
                 let number = *numbers.entry(next).or_insert_with(|| {
                     states.push(next);
                     states.len() - 1
@@ -93,14 +114,14 @@ fn rows(dfa: &mut LazyDfa, classes: &[u8; 256], deadline: Deadline) -> Result<Ve
         }
         rows.push(row);
     }
-    Ok(rows)
+    Ok((rows, states.into_iter().map(|(_, place)| place).collect()))
 }
 
 /// Gives one class to all the bytes that no state tells apart. The library joins only neighbouring bytes.
 fn merge_classes(rows: &mut [Row], classes: &mut [u8; 256]) {
     let mut columns = vec![Vec::new(); classes.len()];
     for (state, row) in rows.iter().enumerate() {
-        for &(symbol, next) in row.iter().filter(|&&(symbol, _)| symbol != END) {
+        for &(symbol, next) in row.iter().filter(|&&(symbol, _)| is_class(symbol)) {
             columns[(symbol - FIRST_CLASS) as usize].push((state, next));
         }
     }
@@ -112,12 +133,16 @@ fn merge_classes(rows: &mut [Row], classes: &mut [u8; 256]) {
     let merged = Vec::from_iter(columns.into_iter().map(renumber));
     *classes = classes.map(|class| merged[usize::from(class)]);
     for row in rows {
-        for (symbol, _) in row.iter_mut().filter(|(symbol, _)| *symbol != END) {
+        for (symbol, _) in row.iter_mut().filter(|(symbol, _)| is_class(*symbol)) {
             *symbol = FIRST_CLASS + u32::from(merged[(*symbol - FIRST_CLASS) as usize]);
         }
         row.sort_unstable();
         row.dedup();
     }
+}
+
+fn is_class(symbol: u32) -> bool {
+    symbol != END && Guard::of(symbol).is_none()
 }
 
 /// Cuts every way into a state from which no text is accepted.
@@ -174,7 +199,9 @@ fn pack(rows: &[Row]) -> Result<Vec<u32>, Error> {
     // No place before one that was found for the same symbols can fit them now.
     let mut searched = HashMap::<Vec<usize>, usize>::new();
     for state in order {
-        let symbols: Vec<_> = rows[state].iter().map(|&(symbol, _)| symbol as usize).collect();
+        let offset =
+            |&(symbol, _): &_| if Guard::of(symbol).is_some() { 0 } else { symbol as usize };
+        let symbols: Vec<_> = rows[state].iter().map(offset).collect();
         let fits =
             |&at: &usize| !is_place[at] && symbols.iter().all(|symbol| !is_used[at + symbol]);
         let from = searched.entry(symbols.clone()).or_default();
@@ -185,7 +212,13 @@ fn pack(rows: &[Row]) -> Result<Vec<u32>, Error> {
     let mut table = vec![0; is_used.iter().rposition(|&is| is).map_or(0, |last| last + 1)];
     for (row, place) in rows.iter().zip(&places) {
         for &(symbol, next) in row {
-            table[place + symbol as usize] = (places[next] as u32) << SYMBOL_BITS | symbol;
+            if Guard::of(symbol).is_some() {
+                table[*place] = symbol;
+                continue;
+            }
+            let action = rows[next].last().and_then(|it| Guard::of(it.0)).map_or(0, Guard::action);
+            let next = action << ROW_BITS | places[next] as u32;
+            table[place + symbol as usize] = next << SYMBOL_BITS | symbol;
         }
     }
     Ok(table)

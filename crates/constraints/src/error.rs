@@ -30,9 +30,23 @@ pub enum Error {
     /// The automaton, or the work of making it, is over its limit.
     #[error(
         "the automaton would be too large, and an order carries at most 64 KiB; \
-         use fewer properties, less nesting, or a lower maxLength or maxItems"
+         use fewer properties, less nesting, or a lower maxItems"
     )]
     TooLarge,
+    /// The same, where one counter cannot serve the schema, so that each character of a length takes room.
+    #[error(
+        "the automaton would be too large, and an order carries at most 64 KiB; lengths cannot be \
+         counted where alternatives give one string different ones, or where its pattern cannot fit, \
+         so make those agree, or keep each minLength and maxLength small"
+    )]
+    Uncountable,
+    /// The same, where the model has no counter.
+    #[error(
+        "the automaton would be too large, and an order carries at most 64 KiB; this model's steering \
+         has no counter, so each character of a minLength or maxLength takes room: lower those, use \
+         fewer properties, or use a newly imported model"
+    )]
+    NoCounter,
 }
 
 impl Error {

@@ -5,6 +5,7 @@
 
 mod automaton;
 mod calls;
+mod counting;
 mod error;
 mod json;
 mod nfa;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde_json::Value;
+pub use tollgate_model::Revision;
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::spec::automaton::START;
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
@@ -59,44 +61,57 @@ pub enum Constraint {
 
 impl Constraint {
     /// The words of its automaton.
-    fn compile(&self) -> Result<Vec<u32>, Error> {
+    fn compile(&self, revision: Revision) -> Result<Vec<u32>, Error> {
         let deadline = Deadline::start();
         match self {
             Self::Regex(regex) => {
-                let words = automaton::words(regex::to_nfa(regex::parse(regex)?)?, deadline)?;
+                let words = automaton::words(regex::to_nfa(regex::parse(regex)?)?, &[], deadline)?;
                 words.ok_or_else(|| Error::Regex("no text matches it".to_owned()))
             }
-            Self::Choice(texts) => first_that_fits(deadline, |nfa, _| {
+            Self::Choice(texts) => first_that_fits(revision, deadline, |nfa, _| {
                 let options = texts.iter().map(|text| nfa.text(text, nfa.end));
                 let options = options.collect::<Result<Vec<_>, _>>()?;
                 nfa.either(options)
             }),
-            Self::Schema(schema) => first_that_fits(deadline, |nfa, limits| {
+            Self::Schema(schema) => first_that_fits(revision, deadline, |nfa, limits| {
                 json::write(nfa, schema, false, limits, deadline, nfa.end)
             }),
-            Self::Calls(calls) => {
-                first_that_fits(deadline, |nfa, limits| calls.write(nfa, limits, deadline))
-            }
+            Self::Calls(calls) => first_that_fits(revision, deadline, |nfa, limits| {
+                calls.write(nfa, limits, deadline)
+            }),
         }
     }
 }
 
 /// The words of what `write` builds, under the most generous limits that leave it small enough.
 fn first_that_fits(
+    revision: Revision,
     deadline: Deadline,
     write: impl Fn(&mut Nfa, Limits) -> Result<State, Error>,
 ) -> Result<Vec<u32>, Error> {
-    let attempt = |limits| {
-        let mut nfa = Nfa::new()?;
-        let start = write(&mut nfa, limits)?;
-        let words = automaton::words(nfa.finish(start)?, deadline)?;
+    let attempt = |nfa: &mut Nfa, limits| {
+        let start = write(nfa, limits)?;
+        let words = automaton::words(nfa.finish(start)?, &nfa.marks, deadline)?;
         let words = words.ok_or_else(|| Error::schema("conditions that no value fits"))?;
         let has_room = words.len() + size_of::<Settings>() / 4 <= tollgate_vm::MAX_STEERING;
         if has_room { Ok(words) } else { Err(Error::TooLarge) }
     };
     // Once the deadline has passed every attempt fails, so a slow machine never picks other limits.
-    let mut attempts = Limits::LADDER.into_iter().map(attempt);
-    attempts.find(|words| *words != Err(Error::TooLarge)).unwrap_or(Err(Error::TooLarge))
+    let descend = |why_uncounted: Option<Error>| {
+        let mut misses_counter = false;
+        for limits in Limits::LADDER {
+            let mut nfa = Nfa::new(why_uncounted.is_none())?;
+            match attempt(&mut nfa, limits) {
+                Err(Error::TooLarge) => misses_counter |= nfa.misses_counter,
+                other => return other,
+            }
+        }
+        Err(why_uncounted.filter(|_| misses_counter).unwrap_or(Error::TooLarge))
+    };
+    match descend((!revision.has_counter()).then_some(Error::NoCounter)) {
+        Err(Error::Uncountable) => descend(Some(Error::Uncountable)),
+        other => other,
+    }
 }
 
 impl Default for Preferences {
@@ -114,12 +129,18 @@ impl Default for Preferences {
 }
 
 impl Preferences {
-    /// The steering of an order at this temperature, for a model with so many tokens. It is empty if all
-    /// is at its default. The time and memory that it takes are bounded, whatever the constraint.
-    pub fn compile(&self, temperature_q16: u32, vocabulary: u32) -> Result<Vec<u32>, Error> {
+    /// The steering of an order at this temperature, for a model of this revision with so many tokens.
+    /// It is empty if all is at its default. The time and memory that it takes are bounded, whatever the constraint.
+    pub fn compile(
+        &self,
+        temperature_q16: u32,
+        vocabulary: u32,
+        revision: Revision,
+    ) -> Result<Vec<u32>, Error> {
         let settings = self.settings(temperature_q16, vocabulary)?;
         let biases = self.biases(vocabulary)?;
-        let automaton = self.constraint.as_ref().map_or(Ok(Vec::new()), Constraint::compile)?;
+        let automaton =
+            self.constraint.as_ref().map_or(Ok(Vec::new()), |it| it.compile(revision))?;
         let words = Steering::encode(settings, &biases, &automaton);
         if words.len() > tollgate_vm::MAX_STEERING { Err(Error::TooLarge) } else { Ok(words) }
     }
@@ -163,9 +184,13 @@ impl Preferences {
 
 /// Whether `text` is the whole of an output that the `steering` of an order allows.
 pub fn fits(steering: &[u32], text: impl IntoIterator<Item = u8>) -> bool {
-    Steering::new(steering).as_ref().and_then(Steering::automaton).is_none_or(|automaton| {
-        automaton.accepts(text.into_iter().fold(START, |state, byte| automaton.step(state, byte)))
-    })
+    // Words that were compiled for an earlier revision mean the same to the latest.
+    Steering::new(steering, Revision::LATEST).as_ref().and_then(Steering::automaton).is_none_or(
+        |automaton| {
+            automaton
+                .accepts(text.into_iter().fold(START, |state, byte| automaton.step(state, byte)))
+        },
+    )
 }
 
 fn activation(value: f64) -> i32 {

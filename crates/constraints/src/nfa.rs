@@ -10,6 +10,7 @@ use regex_automata::nfa::thompson::{BuildError, Builder, NFA, Transition};
 use regex_automata::util::look::Look;
 pub use regex_automata::util::primitives::StateID as State;
 
+use crate::counting::Lengths;
 use crate::error::Error;
 
 pub const MAX_NFA_BYTES: usize = 2 << 20;
@@ -23,17 +24,48 @@ pub struct Nfa {
     /// Equal states are made once.
     ranges: HashMap<(RangeInclusive<u8>, State), State>,
     unions: HashMap<Vec<State>, State>,
+    /// Whether strings may leave their lengths to the counter.
+    pub has_counter: bool,
+    /// Whether some string would have, and has states for each character instead.
+    pub misses_counter: bool,
+    /// What each pattern after the first stands for; see [`mark`](Self::mark).
+    pub marks: Vec<Lengths>,
+    mark_states: HashMap<Lengths, State>,
 }
 
 impl Nfa {
-    pub fn new() -> Result<Self, Error> {
+    pub fn new(has_counter: bool) -> Result<Self, Error> {
         let mut builder = Builder::new();
         builder.set_size_limit(Some(MAX_NFA_BYTES)).map_err(too_large)?;
-        builder.start_pattern().map_err(too_large)?;
         let dead = builder.add_fail().map_err(too_large)?;
-        let accept = builder.add_match().map_err(too_large)?;
-        let end = builder.add_look(accept, Look::End).map_err(too_large)?;
-        Ok(Self { builder, dead, end, ranges: HashMap::new(), unions: HashMap::new() })
+        let end = end_of_new_pattern(&mut builder)?;
+        let (ranges, unions, marks, mark_states) = Default::default();
+        Ok(Self {
+            builder,
+            dead,
+            end,
+            ranges,
+            unions,
+            has_counter,
+            misses_counter: false,
+            marks,
+            mark_states,
+        })
+    }
+
+    /// A state that takes no text, but shows `lengths` in each state of the DFA that has it. It is the
+    /// end of a pattern of its own, since the library tells nothing else of what such a state is made of.
+    pub fn mark(&mut self, lengths: Lengths) -> Result<State, Error> {
+        if !self.has_counter {
+            return Ok(self.dead);
+        }
+        if let Some(&state) = self.mark_states.get(&lengths) {
+            return Ok(state);
+        }
+        let state = end_of_new_pattern(&mut self.builder)?;
+        self.marks.push(lengths);
+        self.mark_states.insert(lengths, state);
+        Ok(state)
     }
 
     /// One byte of `range`.
@@ -94,10 +126,17 @@ impl Nfa {
         self.builder.patch(junction, option).map_err(too_large)
     }
 
-    pub fn finish(mut self, start: State) -> Result<NFA, Error> {
-        self.builder.finish_pattern(start).map_err(too_large)?;
+    pub fn finish(&self, start: State) -> Result<NFA, Error> {
         self.builder.build(start, start).map_err(too_large)
     }
+}
+
+fn end_of_new_pattern(builder: &mut Builder) -> Result<State, Error> {
+    builder.start_pattern().map_err(too_large)?;
+    let accept = builder.add_match().map_err(too_large)?;
+    let end = builder.add_look(accept, Look::End).map_err(too_large)?;
+    builder.finish_pattern(end).map_err(too_large)?;
+    Ok(end)
 }
 
 /// Splits the numbers of `range` by their leading digit, of which each is worth `unit`. Each part is a

@@ -6,7 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use tollgate_model::{Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Shape, Weights};
+use tollgate_model::{
+    Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Revision, Shape, Weights,
+};
 
 use crate::cache::Entry;
 use crate::folder::config::Config;
@@ -37,12 +39,14 @@ pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Wei
     })
 }
 
-pub(crate) fn gguf(cache: &Path, path: &Path) -> Result<Weights, Error> {
+pub(crate) fn gguf(cache: &Path, path: &Path, revision: Revision) -> Result<Weights, Error> {
     let refuse = |cause| Error::in_file(path, cause);
     let gguf = Gguf::open(path).map_err(refuse)?;
-    let reader = read_gguf(&gguf, path).map_err(refuse)?;
+    let mut reader = read_gguf(&gguf, path).map_err(refuse)?;
+    reader.outline.blueprint.shape.revision = revision;
     let stamps: Vec<_> = gguf.statuses().map(stamp).collect();
-    let entry = entry(cache, &format!("gguf-{}", digest_of_path(path)?), &format!("{stamps:?}"));
+    let entry =
+        entry(cache, revision, &format!("gguf-{}", digest_of_path(path)?), &format!("{stamps:?}"));
     entry.open_or_make(open, |draft| {
         let context = reader.outline.blueprint.shape.context;
         let tokenizer = Tokenizer::from_gguf(&gguf, context).map_err(refuse)?;
@@ -71,12 +75,22 @@ pub(crate) fn folder(cache: &Path, path: &Path) -> Result<Weights, Error> {
     let names = SETTINGS_FILES.into_iter().chain(shards.iter().map(String::as_str));
     let stamps =
         Vec::from_iter(names.map(|name| path.join(name).metadata().ok().as_ref().map(stamp)));
-    let entry = entry(cache, &format!("folder-{}", digest_of_path(path)?), &format!("{stamps:?}"));
+    let entry = entry(
+        cache,
+        Revision::LATEST,
+        &format!("folder-{}", digest_of_path(path)?),
+        &format!("{stamps:?}"),
+    );
     safetensors(&entry, files, &config)
 }
 
 pub(crate) fn snapshot(cache: &Path, snapshot: &Snapshot) -> Result<Weights, Error> {
-    let entry = entry(cache, &format!("hf-{}", digest(snapshot.pinned_name().as_bytes())), "");
+    let entry = entry(
+        cache,
+        Revision::LATEST,
+        &format!("hf-{}", digest(snapshot.pinned_name().as_bytes())),
+        "",
+    );
     safetensors(&entry, snapshot, &read_config(snapshot)?)
 }
 
@@ -127,9 +141,14 @@ fn explain(failure: ImportFailure, entry: &Entry, refuse: impl Fn(Refusal) -> Er
 }
 
 /// Where the import of a trained model is kept. `stamps` change whenever its files do.
-fn entry(cache: &Path, name: &str, stamps: &str) -> Entry {
+fn entry(cache: &Path, revision: Revision, name: &str, stamps: &str) -> Entry {
     let source = format!("{stamps} {CHECKS_VERSION} {FITTING_VERSION} {}", sample::TEXT);
-    Entry::new(cache, name, &version(&source))
+    // One machine may serve a file in markets of different revisions, so neither import replaces the other.
+    let name = match revision {
+        Revision::First => name.to_owned(),
+        later => format!("{name}-r{}", later as u8 + 1),
+    };
+    Entry::new(cache, &name, &version(&source))
 }
 
 /// Whoever opens weights stakes credits on them, and is about to read them all anyway. So they

@@ -29,7 +29,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 pub use tollgate_model::spec::spellings::MAX_SPELLING;
-use tollgate_model::{Model, Shape};
+use tollgate_model::{Model, Revision, Shape};
 
 use crate::error::CACHE_VARIABLE;
 pub use crate::error::Error;
@@ -96,7 +96,7 @@ impl Catalog {
         let weights = match self.origin(name)? {
             Origin::Seeded(Shape::TINY) => return Ok(Model::tiny()),
             Origin::Seeded(shape) => import::seeded(self.cache()?, name, shape)?,
-            Origin::Gguf(path) => import::gguf(self.cache()?, &path)?,
+            Origin::Gguf(path) => import::gguf(self.cache()?, &path, self.revision(name))?,
             Origin::Folder(path) => import::folder(self.cache()?, path)?,
             Origin::Hub(snapshot) => import::snapshot(self.cache()?, &snapshot)?,
         };
@@ -124,6 +124,11 @@ impl Catalog {
         if is_supplied { name.before_the_hub() } else { name.clone() }
     }
 
+    /// The revision of the model's routines. Reads nothing.
+    pub fn revision(&self, name: &ModelName) -> Revision {
+        self.resolve(name).revision()
+    }
+
     /// The folder that it keeps models in.
     pub fn cache(&self) -> Result<&Path, Error> {
         self.cache.as_deref().ok_or(Error::NoCache)
@@ -146,7 +151,7 @@ impl Catalog {
             ModelName::Gemma3 | ModelName::LegacyGemma3 => legacy(legacy::GEMMA3),
             ModelName::Hub(repository) => hub(repository),
             ModelName::Gguf(path) if path.is_dir() => Ok(Origin::Folder(path)),
-            ModelName::Gguf(path) => Ok(Origin::Gguf(path.clone())),
+            ModelName::Gguf(path) | ModelName::LegacyGguf(path) => Ok(Origin::Gguf(path.clone())),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tollgate_merkle::Root;
+use tollgate_model::{Revision, Shape};
 
 use crate::gguf::split;
 use crate::legacy::{self, Legacy};
@@ -32,6 +33,8 @@ pub enum ModelName {
     Hub(String),
     /// Anything else: the path of a folder of safetensors, of a GGUF file, or of the first of several.
     Gguf(PathBuf),
+    /// `PATH@legacy`: a GGUF file as earlier releases imported it, with no counter in its steering.
+    LegacyGguf(PathBuf),
 }
 
 impl ModelName {
@@ -39,7 +42,7 @@ impl ModelName {
     /// wherever it is kept.
     pub fn title(&self) -> String {
         let mut title = match self {
-            Self::Gguf(path) => title_of_path(path),
+            Self::Gguf(path) | Self::LegacyGguf(path) => title_of_path(path),
             _ => self.to_string().split('@').take(1).collect(),
         };
         title.truncate(title.floor_char_boundary(64));
@@ -51,17 +54,37 @@ impl ModelName {
         match self {
             Self::Smollm2 => Self::LegacySmollm2,
             Self::Gemma3 => Self::LegacyGemma3,
+            Self::Gguf(path) if !path.is_dir() => Self::LegacyGguf(path.clone()),
             other => other.clone(),
         }
     }
 
-    /// What this name means in a market that has registered models of these names and roots. A name
-    /// keeps the meaning that the market was founded with.
-    pub fn in_market<'a>(&self, registered: impl IntoIterator<Item = (&'a str, Root)>) -> Self {
-        let Some(legacy) = self.legacy() else { return self.clone() };
+    /// The revision that it is run by. What an earlier release could register keeps its root.
+    pub(crate) fn revision(&self) -> Revision {
+        match self {
+            Self::Tiny => Shape::TINY.revision,
+            Self::Micro => Shape::MICRO.revision,
+            Self::SevenBShape => Shape::LLAMA_2_7B.revision,
+            Self::LegacySmollm2 | Self::LegacyGemma3 | Self::LegacyGguf(_) => Revision::First,
+            Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Revision::LATEST,
+        }
+    }
+
+    /// What this name means in a market that has registered models of these names, roots and revisions.
+    /// A name keeps the meaning that the market was founded with.
+    pub fn in_market<'a>(
+        &self,
+        registered: impl IntoIterator<Item = (&'a str, Root, Revision)>,
+    ) -> Self {
         let registered = Vec::from_iter(registered);
-        let is_legacy = |(_, root): &(&str, Root)| root.to_string() == legacy.root;
-        let keeps_legacy = match registered.iter().find(|(name, _)| *name == legacy.name) {
+        if let Self::Gguf(_) = self {
+            let title = self.title();
+            let is_old = registered.iter().any(|it| it.0 == title && it.2 == Revision::First);
+            return if is_old { self.before_the_hub() } else { self.clone() };
+        }
+        let Some(legacy) = self.legacy() else { return self.clone() };
+        let is_legacy = |(_, root, _): &(&str, Root, _)| root.to_string() == legacy.root;
+        let keeps_legacy = match registered.iter().find(|(name, ..)| *name == legacy.name) {
             Some(namesake) => is_legacy(namesake),
             None => registered.iter().any(is_legacy),
         };
@@ -85,7 +108,7 @@ fn title_of_path(path: &Path) -> String {
         return path.file_name().or(full.file_name()).unwrap_or_default().to_string_lossy().into();
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    split::of_first_part(&stem).map_or(&*stem, |(name, _)| name).to_owned()
+    split::of_first_part(&stem).map_or(&*stem, |(name, ..)| name).to_owned()
 }
 
 impl From<String> for ModelName {
@@ -100,7 +123,10 @@ impl From<String> for ModelName {
             "gemma3@gguf" => Self::LegacyGemma3,
             other => match other.strip_prefix("hf:") {
                 Some(repository) => Self::Hub(repository.to_owned()),
-                None => Self::Gguf(name.into()),
+                None => match other.strip_suffix("@legacy") {
+                    Some(path) => Self::LegacyGguf(path.into()),
+                    None => Self::Gguf(name.into()),
+                },
             },
         }
     }
@@ -131,6 +157,7 @@ impl fmt::Display for ModelName {
             Self::LegacySmollm2 => formatter.write_str("smollm2@gguf"),
             Self::LegacyGemma3 => formatter.write_str("gemma3@gguf"),
             Self::Hub(repository) => write!(formatter, "hf:{repository}"),
+            Self::LegacyGguf(path) => write!(formatter, "{}@legacy", path.display()),
             Self::Gguf(path) => path.display().fmt(formatter),
         }
     }
@@ -141,10 +168,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_file_is_imported_with_the_revision_that_its_market_registered() {
+        let file = ModelName::from("models/own.gguf".to_owned());
+        let meaning = |name, revision| file.in_market([(name, Root::from([1; 32]), revision)]);
+        assert_eq!(meaning("own", Revision::First), "models/own.gguf@legacy".parse().unwrap());
+        assert_eq!(meaning("own", Revision::First).title(), "own");
+        assert_eq!(meaning("own", Revision::Second), file);
+        assert_eq!(meaning("tiny", Revision::First), file);
+    }
+
+    #[test]
     fn a_name_keeps_its_meaning_in_a_market_that_registers_both_models() {
         let old: [u8; 32] = hex::decode(legacy::SMOLLM2.root).unwrap().try_into().unwrap();
         let [old, new] = [old, [1; 32]].map(Root::from);
-        let meaning = |models: &[(&str, Root)]| ModelName::Smollm2.in_market(models.to_vec());
+        let meaning = |models: &[(&str, Root)]| {
+            ModelName::Smollm2.in_market(models.iter().map(|it| (it.0, it.1, Revision::First)))
+        };
         assert_eq!(meaning(&[]), ModelName::Smollm2);
         assert_eq!(meaning(&[("renamed", old)]), ModelName::LegacySmollm2);
         assert_eq!(meaning(&[("smollm2", old), ("other", new)]), ModelName::LegacySmollm2);

@@ -26,6 +26,7 @@ pub use spec::fixed;
 pub use spec::graph::{LayerNodes, Node, NodeKind};
 pub use spec::memory::{Memory, Scratch};
 pub use spec::ops::{Op, Target};
+pub use spec::revision::Revision;
 pub use spec::sampling::Sample;
 pub use spec::shape::{MAX_ATTENDED, MAX_VOCABULARY, Shape, ShapeError};
 pub use tollgate_kernels::Kernels;

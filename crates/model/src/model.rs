@@ -1,10 +1,12 @@
 //! Weights and the program that runs them, under one root.
 
 use tollgate_merkle::{Root, depth_for};
-use tollgate_vm::{Depths, Graph, Image, MAX_PROOF_BYTES, Program};
+use tollgate_vm::{Depths, Graph, Image, MAX_PROOF_BYTES, NodeIndex, Program};
 
 use crate::routines;
+use crate::spec::graph::NodeKind;
 use crate::spec::layout::{CacheLayout, ScratchLayout, WeightLayout};
+use crate::spec::revision::Revision;
 use crate::spec::shape::{Shape, ShapeError};
 use crate::weights::Weights;
 
@@ -38,6 +40,22 @@ impl Model {
         shape.check()?;
         let (program, graph) = routines::assemble(shape);
         Ok((image(shape, &program, Root::from([0; 32]))?, graph))
+    }
+
+    /// The revision of a model of which only a manifest is at hand. With the vocabulary and the context it
+    /// decides the steps of the node `steer`, but for the few that load addresses.
+    pub fn revision_of(graph: &Graph, vocabulary: u32, context: u32) -> Revision {
+        let from_steer = NodeKind::CLOSING.iter().skip_while(|&&it| it != NodeKind::Steer).count();
+        let steps = |graph: &Graph| {
+            Some(graph.steps(NodeIndex(graph.nodes_per_position().checked_sub(from_steer as u32)?)))
+        };
+        let distance = |&revision: &Revision| {
+            let (vocabulary, context) = (vocabulary as usize, context as usize);
+            let (_, like) =
+                Self::outline(&Shape { vocabulary, context, revision, ..Shape::MICRO }).ok()?;
+            Some(steps(&like)?.abs_diff(steps(graph)?))
+        };
+        Revision::ALL.into_iter().min_by_key(distance).unwrap_or(Revision::First)
     }
 
     /// The built-in `tiny`.

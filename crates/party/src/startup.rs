@@ -7,7 +7,7 @@ use anyhow::Context;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_client::{Client, Party};
-use tollgate_model::Model;
+use tollgate_model::{Model, Revision};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player::Unfit;
 use tollgate_player_runtime::check_fitness;
@@ -36,7 +36,16 @@ pub fn name_among<'a>(
     name: &ModelName,
     models: impl IntoIterator<Item = &'a Manifest>,
 ) -> ModelName {
-    name.in_market(models.into_iter().map(|manifest| (manifest.name.as_str(), manifest.root())))
+    name.in_market(
+        models
+            .into_iter()
+            .map(|manifest| (manifest.name.as_str(), manifest.root(), revision(manifest))),
+    )
+}
+
+/// The revision of a registered model's routines.
+pub fn revision(manifest: &Manifest) -> Revision {
+    Model::revision_of(&manifest.graph, manifest.vocabulary, manifest.context)
 }
 
 /// What `name` means in the market of `client`, or for its one model with this `title`. Only a name that
@@ -52,6 +61,22 @@ pub async fn name_in_market(client: &Client, name: &ModelName, title: Option<&st
 /// The model that is called `name` in the market of `client`.
 pub async fn weights(client: &Client, name: ModelName) -> anyhow::Result<Arc<Model>> {
     let name = name_in_market(client, &name, None).await;
+    let legacy = name.before_the_hub();
+    let model = import(name.clone()).await?;
+    if legacy == name || !matches!(legacy, ModelName::LegacyGguf(_)) {
+        return Ok(model);
+    }
+    // An earlier release may have registered the file under a name other than its own.
+    let models = client.models().await;
+    let may_be_it = |manifest: &Manifest| {
+        manifest.vocabulary as usize == model.shape().vocabulary
+            && revision(manifest) == Revision::First
+    };
+    let is_registered = models.iter().any(|manifest| manifest.root() == model.root());
+    if is_registered || !models.iter().any(may_be_it) { Ok(model) } else { import(legacy).await }
+}
+
+async fn import(name: ModelName) -> anyhow::Result<Arc<Model>> {
     // It can take minutes, and must not keep a request to stop waiting.
     Ok(spawn_blocking(move || Catalog::from_env().model(&name)).await??.into())
 }

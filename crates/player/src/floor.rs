@@ -168,7 +168,7 @@ fn trial_steering() -> Vec<u32> {
     let class = |byte: usize| u8::from(byte.count_ones().is_multiple_of(3));
     let classes = |word| u32::from_le_bytes(std::array::from_fn(|at| class(4 * word + at)));
     let entry = |symbol, next: u32| next << SYMBOL_BITS | symbol;
-    let (end, first) = (entry(END, START), entry(FIRST_CLASS, START));
+    let (end, first) = (entry(END, START as u32), entry(FIRST_CLASS, START as u32));
     let table = [0, end, first, entry(FIRST_CLASS + 1, AFTER_SECOND), 0, end, first];
     let automaton = Vec::from_iter((0..CLASS_WORDS).map(classes).chain(table));
     let settings = steering::Settings {
@@ -239,7 +239,7 @@ mod tests {
         trial(&engine, lengths, Bisection::new(engine.model().graph(), 2).most_steps(lengths));
         assert!(engine.positions_run() >= u64::from(lengths.positions()));
         let words = trial_steering();
-        let steering = Steering::new(&words).unwrap();
+        let steering = Steering::new(&words, Shape::TINY.revision).unwrap();
         let lives = |text: &[u8]| {
             let automaton = steering.automaton().unwrap();
             automaton.accepts(automaton.read(START, text))

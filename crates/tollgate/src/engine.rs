@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::ValueEnum;
-use tollgate_model::{Engine, Kernels, Model, TaskError};
+use tollgate_model::{Engine, Kernels, Model, Revision, TaskError};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_vm::{Sampling, Task, Token, tokens_root};
 
@@ -44,6 +44,10 @@ impl EngineArgs {
     /// Opens the model's tokenizer.
     pub fn tokenizer(&self) -> anyhow::Result<Tokenizer> {
         Ok(Catalog::from_env().tokenizer(&self.model)?)
+    }
+
+    pub fn revision(&self) -> Revision {
+        Catalog::from_env().revision(&self.model)
     }
 
     /// Opens the model, which may mean importing it, and starts the threads.

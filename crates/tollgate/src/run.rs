@@ -81,7 +81,11 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         false => tokenizer.encode_chat(&[Message::new("user", &args.prompt)])?,
     };
     let preferences = Preferences::from(args.steering);
-    let steering = preferences.compile(args.temperature_q16, tokenizer.vocabulary())?;
+    let steering = preferences.compile(
+        args.temperature_q16,
+        tokenizer.vocabulary(),
+        args.engine.revision(),
+    )?;
     let engine = args.engine.engine()?;
     let mut task = greedy_task(engine.model(), &tokenizer, &prompt, args.max_tokens)?;
     task.sampling =

@@ -18,7 +18,7 @@ use tollgate_model_import::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count, text};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const SMOLLM2_ROOT: &str = "b1b131641835d7fa7192264082a5576d404d243a0629c43f6800b95723b47b66";
+const SMOLLM2_ROOT: &str = "3e3de49acd048facbb62314eebcd1ebf6f48ef2be69bc3475b5765fb550c4531";
 const LEGACY_GEMMA3_ROOT: &str = "ff4c69657ec6d518b4aca71cda73d3e22354d0734b23858f279af4b51cd6fb0e";
 const LEGACY_SMOLLM2_ROOT: &str =
     "c343e4eab6220ba4988487740476c9a7dec8d6fb6532b0012a31774d3656f86e";

@@ -106,8 +106,8 @@ pub struct Header {
     /// As in [`Task`].
     pub steering_len: u32,
     /// The program's own, for the steering. It is 0 at the start and at the end.
-    pub state: u32,
-    padding: [u32; 13],
+    pub state: u64,
+    padding: [u32; 12],
 }
 
 impl Header {

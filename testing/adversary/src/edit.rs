@@ -1,9 +1,10 @@
 //! One wrong word in an otherwise right run: what any lie about a run comes down to.
 
+use std::mem::offset_of;
 use std::ops::Range;
 
 use tollgate_model::{Model, Op, Target};
-use tollgate_vm::{Machine, NodeIndex, Prover, Ram, Rom, Segment, StepIndex, Token};
+use tollgate_vm::{Header, Machine, NodeIndex, Prover, Ram, Rom, Segment, StepIndex, Token};
 
 const WORD_BYTES: usize = size_of::<u32>();
 
@@ -16,6 +17,8 @@ pub enum Word {
     Cache(usize),
     /// The token that the position appends to the output.
     Token,
+    /// The low word of the state of the steering's automaton. It is put right when the position ends.
+    State,
 }
 
 /// A change to one word, after which the run goes on correctly.
@@ -40,6 +43,7 @@ impl Edit {
         let (segment, word, bytes) = match self.word {
             Word::Scratch(word) => (Segment::Scratch, word, model.scratch_layout().work.start),
             Word::Cache(word) => (Segment::Cache, word, model.cache_layout().row_bytes),
+            Word::State => return Some((Segment::Header, offset_of!(Header, state))),
             Word::Token => {
                 let position = model.shape().node(self.node).position;
                 let index = (position + 1).checked_sub(prompt_len)?;

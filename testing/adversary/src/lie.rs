@@ -157,7 +157,7 @@ impl Assignment<'_> {
     }
 
     /// Binds the fingerprints of another assignment's run to this one's start root.
-    fn pass_off(self, mut other: Forgery) -> Forgery {
+    pub fn pass_off(self, mut other: Forgery) -> Forgery {
         other.trace.start_root = self.engine.model().image().start_root(self.task);
         other
     }

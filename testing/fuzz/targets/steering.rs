@@ -10,7 +10,7 @@ use regex_automata::{Anchored, Input, MatchKind};
 use serde_json::Value;
 use tollgate_constraints::{Constraint, Preferences, fits};
 use tollgate_fuzz::{join, split};
-use tollgate_model::{Engine, Model, Run};
+use tollgate_model::{Engine, Model, Revision, Run, Shape, Weights};
 use tollgate_vm::{MAX_STEERING, Sampling, Task, tokens_root};
 
 const REGEX: u8 = b'r';
@@ -31,7 +31,10 @@ const SEEDS: [[&str; 2]; 5] = [
     [r#"s{"type":"array","items":{"type":"number"},"minItems":1,"maxItems":2}"#, "[-1e3, 0]"],
 ];
 
-static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
+static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| {
+    let shape = Shape { revision: Revision::LATEST, ..Shape::TINY };
+    Arc::new(Model::new(Weights::seeded(shape, 0).unwrap()).unwrap())
+});
 
 fuzz_target!(init: tollgate_fuzz::sow("steering", seeds()), |input: &[u8]| {
     steer(input);
@@ -41,7 +44,7 @@ fn compile(constraint: Constraint) -> Option<Vec<u32>> {
     let constraint = Some(constraint);
     let logit_bias = [(7, 1.0)].into();
     let preferences = Preferences { constraint, logit_bias, top_k: 9, ..Preferences::default() };
-    preferences.compile(1 << 16, VOCABULARY).ok()
+    preferences.compile(1 << 16, VOCABULARY, Revision::LATEST).ok()
 }
 
 fn steer(input: &[u8]) -> Option<()> {

@@ -12,6 +12,7 @@ use regex_syntax::hir::ClassUnicode;
 use regex_syntax::utf8::Utf8Sequences;
 
 use super::pattern::{MAX_PATTERNS, Pattern, class};
+use crate::counting::Lengths;
 use crate::error::{Deadline, Error};
 use crate::nfa::{Nfa, State, by_leading_digit};
 
@@ -47,7 +48,7 @@ impl Strings {
         self.patterns.iter().try_fold(has_length, |fits, pattern| Ok(fits && pattern.fits(text)?))
     }
 
-    /// Each such string, in its quotes. A `\u` escape takes the count of characters up to the next
+    /// Each such string, in its quotes. Without a counter, a `\u` escape takes the count of characters up to the next
     /// multiple of `escape_stride`, so that neighbouring counts share the escape's many states.
     pub fn write(
         &self,
@@ -59,6 +60,21 @@ impl Strings {
         if self.patterns.len() > MAX_PATTERNS {
             return Err(Error::TooLarge);
         }
+        let most = self.most.unwrap_or(u64::MAX);
+        if self.least > most {
+            return Ok(nfa.dead);
+        }
+        // A pattern may come to its end too soon, which only states can foresee.
+        let counted_least = if self.patterns.is_empty() { self.least } else { 0 };
+        let wants_counter = self.most.is_some() || counted_least > 1;
+        nfa.misses_counter |= wants_counter && !nfa.has_counter;
+        let is_counted = wants_counter && nfa.has_counter;
+        let least = if is_counted { counted_least } else { self.least };
+        let mark = nfa.mark(Lengths { least, most, is_counted })?;
+        // What is left for the states to enforce.
+        let (least, most) =
+            if is_counted { (self.least - least, None) } else { (least, self.most) };
+
         let alphabet = self.alphabet(deadline)?;
         let close = nfa.text("\"", next)?;
         let start = nfa.junction()?;
@@ -67,13 +83,16 @@ impl Strings {
         let mut unvisited = vec![(first, start)];
         while let Some(((states, count), junction)) = unvisited.pop() {
             deadline.check()?;
-            if count >= self.least && self.accept(&states)? {
+            if is_counted || junction == start {
+                nfa.link(junction, mark)?;
+            }
+            if count >= least && self.accept(&states)? {
                 nfa.link(junction, close)?;
             }
-            let (after_one, after_escape) = match self.most {
-                None => ((count + 1).min(self.least), (count + 1).min(self.least)),
+            let (after_one, after_escape) = match most {
+                None => ((count + 1).min(least), (count + 1).min(least)),
                 Some(most) if count >= most => continue,
-                Some(_) if count < self.least => (count + 1, count + 1),
+                Some(_) if count < least => (count + 1, count + 1),
                 Some(most) => (count + 1, (count + 1).next_multiple_of(escape_stride).min(most)),
             };
             let steps = self.steps(&states, &alphabet)?;
@@ -144,6 +163,11 @@ pub fn constant(nfa: &mut Nfa, text: &str, next: State) -> Result<State, Error> 
     for one in text.chars().rev() {
         let one = class(&[(one, one)]);
         state = character(nfa, &one, invites_escapes(&one), state, state)?;
+    }
+    if state != nfa.dead {
+        let length = text.chars().count() as u64;
+        let mark = nfa.mark(Lengths { least: length, most: length, is_counted: false })?;
+        state = nfa.either([state, mark])?;
     }
     nfa.text("\"", state)
 }

@@ -1,6 +1,7 @@
 //! What is compiled means what was asked for, and what cannot be is refused in one line.
 
 mod calls;
+mod lengths;
 mod schemas;
 mod spellings;
 mod walk;
@@ -17,19 +18,31 @@ use serde_json::{Value, json};
 use tollgate_constraints::{Constraint, Error, Preferences};
 use tollgate_model::spec::automaton::{Automaton, START};
 use tollgate_model::spec::steering::{BANNED, Context, Settings, Steering};
-use tollgate_model::{Engine, Model, Run, seeded_spelling};
+use tollgate_model::{Engine, Model, Revision, Run, Shape, Weights, seeded_spelling};
 use tollgate_vm::{Sampling, Task, tokens_root};
 
-static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
+/// `tiny`, but with a counter.
+static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| {
+    let shape = Shape { revision: Revision::LATEST, ..Shape::TINY };
+    Arc::new(Model::new(Weights::seeded(shape, 0).unwrap()).unwrap())
+});
 const STOP: u32 = 256;
 const ONE: i32 = 1 << 14;
 
 fn compile(constraint: Constraint) -> Result<Vec<u32>, Error> {
-    Preferences { constraint: Some(constraint), ..Preferences::default() }.compile(1 << 16, 288)
+    compile_for(Revision::LATEST, constraint)
+}
+
+fn compile_for(revision: Revision, constraint: Constraint) -> Result<Vec<u32>, Error> {
+    Preferences { constraint: Some(constraint), ..Preferences::default() }.compile(
+        1 << 16,
+        288,
+        revision,
+    )
 }
 
 fn matches(words: &[u32], text: &[u8]) -> bool {
-    let automaton = Automaton::new(&words[size_of::<Settings>() / 4..]);
+    let automaton = Automaton::new(&words[size_of::<Settings>() / 4..], Revision::LATEST);
     automaton.accepts(automaton.read(START, text))
 }
 
@@ -52,8 +65,9 @@ fn answer(words: &[u32], seed: u64) -> Option<Vec<u8>> {
 
 /// The first five of `tiny`'s logits, after a prompt of token 0 and an output of 1, 1 and 2.
 fn steered(preferences: &Preferences, temperature_q16: u32, logits: [i32; 5]) -> [i32; 5] {
-    let words = preferences.compile(temperature_q16, 288).unwrap();
-    let (steering, spellings) = (Steering::new(&words).unwrap(), TINY.weights().spellings());
+    let words = preferences.compile(temperature_q16, 288, Revision::LATEST).unwrap();
+    let (steering, spellings) =
+        (Steering::new(&words, Revision::LATEST).unwrap(), TINY.weights().spellings());
     let mut all = vec![-1000 * ONE; 288];
     all[..5].copy_from_slice(&logits.map(|logit| logit * ONE));
     let context = Context { spellings, prompt: &[0], output: &[1, 1, 2], stop: &[], state: START };
@@ -65,7 +79,7 @@ fn steered(preferences: &Preferences, temperature_q16: u32, logits: [i32; 5]) ->
 #[test]
 fn defaults_take_no_words() {
     let all_tokens = Preferences { top_k: -1, ..Preferences::default() };
-    assert_eq!(all_tokens.compile(1 << 16, 288), Ok(vec![]));
+    assert_eq!(all_tokens.compile(1 << 16, 288, Revision::LATEST), Ok(vec![]));
 }
 
 #[test]
@@ -151,7 +165,7 @@ fn a_dead_end_ends_the_output() {
     let mut words = compile(Constraint::Regex("abc".to_owned())).unwrap();
     let table = size_of::<Settings>() / 4 + 64;
     // Nothing leads on from the second state.
-    words[table..].iter_mut().filter(|word| **word != 0).for_each(|word| *word |= 0x7000_0000);
+    words[table..].iter_mut().filter(|word| **word != 0).for_each(|word| *word |= 0x3000_0000);
     assert_eq!(answer(&words, 0).unwrap(), b"a");
 }
 
@@ -221,7 +235,7 @@ fn an_automaton_that_would_explode_is_refused() {
     let mut defs: serde_json::Map<_, _> = doubling.collect();
     defs.insert("10".to_owned(), json!({"type": "null"}));
     let regexes = ["[ab]*a[ab]{40}", r"\w{1000}", "((a{1000}){1000}){1000}", "(a?){20000}b"];
-    let schemas = [json!({"$ref": "#/$defs/0", "$defs": defs}), json!({"maxLength": 60_000})];
+    let schemas = [json!({"$ref": "#/$defs/0", "$defs": defs}), json!({"maxItems": 60_000})];
     let regexes = regexes.map(|regex| Constraint::Regex(regex.to_owned()));
     for constraint in regexes.into_iter().chain(schemas.map(Constraint::Schema)) {
         assert_eq!(compile(constraint), Err(Error::TooLarge));

@@ -5,12 +5,12 @@ use proptest::sample::{select, subsequence};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use serde_json::{Map, Value, json};
-use tollgate_constraints::Constraint;
+use tollgate_constraints::{Constraint, Revision};
 
 use crate::walk::Walker;
-use crate::{compile, matches};
+use crate::{compile, compile_for, matches};
 
-fn assert_only_valid_texts(schema: &Value, words: &[u32], count: usize) {
+pub fn assert_only_valid_texts(schema: &Value, words: &[u32], count: usize) {
     let validator = jsonschema::options().should_validate_formats(true).build(schema).unwrap();
     let walker = Walker::new(words);
     let mut rng = ChaCha8Rng::seed_from_u64(0);
@@ -196,9 +196,10 @@ fn schemas() -> impl Strategy<Value = Value> {
 proptest! {
     #[test]
     fn a_random_schema_is_refused_or_has_only_valid_texts(schema in schemas()) {
-        if let Ok(words) = compile(Constraint::Schema(schema.clone())) {
+        for revision in Revision::ALL {
+        if let Ok(words) = compile_for(revision, Constraint::Schema(schema.clone())) {
             assert_only_valid_texts(&schema, &words, 100);
-        }
+        }}
     }
 }
 

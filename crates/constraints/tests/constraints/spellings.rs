@@ -3,6 +3,7 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use tollgate_constraints::Constraint;
+use tollgate_model::Revision;
 use tollgate_model::spec::automaton::{DEAD, START};
 use tollgate_model::spec::steering::Steering;
 
@@ -84,7 +85,7 @@ fn every_run_of_digits_or_spaces_must_end() {
         (json!({"format": "date-time"}), &["\"2027-01-31T12:00:00."]),
     ] {
         let words = words(schema);
-        let steering = Steering::new(&words).unwrap();
+        let steering = Steering::new(&words, Revision::LATEST).unwrap();
         let automaton = steering.automaton().unwrap();
         for start in starts {
             let state = automaton.read(START, start.as_bytes());

@@ -1,5 +1,6 @@
 //! From a request to what its order carries: the prompt's tokens and the steering.
 
+use tollgate_constraints::Revision;
 use tollgate_model_import::{Conversation, TextError, Tokenizer};
 use tollgate_protocol::{Lengths, Token};
 
@@ -35,6 +36,7 @@ impl Prepared {
         cache: &SteeringCache,
         context: u32,
         vocabulary: u32,
+        revision: Revision,
     ) -> Result<Self, ApiError> {
         let mut prompts = Vec::new();
         let first = std::mem::replace(&mut request.prompt, Prompt::Tokens(Vec::new()));
@@ -48,7 +50,7 @@ impl Prepared {
             };
             prompts.push((prompt, tokens, lengths));
         }
-        let steering = request.steering(cache, vocabulary)?;
+        let steering = request.steering(cache, vocabulary, revision)?;
         request.shed_schemas();
         Ok(Self { request, prompts, steering })
     }
@@ -161,7 +163,9 @@ mod tests {
         let request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
         let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
         let (request, _) =
-            Prepared::new(request, &tokenizer, &SteeringCache::new(), 99, 288).unwrap().choice(127);
+            Prepared::new(request, &tokenizer, &SteeringCache::new(), 99, 288, Revision::First)
+                .unwrap()
+                .choice(127);
         assert!(request.is_constrained && !format!("{request:?}").contains("unused"));
     }
 }

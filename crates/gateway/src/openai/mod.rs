@@ -283,6 +283,7 @@ async fn complete(
             &gateway.steering,
             manifest.context,
             manifest.vocabulary,
+            model.revision,
         )
     });
     let prepared = read.await?;

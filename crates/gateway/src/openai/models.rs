@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tollgate_client::Client;
+use tollgate_constraints::Revision;
 use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{Lengths, Manifest, Tariff};
 
@@ -32,6 +33,7 @@ pub struct ModelConfig {
 pub struct Model {
     pub buyer: Buyer,
     pub tokenizer: Arc<Tokenizer>,
+    pub revision: Revision,
     pub directory: Directory,
 }
 
@@ -48,9 +50,10 @@ impl Models {
     ) -> Self {
         let open = async |ModelConfig { manifest, tokenizer, ceiling }| {
             let seed = blake3::keyed_hash(&seed, manifest.name.as_bytes()).into();
+            let revision = tollgate_party::startup::revision(&manifest);
             let buyer = buyer.for_model(manifest);
             let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
-            Arc::new(Model { buyer, tokenizer: tokenizer.into(), directory })
+            Arc::new(Model { buyer, tokenizer: tokenizer.into(), revision, directory })
         };
         Self(join_all(configs.into_iter().map(open)).await)
     }

@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 
 use hashlink::LruCache;
 use parking_lot::Mutex;
-use tollgate_constraints::{Error, Preferences};
+use tollgate_constraints::{Error, Preferences, Revision};
 
 /// Each has at most 64 KiB.
 const ENTRIES: usize = 256;
@@ -23,15 +23,20 @@ impl SteeringCache {
         preferences: &Preferences,
         temperature_q16: u32,
         vocabulary: u32,
+        revision: Revision,
     ) -> Result<Vec<u32>, Error> {
-        let compile = || preferences.compile(temperature_q16, vocabulary);
+        let compile = || preferences.compile(temperature_q16, vocabulary, revision);
         if preferences.constraint.is_none() {
             return compile();
         }
         // `Eq` would not do, since it ignores the order of a schema's properties.
         let mut hasher = blake3::Hasher::new();
-        write!(BufWriter::new(&mut hasher), "{:?}", (preferences, temperature_q16, vocabulary))
-            .expect("hashing cannot fail");
+        write!(
+            BufWriter::new(&mut hasher),
+            "{:?}",
+            (preferences, temperature_q16, vocabulary, revision)
+        )
+        .expect("hashing cannot fail");
         let key = hasher.finalize();
         if let Some(words) = self.0.lock().get(&key) {
             return Ok(words.clone());
@@ -52,14 +57,16 @@ mod tests {
         let cache = SteeringCache::new();
         let cases = [(["a", "b"], 1), (["b", "a"], 1), (["a", "b"], 1 << 16), (["a", "b"], 1)];
         for ([first, second], temperature_q16) in cases {
-            let schema = json!({"properties": {first: {"const": 1}, second: {"const": 1}}});
+            let schema = json!({"properties": {first: {"const": 1}, second: {"maxLength": 2}}});
             let constraint = Some(Constraint::Schema(schema));
             let asked = Preferences { constraint, min_p: 0.1, ..Preferences::default() };
-            assert_eq!(
-                cache.compile(&asked, temperature_q16, 288),
-                asked.compile(temperature_q16, 288)
-            );
+            for revision in Revision::ALL {
+                assert_eq!(
+                    cache.compile(&asked, temperature_q16, 288, revision),
+                    asked.compile(temperature_q16, 288, revision)
+                );
+            }
         }
-        assert_eq!(cache.0.lock().len(), 3);
+        assert_eq!(cache.0.lock().len(), 6);
     }
 }

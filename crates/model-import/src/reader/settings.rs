@@ -2,7 +2,7 @@
 
 use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::{
-    Architecture, Blueprint, MAX_ATTENDED, Model, Rope, Shape, ShapeError, Windows, Yarn,
+    Architecture, Blueprint, MAX_ATTENDED, Model, Revision, Rope, Shape, ShapeError, Windows, Yarn,
 };
 
 use super::families::{Family, unsupported};
@@ -87,6 +87,7 @@ impl<'a> Settings<'a> {
             score_bits: SCORE_BITS,
             tied_output,
             architecture: Architecture { windows: self.windows()?, ..self.family.layers },
+            revision: Revision::LATEST,
         };
         if self.count("attention.value_length")?.is_some_and(|size| size != shape.head_size) {
             let key = self.key("attention.value_length");

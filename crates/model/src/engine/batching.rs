@@ -122,8 +122,11 @@ impl Engine {
         let mut copies = copies.iter();
         let histories: Vec<_> =
             shares.iter_mut().map(|share| share.run.history(self.model(), &share.slots)).collect();
-        let steerings: Vec<_> =
-            histories.iter().map(|history| Steering::new(&history.as_ref()?.words)).collect();
+        let revision = self.model().shape().revision;
+        let steerings: Vec<_> = histories
+            .iter()
+            .map(|history| Steering::new(&history.as_ref()?.words, revision))
+            .collect();
         for (index, share) in shares.iter().enumerate() {
             let steering = steerings[index].as_ref().zip(histories[index].as_ref());
             let mut steered = steering.into_iter().flat_map(|(steering, history)| {

@@ -9,7 +9,7 @@ use tollgate_vm::{Header, NodeIndex, Ram, Segment, Token};
 use super::{Engine, Run};
 use crate::backend::Slot;
 use crate::model::Model;
-use crate::spec::automaton::START;
+use crate::spec::automaton::{START, State};
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
 use crate::spec::sampling::{self, Sample};
@@ -28,7 +28,7 @@ pub struct Boundary {
     /// Whether the stop rule has fired.
     pub finished: bool,
     /// The state of the order's automaton.
-    pub state: u32,
+    pub state: State,
     /// The keys and values in the position's row of the cache.
     pub row: Vec<i16>,
     /// The sample in that row.
@@ -112,7 +112,7 @@ impl Engine {
         }
         match model.weights().op(index) {
             Op::Steer => {
-                if let Some(steering) = Steering::new(run.steering()) {
+                if let Some(steering) = Steering::new(run.steering(), model.shape().revision) {
                     let (spellings, output) = (model.weights().spellings(), &at.output[..]);
                     at.state =
                         steering.advance(spellings, at.state, output.last().copied().as_slice());
@@ -122,7 +122,7 @@ impl Engine {
                 }
             }
             Op::Truncate => {
-                if let Some(steering) = Steering::new(run.steering()) {
+                if let Some(steering) = Steering::new(run.steering(), model.shape().revision) {
                     steering.truncate(&mut at.scratch.logits[..model.shape().vocabulary]);
                 }
             }

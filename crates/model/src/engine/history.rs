@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tollgate_vm::Token;
 
+use crate::spec::automaton::State;
 use crate::spec::spellings::Spellings;
 use crate::spec::steering::{Context, Steering};
 
@@ -15,7 +16,7 @@ pub struct History {
     pub prompt_len: usize,
     pub stop: Vec<Token>,
     /// A length of the output, and the automaton's state after it.
-    pub known_state: (usize, u32),
+    pub known_state: (usize, State),
 }
 
 impl History {

@@ -11,7 +11,7 @@ use super::history::History;
 use super::scoring::{Score, Scoring};
 use crate::backend::{DeviceError, Sampler, Slot};
 use crate::model::Model;
-use crate::spec::automaton::START;
+use crate::spec::automaton::{START, State};
 use crate::spec::layout::CacheLayout;
 use crate::spec::memory::Memory;
 use crate::spec::sampling::{self, Sample};
@@ -70,7 +70,7 @@ pub struct Run {
     steering: Option<Arc<[u32]>>,
     /// A length of the output, and the state of the steering's automaton after it. It saves reading the
     /// whole output again for each token.
-    known_state: (usize, u32),
+    known_state: (usize, State),
     /// One for each position done that samples. They depend on the task, so they stay out of the cache,
     /// which other runs may take over.
     samples: Vec<Sample>,
@@ -159,8 +159,8 @@ impl Run {
 
     /// The header's state at the start of each of `positions`, which ascend. The automaton has then read all
     /// of the output but its last token.
-    pub(crate) fn states_at(&self, model: &Model, positions: &[usize]) -> Vec<u32> {
-        let Some(steering) = Steering::new(self.steering()) else {
+    pub(crate) fn states_at(&self, model: &Model, positions: &[usize]) -> Vec<State> {
+        let Some(steering) = Steering::new(self.steering(), model.shape().revision) else {
             return vec![START; positions.len()];
         };
         let (mut read, mut state) = (0, START);
@@ -178,7 +178,11 @@ impl Run {
         let words = self.steering.clone()?;
         let (read, state) = self.known_state;
         let unread = &self.output()[read..];
-        let state = Steering::new(&words)?.advance(model.weights().spellings(), state, unread);
+        let state = Steering::new(&words, model.shape().revision)?.advance(
+            model.weights().spellings(),
+            state,
+            unread,
+        );
         self.known_state = (self.output().len(), state);
         let guesses = slots.iter().filter(|slot| slot.position >= self.tokens.len());
         let tokens = self.tokens.iter().copied().chain(guesses.map(|slot| slot.token)).collect();

@@ -1,7 +1,7 @@
 //! The nodes that apply an order's [steering](crate::spec::steering).
 //!
 //! The words come from a stranger. No count in them bounds a loop, and every address made from one stays
-//! within its segment: a token is clamped to the vocabulary, and a state has only 16 bits.
+//! within its segment: a token is clamped to the vocabulary, and a state's row has at most 16 bits.
 
 use std::mem::offset_of;
 
@@ -9,13 +9,13 @@ use tollgate_merkle::LEAF_BYTES;
 use tollgate_vm::{Header, MAX_STOP_TOKENS, MAX_TOKENS, Op, Scalar, Segment, Token, Value};
 
 use super::Author;
-use crate::spec::automaton::{CLASS_WORDS, DEAD, END, FIRST_CLASS, SYMBOL_BITS};
+use crate::spec::automaton::{
+    Action, BOUND_SHIFT, CLASS_WORDS, COUNT_SHIFT, DEAD, END, FIRST_CLASS, ROW_BITS, SYMBOL_BITS,
+    State,
+};
+use crate::spec::layout::ScratchLayout;
 use crate::spec::spellings::{DEPTH_SHIFT, MAX_SPELLING, Spelling, TOKEN_SHIFT, trie_entries};
 use crate::spec::steering::{BANNED, LAST_RESORT, MAX_BIASES, Settings};
-
-/// The work area starts with a state for each depth of the trie. A mark for no token follows, and then one
-/// for each token.
-const MARKS: usize = (MAX_SPELLING + 2) * size_of::<u32>();
 
 /// The values of one digit of the search for the last of the `top_k`.
 const DIGITS: usize = 256;
@@ -30,11 +30,14 @@ impl<'r> Author<'r> {
         self.mark_tokens_so_far();
         self.penalise();
         self.code.when(self.setting(offset_of!(Settings, is_constrained)).is_at_least(1), || {
-            let state = self.read_last_token(&automaton);
-            self.mark_allowed(&automaton, &state);
+            let state = match self.shape.revision.has_counter() {
+                true => self.walk::<State>(&automaton),
+                false => self.walk::<u32>(&automaton),
+            };
             self.ban_unmarked(&self.follow(&automaton, &state, self.code.constant(END.into())));
         });
-        self.clear(self.scratch(&self.scratch.work), self.shape.padded_vocabulary() / 32 + 2);
+        let leaves = self.shape.padded_vocabulary() / 32 + ScratchLayout::spare_leaves(self.shape);
+        self.clear(self.scratch(&self.scratch.work), leaves);
     }
 
     pub(super) fn truncate(&self) {
@@ -149,9 +152,16 @@ impl<'r> Author<'r> {
         });
     }
 
+    /// Reads the last token, marks those that may follow, and returns the state between. A state is stored as an `S`.
+    fn walk<S: Scalar>(&self, automaton: &Value<'r>) -> Value<'r> {
+        let state = self.read_last_token::<S>(automaton);
+        self.mark_allowed::<S>(automaton, &state);
+        state
+    }
+
     /// Takes the header's state past the output's last token, and returns it.
-    fn read_last_token(&self, automaton: &Value<'r>) -> Value<'r> {
-        let state = self.header(offset_of!(Header, state));
+    fn read_last_token<S: Scalar>(&self, automaton: &Value<'r>) -> Value<'r> {
+        let state = self.code.address(Segment::Header, 0).load::<S>(offset_of!(Header, state));
         let len = self.header(offset_of!(Header, output_len));
         self.code.when(len.is_at_least(1), || {
             let token = self.token_at(Segment::Output, &(&len - 1)).load::<Token>(0);
@@ -164,23 +174,25 @@ impl<'r> Author<'r> {
                     state.set(&self.step(automaton, &state, next.read::<u8>()));
                 });
             });
-            self.set_header(offset_of!(Header, state), state.copy());
+            self.set_state(state.copy());
         });
         state
     }
 
     /// Gives a mark other than zero to each token whose bytes keep the automaton alive.
-    fn mark_allowed(&self, automaton: &Value<'r>, state: &Value<'r>) {
+    fn mark_allowed<S: Scalar>(&self, automaton: &Value<'r>, state: &Value<'r>) {
         let (entries, states) =
             (self.weights(&self.weights.trie), self.scratch(&self.scratch.work));
-        let dead = self.code.constant(DEAD.into());
-        states.store::<u32>(0, state);
+        let (dead, size_bits) = (self.code.constant(DEAD.cast_signed()), size_of::<S>().ilog2());
+        states.store::<S>(0, state);
         self.code.repeat(trie_entries(self.shape.vocabulary), || {
             let entry = entries.read::<u32>();
-            let parent = ((&entry >> (DEPTH_SHIFT - 2)) & (MAX_SPELLING << 2)) + &states;
-            let next = self.step(automaton, &parent.load::<u32>(0), &entry & 0xff);
-            parent.store::<u32>(size_of::<u32>(), &next);
-            ((entry >> TOKEN_SHIFT << 2) + &states).store::<u32>(MARKS - 4, next ^ &dead);
+            let parent =
+                ((&entry >> (DEPTH_SHIFT - size_bits)) & (MAX_SPELLING << size_bits)) + &states;
+            let next = self.step(automaton, &parent.load::<S>(0), &entry & 0xff);
+            parent.store::<S>(size_of::<S>(), &next);
+            ((entry >> TOKEN_SHIFT << 2) + &states)
+                .store::<u32>(self.marks_offset() - 4, next ^ &dead);
         });
     }
 
@@ -206,16 +218,40 @@ impl<'r> Author<'r> {
     }
 
     fn step(&self, automaton: &Value<'r>, state: &Value<'r>, byte: Value<'r>) -> Value<'r> {
-        self.follow(
+        let next = self.follow(
             automaton,
             state,
             self.load_steering::<u8>(&(byte + automaton), 0) + FIRST_CLASS,
-        )
+        );
+        if self.shape.revision.has_counter() {
+            self.count(automaton, state, &next);
+        }
+        next
+    }
+
+    /// Does the action in `next` to the count in `state`, and leaves the whole new state in `next`.
+    fn count(&self, automaton: &Value<'r>, state: &Value<'r>, next: &Value<'r>) {
+        let row = (row_of(next) << 2) + automaton;
+        let bound = self.load_steering::<u32>(&row, CLASS_WORDS * size_of::<u32>()) >> BOUND_SHIFT;
+        let (count, dead) =
+            (state.apply(Op::Srl, COUNT_SHIFT), self.code.constant(DEAD.cast_signed()));
+        let action = next >> ROW_BITS;
+        // It is 0 to keep the count, and 1 to increase it.
+        let increase = &action - Action::Keep as u32;
+        self.code.when(increase.is_below(2), || {
+            count.increase(&increase);
+            next.increase(&count << COUNT_SHIFT);
+            self.code.when(bound.is_below(&count), || next.set(&dead));
+        });
+        self.code.when(action.equals(Action::Finish as u32), || {
+            self.code.when(count.is_below(&bound), || next.set(&dead));
+        });
     }
 
     fn follow(&self, automaton: &Value<'r>, state: &Value<'r>, symbol: Value<'r>) -> Value<'r> {
-        let place = ((state + &symbol) << 2) + automaton;
-        let next = self.code.constant(DEAD.into());
+        let row = self.shape.revision.has_counter().then(|| row_of(state));
+        let place = ((row.as_ref().unwrap_or(state) + &symbol) << 2) + automaton;
+        let next = self.code.constant(DEAD.cast_signed());
         let table = CLASS_WORDS * size_of::<u32>();
         self.code.when(symbol.equals(self.load_steering::<u16>(&place, table)), || {
             next.set(&self.load_steering::<u16>(&place, table + SYMBOL_BITS as usize / 8));
@@ -259,10 +295,22 @@ impl<'r> Author<'r> {
     }
 
     fn marks(&self) -> Value<'r> {
-        self.scratch(&self.scratch.work) + MARKS
+        self.scratch(&self.scratch.work) + self.marks_offset()
+    }
+
+    /// The work area starts with a state for each depth of the trie. A mark for no token follows, and then
+    /// one for each token.
+    fn marks_offset(&self) -> usize {
+        let has_counter = self.shape.revision.has_counter();
+        (MAX_SPELLING + 2) * if has_counter { size_of::<State>() } else { size_of::<u32>() }
     }
 
     fn last_token(&self) -> Value<'r> {
         self.code.constant(self.shape.vocabulary as i64 - 1)
     }
+}
+
+/// The row of a state that also has an action and a count.
+fn row_of<'r>(state: &Value<'r>) -> Value<'r> {
+    (state << (State::BITS - ROW_BITS)).apply(Op::Srl, State::BITS - ROW_BITS)
 }

@@ -78,7 +78,7 @@ impl<'r> Author<'r> {
         let finish = || {
             self.set_header(offset_of!(Header, finished), self.code.constant(1));
             // The judge derives the final header, and knows no automaton.
-            self.set_header(offset_of!(Header, state), self.code.constant(0));
+            self.set_state(self.code.constant(0));
         };
         self.code.when(len.is_at_least(self.header(offset_of!(Header, max_tokens))), finish);
 
@@ -189,7 +189,16 @@ impl<'r> Author<'r> {
         self.code.address(Segment::Header, 0).load::<u32>(field)
     }
 
-    pub(super) fn set_header(&self, field: usize, value: Value<'r>) {
+    /// Without a counter, the high half of the automaton's state is always zero.
+    pub(super) fn set_state(&self, state: Value<'r>) {
+        let field = offset_of!(Header, state);
+        match self.shape.revision.has_counter() {
+            true => self.code.address(Segment::Header, 0).store::<u64>(field, state),
+            false => self.set_header(field, state),
+        }
+    }
+
+    fn set_header(&self, field: usize, value: Value<'r>) {
         self.code.address(Segment::Header, 0).store::<u32>(field, value);
     }
 }

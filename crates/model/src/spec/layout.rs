@@ -216,13 +216,18 @@ pub struct ScratchLayout {
     pub query: Range<usize>,
     pub product: Range<usize>,
     pub logits: Range<usize>,
-    /// A VM routine's own: two leaves, and an `i32` for each position, token or value of a byte. Zero between nodes.
+    /// A VM routine's own: a few leaves, and an `i32` for each position, token or value of a byte. Zero between nodes.
     pub work: Range<usize>,
     /// The length of it all: whole leaves.
     pub bytes: usize,
 }
 
 impl ScratchLayout {
+    /// The leaves of `work` besides its list. They hold states of the automaton, which a count widens.
+    pub(crate) fn spare_leaves(shape: &Shape) -> usize {
+        2 + usize::from(shape.revision.has_counter())
+    }
+
     /// Lays out the scratch of `shape`.
     pub fn new(shape: &Shape) -> Self {
         let (width, hidden) = (shape.padded_width(), shape.padded_hidden());
@@ -236,7 +241,7 @@ impl ScratchLayout {
             query: regions.take::<i16>(shape.query_width()),
             product: regions.take::<i32>(width.max(2 * hidden).max(shape.qkv_width())),
             logits: regions.take::<i32>(shape.padded_vocabulary()),
-            work: regions.take::<i32>(2 * PANEL_ROWS + longest_list),
+            work: regions.take::<i32>(Self::spare_leaves(shape) * PANEL_ROWS + longest_list),
             bytes: regions.end,
         }
     }

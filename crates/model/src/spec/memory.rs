@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use tollgate_vm::{Task, Token};
 
-use super::automaton::START;
+use super::automaton::{START, State};
 use super::layout::ScratchLayout;
 use super::sampling::Sample;
 use super::shape::Shape;
@@ -77,7 +77,7 @@ pub struct Memory {
     /// The words of the order's [steering](super::steering).
     pub steering: Vec<u32>,
     /// The state of its automaton, after all tokens that a [`Steer`](super::ops::Op::Steer) node has seen.
-    pub state: u32,
+    pub state: State,
     /// The tokens sampled so far.
     pub output: Vec<Token>,
     /// Whether the stop rule has fired.

@@ -13,6 +13,7 @@ pub mod memory;
 pub mod ops;
 pub(crate) mod precise;
 pub mod reference;
+pub mod revision;
 pub mod sampling;
 pub mod shape;
 pub mod spellings;

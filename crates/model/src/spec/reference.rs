@@ -49,7 +49,7 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
         }
         Op::Activate => activate(shape, scratch),
         Op::Steer => {
-            if let Some(steering) = Steering::new(steering) {
+            if let Some(steering) = Steering::new(steering, shape.revision) {
                 let spellings = weights.spellings();
                 *state = steering.advance(spellings, *state, output.last().copied().as_slice());
                 let context =
@@ -58,7 +58,7 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
             }
         }
         Op::Truncate => {
-            if let Some(steering) = Steering::new(steering) {
+            if let Some(steering) = Steering::new(steering, shape.revision) {
                 steering.truncate(&mut scratch.logits[..shape.vocabulary]);
             }
         }

@@ -5,6 +5,7 @@ use tollgate_vm::Token;
 
 use super::architecture::{Architecture, Windows};
 use super::fixed::SCORE_BITS;
+use super::revision::Revision;
 
 /// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
 pub const PANEL_ROWS: usize = 32;
@@ -53,6 +54,8 @@ pub struct Shape {
     pub tied_output: bool,
     /// What each layer is made of.
     pub architecture: Architecture,
+    /// Which routines run it. Files store the fields in this order, and then zeros.
+    pub revision: Revision,
 }
 
 /// A shape that the engine cannot run.
@@ -90,6 +93,7 @@ impl Shape {
         score_bits: SCORE_BITS,
         tied_output: false,
         architecture: Architecture::LLAMA,
+        revision: Revision::First,
     };
 
     /// The built-in `micro`: one narrow local layer, so that a position costs the same however long the
@@ -105,6 +109,7 @@ impl Shape {
             windows: Some(Windows { positions: 64, period: 2 }),
             ..Architecture::LLAMA
         },
+        revision: Revision::Second,
         ..Self::TINY
     };
 
@@ -123,6 +128,7 @@ impl Shape {
         score_bits: SCORE_BITS,
         tied_output: false,
         architecture: Architecture::LLAMA,
+        revision: Revision::First,
     };
 
     /// The residual stream's stored length.

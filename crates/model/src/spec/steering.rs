@@ -7,8 +7,9 @@
 use bytemuck::{Pod, Zeroable};
 use tollgate_vm::{MAX_STOP_TOKENS, Token};
 
-use super::automaton::{Automaton, DEAD};
+use super::automaton::{Automaton, DEAD, State};
 use super::fixed::saturate_i32;
+use super::revision::Revision;
 use super::spellings::{DEPTH_SHIFT, MAX_SPELLING, Spellings, TOKEN_SHIFT};
 
 /// The most biases that count.
@@ -61,12 +62,12 @@ pub struct Context<'a> {
     /// The task's stop tokens.
     pub stop: &'a [Token],
     /// The automaton's state after `output`.
-    pub state: u32,
+    pub state: State,
 }
 
 impl<'a> Steering<'a> {
-    /// The steering that consists of `words`, unless there are none.
-    pub fn new(words: &'a [u32]) -> Option<Self> {
+    /// The steering that `words` are to a model of this `revision`, unless there are none.
+    pub fn new(words: &'a [u32], revision: Revision) -> Option<Self> {
         if words.is_empty() {
             return None;
         }
@@ -76,7 +77,7 @@ impl<'a> Steering<'a> {
         bytemuck::bytes_of_mut(&mut settings)[..size_of_val(given)]
             .copy_from_slice(bytemuck::cast_slice(given));
         let (biases, rest) = split(rest, 2 * MAX_BIASES.min(settings.biases as usize));
-        let automaton = (settings.is_constrained != 0).then(|| Automaton::new(rest));
+        let automaton = (settings.is_constrained != 0).then(|| Automaton::new(rest, revision));
         Some(Self { settings, biases, automaton })
     }
 
@@ -97,7 +98,7 @@ impl<'a> Steering<'a> {
     }
 
     /// The state that `tokens` lead to. Without an automaton it never changes.
-    pub fn advance(&self, spellings: Spellings, state: u32, tokens: &[Token]) -> u32 {
+    pub fn advance(&self, spellings: Spellings, state: State, tokens: &[Token]) -> State {
         let Some(automaton) = &self.automaton else { return state };
         tokens.iter().fold(state, |state, &token| automaton.read(state, spellings.of(token)))
     }

@@ -8,7 +8,7 @@ use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{
-    Activation, Architecture, Blueprint, Shape, Source, Tensor, Weights, Windows,
+    Activation, Architecture, Blueprint, Revision, Shape, Source, Tensor, Weights, Windows,
 };
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
 use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
@@ -131,23 +131,34 @@ fn shapes() -> impl Strategy<Value = Shape> {
     let sizes = (1_usize..4, 1_usize..100, 1_usize..130, 1_usize..80);
     let epsilon = || prop_oneof![Just(0), Just(42_950), Just(u32::MAX)];
     let numbers = (epsilon(), epsilon(), prop_oneof![Just(SCORE_BITS), 11..=SCORE_BITS]);
-    (sizes, heads, numbers, any::<bool>(), architectures()).prop_map(
-        |(sizes, (kv_heads, group, pairs), numbers, tied_output, architecture)| Shape {
-            layers: sizes.0,
-            width: sizes.1,
-            hidden: sizes.2,
-            heads: kv_heads * group,
-            kv_heads,
-            head_size: 2 * pairs,
-            vocabulary: sizes.3,
-            context: 256,
-            epsilon_q32: numbers.0,
-            inner_epsilon_q32: numbers.1,
-            score_bits: numbers.2,
-            tied_output,
-            architecture,
-        },
+    (
+        sizes,
+        heads,
+        numbers,
+        any::<bool>(),
+        architectures(),
+        prop::sample::select(&Revision::ALL[..]),
     )
+        .prop_map(
+            |(sizes, (kv_heads, group, pairs), numbers, tied_output, architecture, revision)| {
+                Shape {
+                    layers: sizes.0,
+                    width: sizes.1,
+                    hidden: sizes.2,
+                    heads: kv_heads * group,
+                    kv_heads,
+                    head_size: 2 * pairs,
+                    vocabulary: sizes.3,
+                    context: 256,
+                    epsilon_q32: numbers.0,
+                    inner_epsilon_q32: numbers.1,
+                    score_bits: numbers.2,
+                    tied_output,
+                    architecture,
+                    revision,
+                }
+            },
+        )
 }
 
 /// A model, in the few numbers that a failing test prints.
@@ -207,9 +218,17 @@ pub fn steerings() -> impl Strategy<Value = Vec<u32>> {
         prop_oneof![prop::sample::select(edges.to_vec()), 0_u32..90, 0_u32..1 << 18, any::<u32>()]
     };
     let biases = prop_oneof![vec((word(), word()), 0..4), vec((word(), word()), 299..=300)];
-    let states = prop_oneof![6 => (0_u32..4).prop_map(|row| row * 5), 1 => Just(0xffff), 1 => 0_u32..1 << 16];
-    let automaton = (vec(any::<u32>(), 64), vec(states, 20)).prop_map(|(classes, states)| {
-        let entries = (0..).zip(states).map(|(place, next): (u32, _)| next << 16 | (place % 5));
+    let states = |actions: u32| {
+        let live = (0_u32..4, 0..actions).prop_map(|(row, action)| action << 14 | (row * 5));
+        vec(prop_oneof![6 => live, 1 => Just(0xffff), 1 => 0_u32..1 << 16], 20)
+    };
+    let bounds = vec(prop_oneof![3 => 0_u32..4, 1 => Just((1 << 22) - 1)], 4);
+    let parts = (vec(any::<u32>(), 64), prop_oneof![states(1), states(4)], bounds);
+    let automaton = parts.prop_map(|(classes, states, bounds)| {
+        let entries = (0..).zip(states).map(|(place, next): (u32, _)| match place % 5 {
+            0 => bounds[place as usize / 5] << 10,
+            symbol => next << 16 | symbol,
+        });
         classes.iter().map(|four| four & 0x0101_0101 | four >> 31).chain(entries).collect()
     });
     let settings = prop_oneof![4 => vec(word(), 5), 1 => vec(0_u32..2, 5)];

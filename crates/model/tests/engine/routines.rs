@@ -306,18 +306,20 @@ proptest! {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1024))]
+    #![proptest_config(ProptestConfig::with_cases(2048))]
 
     #[test]
     fn no_steering_traps_a_routine_or_parts_it_from_the_reference(
         (recipe, steering) in (recipes(), steerings()),
-        (prompt_len, sampled, state) in (1_usize..20, 0_usize..20, prop_oneof![Just(0), Just(5), 0_u32..1 << 16]),
+        (prompt_len, sampled, state) in (1_usize..20, 0_usize..20, prop_oneof![Just(0), Just(5), 0_u64..1 << 16]),
+        count in prop_oneof![3 => 0_u64..4, 1 => Just(0xffff), 1 => Just((1 << 22) - 1)],
         stop in prop::collection::vec(prop_oneof![0_u32..12, any::<u32>()], 0..=8),
         seed: u64,
     ) {
         // Only the vocabulary matters here.
-        let Shape { vocabulary, context, .. } = recipe.shape;
-        let shape = Shape { layers: 1, width: 1, hidden: 1, heads: 1, vocabulary, context, ..Shape::TINY };
+        let Shape { vocabulary, context, revision, .. } = recipe.shape;
+        let state = if revision.has_counter() { count << 16 | state } else { state };
+        let shape = Shape { layers: 1, width: 1, hidden: 1, heads: 1, vocabulary, context, revision, ..Shape::TINY };
         let model = Recipe { shape, ..recipe }.model();
         let range = [4, vocabulary + 2, u32::MAX as usize][seed as usize % 3];
         let mut tokens = prompt(seed, prompt_len + sampled, range);

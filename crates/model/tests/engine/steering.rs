@@ -28,6 +28,15 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(96))]
 
     #[test]
+    fn a_graph_shows_its_revision(recipe in recipes()) {
+        let revision = recipe.shape.revision;
+        for shape in [recipe.shape, Shape::TINY, Shape::MICRO, Shape::LLAMA_2_7B] {
+            let (_, graph) = Model::outline(&Shape { revision, ..shape }).unwrap();
+            prop_assert_eq!(Model::revision_of(&graph, shape.vocabulary as u32, shape.context as u32), revision);
+        }
+    }
+
+    #[test]
     fn decoding_replaying_and_the_vm_all_make_the_reference_s_steered_run(
         (recipe, sampling, steering) in (recipes(), samplings(), steerings()),
         (prompt_len, max_tokens, threads) in (1_usize..8, 1_u32..10, 1_usize..3),

@@ -127,6 +127,9 @@ impl Wishes {
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Plan> {
         // Nodes must start from any directory.
         let model = match self.model.clone() {
+            Some(ModelName::LegacyGguf(path)) => {
+                Some(ModelName::LegacyGguf(std::path::absolute(path)?))
+            }
             Some(ModelName::Gguf(path)) => Some(ModelName::Gguf(std::path::absolute(path)?)),
             model => model,
         };

@@ -25,6 +25,7 @@ pub struct Table {
     pub arena: Arena,
     pub task: Task,
     pub prompt: Vec<Token>,
+    engine: &'static Engine,
     attackers: u32,
 }
 
@@ -43,24 +44,40 @@ impl Table {
 
     /// There is no allowance, so that the honest side has nothing to fall back on.
     pub fn with(arity: u8, prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Self {
+        Self::on(&ENGINE, arity, prompt, sampling, max_tokens)
+    }
+
+    /// The same on another model than `tiny`.
+    pub fn on(
+        engine: &'static Engine,
+        arity: u8,
+        prompt: &[Token],
+        sampling: Sampling,
+        max_tokens: u32,
+    ) -> Self {
         let settings = GameParams { arity, allowance_ms: 0, ..GameParams::default() };
         let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
         let task =
             Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
         Self {
-            arena: Arena::new(manifest(&TINY, "tiny"), settings),
+            arena: Arena::new(manifest(engine.model(), "tiny"), settings),
             task,
             prompt: prompt.to_vec(),
+            engine,
             attackers: 0,
         }
     }
 
+    fn honest(&self) -> Arc<dyn Strategy> {
+        Arc::new(Honest::single_threaded(self.engine.model().clone()))
+    }
+
     pub fn assignment(&self) -> Assignment<'_> {
-        Assignment { engine: &ENGINE, task: &self.task, prompt: &self.prompt }
+        Assignment { engine: self.engine, task: &self.task, prompt: &self.prompt }
     }
 
     pub fn bisection(&self) -> Bisection<'static> {
-        Bisection::new(TINY.graph(), self.arena.genesis.settings.arity)
+        Bisection::new(self.engine.model().graph(), self.arena.genesis.settings.arity)
     }
 
     /// Claims `answer`, to be defended promptly by its own trace.
@@ -68,7 +85,7 @@ impl Table {
         let identity = self.arena.enlist("server");
         let order = self.arena.order(identity.key(), &self.task);
         let transcript = self.arena.claim(&identity, order, &self.prompt, &answer)?;
-        let (strategy, trace) = (honest(), Box::new(answer.trace));
+        let (strategy, trace) = (self.honest(), Box::new(answer.trace));
         Ok(Sale { transcript, server: Duellist { identity, strategy, trace, play: Play::Prompt } })
     }
 
@@ -79,7 +96,9 @@ impl Table {
     /// Has a cheat claim an answer. It defends it as if it had been restarted since.
     pub fn cheat(&mut self, seed: u64, plot: Plot) -> Result<(Sale, Arc<Cheat>), Refusal> {
         let [seller, cheat] = [(); 2].map(|()| {
-            Cheat::new(Engine::single_threaded(TINY.clone()), seed, move |_, _| Some(plot))
+            Cheat::new(Engine::single_threaded(self.engine.model().clone()), seed, move |_, _| {
+                Some(plot)
+            })
         });
         let identity = self.arena.enlist("server");
         let order = self.arena.order(identity.key(), &self.task);
@@ -101,7 +120,7 @@ impl Table {
     }
 
     pub fn watcher(&mut self, sale: &Sale) -> Duellist {
-        self.duellist("watcher", honest(), &sale.transcript, Play::Prompt)
+        self.duellist("watcher", self.honest(), &sale.transcript, Play::Prompt)
     }
 
     /// Plays a game, which must keep to the bounds on rounds and bytes.
@@ -124,14 +143,10 @@ impl Table {
     pub fn attack(&mut self, sale: &mut Sale, node: NodeIndex, step: StepIndex) -> Chronicle {
         self.attackers += 1;
         let name = format!("attacker {}", self.attackers);
-        let mut attacker = self.duellist(&name, honest(), &sale.transcript, Play::Prompt);
+        let mut attacker = self.duellist(&name, self.honest(), &sale.transcript, Play::Prompt);
         attacker.trace = Box::new(Fork { inner: attacker.trace, node, step });
         self.play(sale, &mut attacker)
     }
-}
-
-pub fn honest() -> Arc<dyn Strategy> {
-    Arc::new(Honest::single_threaded(TINY.clone()))
 }
 
 pub fn last_step(node: NodeIndex) -> StepIndex {

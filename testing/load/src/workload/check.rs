@@ -13,7 +13,10 @@ const CONTEXT: u32 = 2048;
 
 impl Workload {
     pub(super) fn check(&self) -> Result<()> {
-        let is_built_in = !matches!(self.model, ModelName::Gguf(_) | ModelName::Hub(_));
+        let is_built_in = !matches!(
+            self.model,
+            ModelName::Gguf(_) | ModelName::LegacyGguf(_) | ModelName::Hub(_)
+        );
         ensure!(
             is_built_in,
             "`model` must be \"tiny\", \"micro\", \"smollm2\", \"gemma3\" or \"7b-shape\""

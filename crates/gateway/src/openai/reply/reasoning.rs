@@ -97,15 +97,16 @@ impl ReasoningParser {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_constraints::{Constraint, Preferences};
+    use tollgate_constraints::{Constraint, Preferences, Revision};
 
     use super::*;
 
     #[test]
     fn an_output_that_is_held_to_a_schema_is_all_answer_whatever_the_template_opened() {
         let constraint = Some(Constraint::Schema(serde_json::json!({"type": "string"})));
-        let steering =
-            Preferences { constraint, ..Preferences::default() }.compile(0, 288).unwrap();
+        let steering = Preferences { constraint, ..Preferences::default() }
+            .compile(0, 288, Revision::First)
+            .unwrap();
         assert_eq!(Section::after_prompt("<think>\n", &steering), Section::Answer);
         assert_eq!(Section::after_prompt("<think>\n", &[]), Section::Reasoning);
     }

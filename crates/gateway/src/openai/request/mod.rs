@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::Value;
-use tollgate_constraints::{Constraint, Preferences};
+use tollgate_constraints::{Constraint, Preferences, Revision};
 use tollgate_model_import::{CallFormat, Conversation};
 use tollgate_protocol::{Token, WantedLogprobs};
 
@@ -235,14 +235,21 @@ impl Request {
     }
 
     /// The words of its order's steering. Blocks for as long as a large automaton takes.
-    pub fn steering(&self, cache: &SteeringCache, vocabulary: u32) -> Result<Vec<u32>, ApiError> {
-        cache.compile(&self.preferences, self.temperature_q16, vocabulary).map_err(|error| {
-            let param = match error {
-                tollgate_constraints::Error::Setting { name, .. } => name,
-                _ => self.constraint_param,
-            };
-            ApiError::bad(param, "invalid_value", error)
-        })
+    pub fn steering(
+        &self,
+        cache: &SteeringCache,
+        vocabulary: u32,
+        revision: Revision,
+    ) -> Result<Vec<u32>, ApiError> {
+        cache.compile(&self.preferences, self.temperature_q16, vocabulary, revision).map_err(
+            |error| {
+                let param = match error {
+                    tollgate_constraints::Error::Setting { name, .. } => name,
+                    _ => self.constraint_param,
+                };
+                ApiError::bad(param, "invalid_value", error)
+            },
+        )
     }
 }
 

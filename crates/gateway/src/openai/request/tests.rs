@@ -19,7 +19,7 @@ fn settings_at_their_defaults_change_nothing() {
 fn a_value_that_other_servers_read_as_none_is_none() {
     let meaning = |extra: &Value| {
         let request = chat(extra).unwrap();
-        let steering = request.steering(&SteeringCache::new(), 288).unwrap();
+        let steering = request.steering(&SteeringCache::new(), 288, Revision::First).unwrap();
         (Request { preferences: Preferences::default(), ..request }, steering)
     };
     let empty = json!([null, "", [], {}]);
@@ -92,7 +92,7 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"messages": image}), "messages[0].content"),
     ] {
         let error = chat(&extra)
-            .and_then(|request| request.steering(&SteeringCache::new(), 288))
+            .and_then(|request| request.steering(&SteeringCache::new(), 288, Revision::First))
             .unwrap_err();
         assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
     }
