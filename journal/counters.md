@@ -37,6 +37,10 @@ Still spelt out in states:
 | `maxLength: 1000000` | refused | 808 bytes, 0.5 ms |
 | Steering and drawing a token, where all of the trie lives | 0.69 ms | 1.1 ms |
 | The step bound of `steer` | 4.3 million | 7.8 million |
+| JSONSchemaBench, all 9,558 | 7,647, or 80.0% | 8,140, or 85.2% |
+| Its 1,707 function calls | 99.1% | 99.1% |
+
+The benchmark was run as in [json-grammar](json-grammar.md), and no random output was invalid.
 
 The floor allows 3.4 ms for the steering of a token. `steer` now has more steps than SmolLM2's `sample`, which has 4.6 million.
 
