@@ -290,10 +290,13 @@ impl<'a, R: Route> Buying<'a, R> {
     ) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
         let mut wanted = early_end.wanted(&self.task, output);
-        // A user who could not pay for it again has all that its balance buys, whoever shortened the order.
+        // An earlier try may have run out of credits, whatever the balance is now. If it may have been abandoned
+        // instead, only a user who could not pay for it again has all that its balance buys.
         if wanted.is_none()
             && early_end.fits_balance
-            && (output.len() >= self.lowest_limit() as usize || self.balance().await? < price)
+            && (early_end.is_abandoned.is_none()
+                || output.len() >= self.lowest_limit() as usize
+                || self.balance().await? < price)
         {
             wanted = Some(output);
         }
@@ -450,6 +453,8 @@ impl<'a, R: Route> Buying<'a, R> {
                         continue;
                     }
                     let stop = shortening.stop_in(&received.output).unwrap_or(usize::MAX);
+                    // If this server fails, the next one's answer ends at that limit.
+                    let stop = stop.min(self.lowest_limit() as usize);
                     for place in first..self.evidence.count() {
                         let end = {
                             let excerpt = &self.evidence.excerpts.borrow()[place].body;

@@ -50,7 +50,8 @@ pub trait StopStrings: Debug + Send + Sync {
 pub struct EarlyEnd {
     /// Where its text ends.
     pub stop_strings: Option<Arc<dyn StopStrings>>,
-    /// Becomes true when nobody wants any more of the answer, now or in a retry.
+    /// Becomes true when nobody wants any more of the answer, now or in a retry. None if no try of this
+    /// purchase can be abandoned.
     pub is_abandoned: Option<watch::Receiver<bool>>,
     /// Whether the length limit is only a default, which gives way to what the user can afford.
     pub fits_balance: bool,

@@ -123,7 +123,7 @@ impl Completion {
         let stops = requested.search();
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
-            is_abandoned: Some(is_abandoned),
+            is_abandoned: (request.stream && !ticket.has_key).then_some(is_abandoned),
             fits_balance: request.max_tokens.is_none(),
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),

@@ -376,3 +376,64 @@ async fn a_chat_with_no_limit_takes_credits_as_it_grows_and_ends_at_the_last_fre
     assert_eq!(stated.await.unwrap().status, 200);
     assert!(square.funds(&user).await.balance < TARIFF.output_token);
 }
+
+fn chat_with_no_limit(stream: bool) -> Value {
+    json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "ignore_eos": true,
+        "stream": stream, "provider": {"only": ["second"]}})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_next_run() {
+    let square = Square::open().await;
+    let mut runs = Vec::new();
+    for name in ["first", "second"] {
+        square.server(name, |config| runs.push(Runs::hold(config))).await;
+    }
+    let gateway = gateway(&square, &square.party(PRICE + Credits(1400)).await).await;
+    tokio::spawn(post(gateway.clone(), None, json!({"provider": {"only": ["first"]}})));
+    let _held = runs[0].next().await;
+
+    let reply =
+        tokio::spawn(post_to(gateway, "/v1/chat/completions", None, chat_with_no_limit(true)));
+    let mut run = Stepped::new(&square, runs[1].next().await);
+    let affordable = (1400 - run.job.prompt.len()) / 2;
+    run.made = affordable - 1;
+    run.send(0);
+    run.made = affordable;
+    run.until_not(Next::Run, Instant::now()).await;
+    run.made = affordable + 1;
+    run.send(affordable - 1);
+    let truth = run.truth.clone();
+    drop(run);
+    let again = runs[1].next().await;
+    runs[1].release(again);
+
+    let parts = reply.await.unwrap().parts;
+    assert_eq!(parts.last().unwrap(), "[DONE]");
+    let last = parts.iter().find(|it| it["receipt"].is_object()).unwrap();
+    assert_eq!(last["receipt"]["tokens"], json!(truth[..affordable]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_the_answer_that_ended_at_the_last_credit_though_more_have_come_since() {
+    let square = Square::open().await;
+    square.server("second", |_| {}).await;
+    for stream in [false, true] {
+        let user = square.party(Credits(400)).await;
+        let gateway = gateway(&square, &user).await;
+        let ask = async || {
+            let chat = chat_with_no_limit(stream);
+            let reply = post_to(gateway.clone(), "/v1/chat/completions", Some("key"), chat).await;
+            assert_eq!(reply.status, 200, "{:?}", reply.parts);
+            let last = reply.parts.iter().find(|it| it["receipt"].is_object()).unwrap();
+            assert_eq!(last["choices"][0]["finish_reason"], "length");
+            (last["id"].clone(), last["receipt"]["tokens"].clone())
+        };
+        let first = ask().await;
+        let operator = square.client.party(square.judge.operator().clone());
+        operator.issue(user.key(), PLENTY).await.unwrap();
+        let balance = square.funds(&user).await.balance;
+        assert_eq!(ask().await, first);
+        assert_eq!(square.funds(&user).await.balance, balance);
+    }
+}

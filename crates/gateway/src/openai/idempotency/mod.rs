@@ -205,7 +205,7 @@ impl Arrival<'_> {
     pub async fn take(&mut self) -> Result<Ticket, ApiError> {
         let store = &self.idempotency.store;
         let ticket = match self.key {
-            Some(key) => Ticket::named(store, keyed_nonce(self.user, key)),
+            Some(key) => Ticket::keyed(store, keyed_nonce(self.user, key)),
             None => self.match_keyless(&self.keyless.expect("its body has been noted")).await?,
         };
         if let Some(waiter) = self.waiter.take() {

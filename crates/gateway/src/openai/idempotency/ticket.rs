@@ -18,6 +18,8 @@ pub struct Ticket {
     pub nonce: Nonce,
     /// Whether the purchase may have been claimed already.
     pub is_retry: bool,
+    /// Whether an `Idempotency-Key` names it.
+    pub has_key: bool,
     store: Arc<Store>,
     /// None if the purchase needs no holding, or the request has let go of it.
     held: Mutex<Option<Held>>,
@@ -43,7 +45,13 @@ pub struct UnderWay {
 impl Ticket {
     /// For a purchase that its key or its call names, and that no other call can be given.
     pub(super) fn named(store: &Arc<Store>, nonce: Nonce) -> Self {
-        Self { nonce, is_retry: true, store: store.clone(), held: None.into() }
+        Self { nonce, is_retry: true, has_key: false, store: store.clone(), held: None.into() }
+    }
+
+    pub(super) fn keyed(store: &Arc<Store>, nonce: Nonce) -> Self {
+        let mut ticket = Self::named(store, nonce);
+        ticket.has_key = true;
+        ticket
     }
 
     pub(super) fn new(store: &Arc<Store>, key: PurchaseKey, handle: Arc<Handle>) -> Self {
@@ -58,7 +66,13 @@ impl Ticket {
         let path = store.path(&key);
         let may_be_ordered = is_retry || path.is_none();
         let held = Held { handle, path, hold: Arc::default(), may_be_ordered };
-        Self { nonce: key.nonce, is_retry, store: store.clone(), held: Some(held).into() }
+        Self {
+            nonce: key.nonce,
+            is_retry,
+            has_key: false,
+            store: store.clone(),
+            held: Some(held).into(),
+        }
     }
 
     /// The seed of a request that names none. A retry must draw the same one.
@@ -136,7 +150,8 @@ impl Ticket {
         };
         Some(move |turn| {
             store.with_table(|table| finished.map(|finished| table.reopen(finished)));
-            let ticket = Self { nonce, is_retry: true, store, held: Some(held).into() };
+            let ticket =
+                Self { nonce, is_retry: true, has_key: false, store, held: Some(held).into() };
             kept.into_iter().for_each(Removal::call_off);
             match removal {
                 None => drop((ticket, turn)),
