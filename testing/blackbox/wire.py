@@ -222,7 +222,9 @@ class Line:
             headers = {":method": "POST", ":scheme": "https", ":path": f"/tollgate.v1.Judge/{method}",
                        ":authority": self.name, "content-type": "application/grpc", "te": "trailers"}
             block = b"".join(bytes([0, len(k)]) + k.encode() + bytes([len(v)]) + v.encode() for k, v in headers.items())
-            self._send((1, 4, self.stream, block), (0, int(last), self.stream, struct.pack(">BI", 0, len(request)) + request))
+            message, most = struct.pack(">BI", 0, len(request)) + request, 16384  # HTTP/2's largest frame, by default.
+            self._send((1, 4, self.stream, block),
+                       *((0, int(last and at + most >= len(message)), self.stream, message[at:at + most]) for at in range(0, len(message), most)))
             data, until = b"", time.monotonic() + timeout
             while True:
                 kind, flags, stream, body = self._next_frame(until)
