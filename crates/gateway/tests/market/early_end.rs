@@ -400,7 +400,8 @@ async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_
     run.made = affordable - 1;
     run.send(0);
     run.made = affordable;
-    run.until_not(Next::Run, Instant::now()).await;
+    let ends_here = async || matches!(run.next(Instant::now()), Next::End(_));
+    eventually("the order is shortened to the last affordable token", ends_here).await;
     run.made = affordable + 1;
     run.send(affordable - 1);
     let truth = run.truth.clone();
