@@ -7,6 +7,7 @@
 mod openai {
     pub mod error;
     pub mod request;
+    pub mod steering_cache;
     pub mod stop;
 }
 

@@ -5,7 +5,7 @@
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::Run;
-use tollgate_protocol::{AnswerNo, AnswerRef, Effect, Query, Refusal, Scope};
+use tollgate_protocol::{AnswerNo, AnswerRef, AssertionNo, Effect, Query, Refusal, Scope};
 use tollgate_wire::fuzzing::Message;
 use tollgate_wire::{Ack, Cursor, EventBatch, Response};
 
@@ -42,11 +42,13 @@ fn seeds() -> Vec<Vec<u8>> {
         Query::GameHistory { answer, challenger: party },
         Query::Transcripts(Scope::From(answer)),
         Query::Overturned(answer),
+        Query::LateServers(answer),
         Query::PendingMoves { party, scope: Scope::Only(vec![answer.next()]) },
     ];
     let (now, events) = (room.rules.now(), room.rules.events());
     let outcomes = vec![
-        Ok(Effect::Arrived { ahead: 3, sequence: None }),
+        Ok(Effect::Backed { assertion: AssertionNo(2), ahead: 3 }),
+        Ok(Effect::Following { challenge: AssertionNo(1), ahead: 1 }),
         Err(Refusal::Busy { retry_after_ms: 5 }),
     ];
     let mut messages = vec![
