@@ -29,13 +29,10 @@ impl State {
 }
 
 impl Dispute {
-    /// An open game or audit keeps its answer pending, even past the window. A volunteer's game is
-    /// open until a task has released it.
+    /// An open game or audit keeps its answer pending, even past the window.
     pub fn status(&self, state: &State) -> Status {
-        let is_releasing = !self.tasks.is_empty() && self.payout.is_none();
-        let is_open = self.open_games() > 0
-            || is_releasing
-            || self.answer.audit.as_ref().is_some_and(|it| it.is_open());
+        let is_open =
+            self.open_games() > 0 || self.answer.audit.as_ref().is_some_and(|it| it.is_open());
         if is_open { Status::Pending } else { state.undisputed_status(&self.answer) }
     }
 }

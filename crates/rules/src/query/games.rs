@@ -35,7 +35,10 @@ impl<S: Store> Rules<S> {
     fn game(&self, dispute: &Dispute, player: &Player) -> Option<GameView> {
         let side = player.id.side;
         let opponent = if side == Side::Server { Side::Challenger } else { Side::Server };
-        let verdict = match (player.standing, dispute.answer.settled) {
+        let is_defending = side == Side::Server && player.standing == Standing::Playing;
+        let release = dispute.tasks.release_of(player.contest).filter(|_| is_defending);
+        let standing = release.map_or(player.standing, Standing::Ended);
+        let verdict = match (standing, dispute.answer.settled) {
             (Standing::Ended(Ending::Lost(by)), _) => Some(Verdict { winner: opponent, by }),
             (Standing::Ended(Ending::Won(by)), _) => Some(Verdict { winner: side, by }),
             // A task has yet to release it, or it is a backup.
@@ -56,7 +59,7 @@ impl<S: Store> Rules<S> {
             moves: moves(newest).saturating_add(imported.map_or(0, moves)),
             interval: newest.span.interval,
             verdict,
-            is_excused: player.standing == Standing::Ended(Ending::Excused),
+            is_excused: standing == Standing::Ended(Ending::Excused),
             fees: dispute.fees_of(player),
         })
     }

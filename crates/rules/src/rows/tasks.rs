@@ -4,8 +4,8 @@
 //! row, and the rest is in rows of a fixed size.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_game_tree::Task;
-use tollgate_protocol::{AnswerNo, Refusal, encode};
+use tollgate_game_tree::{Ending, Errand, Task};
+use tollgate_protocol::{AnswerNo, AssertionNo, Refusal, encode};
 
 use super::Resident;
 use super::store::{Table, decode};
@@ -30,6 +30,17 @@ impl Tasks {
 
     pub fn bytes(&self) -> usize {
         size_of_val(&self.top[..])
+    }
+
+    /// How the games of a contest's defenders end, while a task is releasing them. When the last challenger
+    /// is out, that task goes to the top of the stack, and it stays there unless another contest begins.
+    pub fn release_of(&self, contest: AssertionNo) -> Option<Ending> {
+        self.top.iter().find_map(|task| {
+            let Task::EachBacker { of, errand: Errand::Release(ending), .. } = *task else {
+                return None;
+            };
+            (of == contest).then_some(ending)
+        })
     }
 
     pub fn push(&mut self, rows: &mut Resident, answer: AnswerNo, task: Task) {

@@ -283,7 +283,7 @@ fn a_volunteer_has_half_an_allowance_in_all_and_spends_none_of_that_for_its_chal
 }
 
 #[test]
-fn an_answer_is_not_final_until_all_its_volunteers_have_their_verdicts() {
+fn an_answer_is_final_and_all_its_volunteers_have_won_as_soon_as_its_last_challenger_is_out() {
     let honest = Run::honest();
     let mut room = Harness::with(SETTINGS, 600);
     let answer = room.sell(&honest);
@@ -293,10 +293,18 @@ fn an_answer_is_not_final_until_all_its_volunteers_have_their_verdicts() {
     let proof = room.play_to_proof(answer, &honest, (RIVAL, &Run::lying(2, 2)));
     room.wait(1);
     room.must(RIVAL, proof);
-    while room.status(answer) == Status::Pending {
+    let won = Some(Verdict { winner: Side::Server, by: By::Step });
+    let assert_is_over = |room: &Harness| {
+        assert_eq!(room.status(answer), Status::Final);
+        assert!(room.answer(answer).games.items.iter().all(|game| game.verdict == won));
+    };
+    while room.verdict(RIVAL, answer).is_none() {
         room.rules.tick(0);
     }
-    assert!(room.answer(answer).games.items.iter().all(|game| game.verdict.is_some()));
+    // Most volunteers are released only by later ticks.
+    assert_is_over(&room);
+    assert_all_is_cleared_away(&mut room);
+    assert_is_over(&room);
 }
 
 /// Each volunteer's first dissection differs, so each challenger owes a move to every one of them.
