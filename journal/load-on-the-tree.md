@@ -47,7 +47,7 @@ Outputs are not repeated, since no plan knows them without running the model.
 
 ## Runs
 
-One run each, with `--history`, in the test profile. They had eight cores of a machine whose load was 60 to 120, shared with two other runs, so the times say little.
+One run each, with `--history`, in the test profile. They shared 8 or 16 cores with other work, on a machine of 32 whose load was 60 to 190, so the times say little.
 
 | Workload | Wrong answers that fell | Games | Verdict p99, s | Dearest check by the meter, µs | |
 |---|--:|--:|--:|--:|---|
@@ -62,3 +62,21 @@ One run each, with `--history`, in the test profile. They had eight cores of a m
 | `cold-crowd` | 8 of 8 | 11,216 | 4.2 | 704 | Held |
 | `long-siege` | 6 of 6 | 2,410 | 28.8 | 548 | Held |
 | `one-answer-crowd` | 1 of 1 | 100,002 | 62.4 | 610 | Held. The largest check took 915 bytes. By the clock 3 checks passed 1 ms, as did 2 laps of the control |
+| `long-answers` | 6 of 6 | 812 | 0.6 | 681 | Held |
+| `lost-server` | 30 of 30 | 2,174 | 9.2 | 509 | Held |
+| `7b-checks` | 4 of 4 | 404 | 3.7 | 493 | Held. The largest check took 2,833 bytes, and the slowest 393 µs by the clock. Its answers have only 36 tokens |
+| `hostile-defence` | 100 of 100 | 2,128 | 24.4 | 493 | Held |
+| `surge-faults` | 360 of 360 | 12,390 | 28.6 | 703 | Held |
+| `siege`, `siege-capped`, `siege-lost` | No right one fell | 60,000 or more | | 704 | **Failed** `finality`. The last also failed on clock readings |
+| `peak-faults` | 6,400 of 6,400 | 252,927 | 179 | 704 | **Failed:** 471 timeouts of honest watchers, and a freeze of 16.2 s |
+| `every-fault` | 120 of 150 | 678 | | 704 | **Failed:** it had not ended by its limit |
+| `failover` | | | | 702 | **Failed** on clock readings alone: a p99.99 of 1,025 µs |
+
+**The sieges found a fault in the rules.** An answer past its window stayed pending after its last challenger was out, for 107 ms of log time in the case that was traced. The rules waited for every deferred task,
+so that no volunteer's game would be open on a final answer. But most tasks only clear stances away. The answer is now final at once, and a read takes a volunteer's verdict from the task that is releasing it.
+That task is at the top of the stack, unless a whole later contest has been played before it has finished. A volunteer of the earlier one then has no verdict for a few ticks.
+To store the verdict in the dispute's row would have changed a format. The check was not loosened.
+
+**`peak-faults` and `every-fault` are not traced to the code, and were not run again.** Both were starved. In the second, a replica's status took 12 to 62 ms to answer, where it takes 2, and log time gained 32 s in 120.
+In the first, 50 watchers in one process got 96 s of processor time in 249 s, and made 72,039 replays. One move that was traced had 29 s of log time, and was sent after 79 s of real time.
+That process also checks ordinary answers and plays for its backups. Whether it did so while clocked moves waited is not known.
