@@ -9,6 +9,11 @@
 
 Every lie fell in all six. The old build's second run failed the rule on the clock's readings, while its host was busy.
 
+The prompt storm gained nothing. With no backlog and cut to 48 s, its p99 was 2.01, 1.98 and 1.93 s at `4071d756`, and 2.06, 2.62 and 2.03 s at `7ed9e07a`, by turns.
+An emulation had promised a seventh from fewer moves, and as much from fingerprints. It is not profiled. Suspects are the rules' 29 µs a game for 20, and that a challenger now computes a dissection besides its pick.
+
+The same benchmark gave a gateway's overload 110 s. `4071d756` kept 14, 18 and 14% of its best goodput. The newer build's run had not ended by then, in any of three, so its share is unknown. It was 61 to 77% before servers had queues.
+
 ## Why half the moves is not half the time
 
 The guess was that a staller's six windows would become three. They become four: with six rounds the challenger dissects last, and the server must still pick the step.
