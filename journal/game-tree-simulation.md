@@ -54,3 +54,20 @@ By reading: each acknowledgement and each dismissal went through all of a proces
 A false challenger must now dissect. It needs no false run for that: it states the truth up to a cut of its choice, and random fingerprints after it, and so steers the defender.
 An accomplice must not state a true fingerprint just after the lie in the last round, or the cheater would pick the step that it loses.
 All six golden games end at the same step as before, with proofs of the same size.
+
+## Planted bugs
+
+25 patches are new or made again for the tree. They were tried in one build, each behind a switch, for at most 150 runs or five minutes. `catch.sh` has not built them one by one.
+The simulator caught 20: 10 of the 12 for new rules, and 10 of the 13 old ones. The latest was caught in its 42nd run.
+
+| Not caught | Why | What would catch it |
+|---|---|---|
+| `second-game-rewrites-the-first` | No run has a second game. A challenger times out only once the window has closed | A kind of run with a window far longer than a deadline. A mob that tried again after 9 s of the 10 never had timed out by then |
+| `warning-leaves-out-the-replay` | Probably the slow runs' replays fit in the rest of the warning | Slower replays. An allowance of 400 ms was not enough in 48 runs |
+| `restarted-server-forgets`, `restarted-standby-forgets` | Probably watchers now save the answer. A server's timeout is checked only if its answer falls | A check of `Dismissed` for the server's own game, and standby runs with no volunteers |
+| `picks-in-the-order-heard` | Not known | |
+
+## An open violation
+
+`sim --seed 370004281 --runs 1` breaks `Pace`: log time gains under a second in 5,020 ms. No answer or verdict is wrong.
+One replica is wiped, two others have been cut off from a leader that keeps 16 KiB of log, and then the wiped one and the fifth cannot send for 4.9 s. The cause is not diagnosed.
