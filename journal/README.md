@@ -154,7 +154,7 @@ and [rejoining](rejoining.md).
 | [attacks-on-the-new-rules](attacks-on-the-new-rules.md) | Followers, the schedule, standbys and seats, attacked independently; and the tests that changed with them |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
-| [attack-on-buying-and-selling](attack-on-buying-and-selling.md) | Gateways, servers, imports and counted lengths, attacked independently. Open: a crowd of long runs is given up halfway |
+| [attack-on-buying-and-selling](attack-on-buying-and-selling.md) | Gateways, servers, imports and counted lengths, attacked independently. Open: a crowd of long chats with no limit can be given up halfway |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md), [tenth](tenth-check.md) and [eleventh](eleventh-check.md) checks | Recorded histories held against each promise, independently |
 | The [twelfth](twelfth-check.md), [thirteenth](thirteenth-check.md), [fourteenth](fourteenth-check.md), [fifteenth](fifteenth-check.md) and [sixteenth](sixteenth-check.md) checks | Testers attacked every part, and then the fixes |

@@ -7,20 +7,21 @@ Real processes on loopback, in the test profile, on a machine at a load of 80 to
 | Finding | Evidence | State |
 |---|---|---|
 | A retry loses an answer that ended at the last credit, once the balance has risen | 16 of 16 keyed retries got a 422 | The check of promises found it too, and its fix is a change of its own |
-| A crowd of long runs is let in, and most are given up halfway | Below | **Open** |
+| A crowd of long runs is let in, and most are given up halfway | Below | Fixed for stated limits. **Open** for long chats with none |
 | At a user's last credits a call can fail, unpaid, where it should end in `length` | `micro`: 1 of 30 streams at one gateway, and 9 of 24 calls at two gateways on one balance | **Open** |
 | `"num_hidden_layers": 2.0` or `"2"` is called out of range, and its file damaged | The message names the key, but not the cause | Open |
 
 ### Long runs block each other
 
-A server [holds 512 tokens ahead](queue-and-growth.md), even of a stated limit. If a crowd's limits together pass its room, the runs stand still together and are given up. Their gateway orders them again, from the start. Nobody is charged for those that fail.
+A server [held 512 tokens ahead](queue-and-growth.md), even of a stated limit. If a crowd's limits together pass its room, the runs stand still together and are given up. Their gateway orders them again, from the start. Nobody is charged for those that fail.
 
 | Streams | Held whole, or one at a time | Held as they grow |
 |---|---|---|
 | 8 of 1,500 tokens on `micro`, with stake for 4 | The build before growth sold 4 and declined 4, within 1 s | 1 was sold and 7 failed after 1,000 tokens or more, in 54 s. The last declines named the cap |
 | 24 of 3,500 tokens on `tiny`, with `--sales-mib 1` | One at a time, all were sold in 4 s | 15 were sold and 9 failed halfway, in 125 s |
 
-The smallest cure is to hold a limit whole if it ends before the context, as a gateway does with credits. It was not built. It would give up the gain for clients that always state a large limit, and leave long chats with no limit as they are.
+A server now holds a limit whole if it ends before the context, as a gateway does with credits. That gives up the gain for clients that always state a large limit, and leaves long chats with no limit as they were.
+With it the first crowd got 3 answers and 5 refusals in 2 s, and the second all 24 answers in 7 s. None failed halfway. An earlier try of the second, at a load of 600, was cut off after 30 s.
 
 ## What held
 

@@ -102,6 +102,14 @@ impl<'a> Deal<'a> {
             .collateral_for(order.tariff.price(lengths), order.audit)
     }
 
+    /// A limit that ends before the context was stated, so the run may well reach it, and it is held whole.
+    /// Otherwise a crowd of long runs would all get in, and block each other halfway.
+    fn room_ahead(self) -> u32 {
+        let Order { task, shortened_by, .. } = &self.order.body;
+        let end = (task.prompt_len + task.max_tokens).saturating_add(*shortened_by);
+        if end < self.shared.config.manifest.context { task.max_tokens } else { ROOM_AHEAD }
+    }
+
     /// How much output to cover, once so much is `made`. That rises when half of what lay `ahead` is used.
     fn to_cover(self, made: u32, covered: u32, ahead: u32) -> u32 {
         if covered > made + ahead / 2 {
@@ -205,7 +213,7 @@ impl<'a> Room<'a> {
 
     /// Stays ahead of a run that has `made` so many tokens.
     pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
-        let output = self.deal.to_cover(made, self.covered, ROOM_AHEAD);
+        let output = self.deal.to_cover(made, self.covered, self.deal.room_ahead());
         if output == self.covered {
             return Ok(());
         }

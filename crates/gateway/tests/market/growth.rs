@@ -72,10 +72,19 @@ async fn a_run_makes_no_token_that_the_stake_cannot_back_and_gives_back_what_it_
         runs.release(job);
         outcome(sale).await
     };
-    let (tokens, end) = buy(4000).await;
+    let (tokens, end) = buy(square.manifest.context - PROMPT.len() as u32).await;
     assert!((1000..=1500).contains(&tokens), "{tokens}");
     assert!(matches!(end, Delivery::Declined(Decline::Busy { cause: BusyCause::Stake, .. })));
     assert!(matches!(buy(1500).await, (1500, Delivery::Receipt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stated_limit_that_the_stake_cannot_back_is_declined_before_any_token() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let (listing, mut runs) = staked_for(&square, 1500).await;
+    let decline = runs.decline(order(&square, &user, &listing, 4000)).await;
+    assert!(matches!(decline, Decline::Busy { cause: BusyCause::Stake, .. }), "{decline:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
