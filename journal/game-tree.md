@@ -102,7 +102,7 @@ New refusals are `Moot` (nobody backs that any more), `UnknownDissection`, and `
 |---|---|---|
 | `Asserted` | A contest opens, or a move makes a new assertion | The insiders, as dissections were. Servers get the challengers' |
 | `Demanded` | A clock starts, on either side. It has the deadline and the sequence number | The party that owes the move |
-| `ServerLate` | Once a contest, half an allowance before a deadline of the server's. The query `LateServers` lists them | The topic `late_servers`, and the standby |
+| `ServerLate` | Once a contest, half an allowance, half a window and a replay before a deadline of the server's. The query `LateServers` lists them | The topic `late_servers`, and the standby |
 | `Dismissed` | Any player loses. It has the side and the serial | That party |
 | `Called`, `Cleared`, `Settled` | As before | |
 

@@ -56,7 +56,7 @@ A watcher still times short moves, and declares for its processor. It must decod
 | The trials took | 0.2 s | | 13 s; 10 s | |
 
 I expected the shortest move on 1.7B at about 23 floors, from the memory's bandwidth. The trial gave 29 and 41, and a stream of such moves 71 and 94. Workers that read the same weights may fall into step and share the cache; that was not traced.
-So on this machine the limit on short answers is more careful than it need be. It should matter on a GPU, where none of this has run but emulated.
+So on this processor the limit on short answers is more careful than it need be. It should matter on a GPU, where none of this has run but emulated.
 
 ## Trials beside sales
 

@@ -25,7 +25,7 @@ pub struct Tree<'a> {
     depths: BTreeMap<AssertionNo, u32>,
     /// By challenger and serial.
     starts: BTreeMap<Name, BTreeMap<u32, Start>>,
-    /// A volunteer or a standby may have been called, so a challenger may have several opponents.
+    /// A volunteer or a standby has moved, so a challenger may have several opponents.
     pub has_volunteers: bool,
 }
 
@@ -70,7 +70,9 @@ impl<'a> Tree<'a> {
             server: dossier.server(),
             depths,
             starts: starts(dossier),
-            has_volunteers: dossier.games().any(|game| game.id.side == Side::Server),
+            has_volunteers: dossier
+                .games()
+                .any(|game| game.id.side == Side::Server && game.moves > 0),
         }
     }
 
@@ -84,7 +86,13 @@ impl<'a> Tree<'a> {
     }
 
     pub fn has_played_again(&self, challenger: &Name) -> bool {
-        self.starts.get(challenger).is_some_and(|games| games.keys().any(|&serial| serial > 0))
+        self.games_of(challenger) > 1
+    }
+
+    /// The most games that a party can have had on one side of one contest.
+    pub fn games_of(&self, party: &Name) -> usize {
+        let last = self.starts.get(party).and_then(|games| games.keys().max());
+        last.map_or(1, |&serial| serial as usize + 1)
     }
 
     /// Reads list every game but the server's own. That of its standby has a challenge's number.

@@ -309,6 +309,13 @@ fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
     assert_seed_holds(880_000_153);
 }
 
+/// Open bug X41. A follower seems to wait for two silent witnesses twice, after one lost question.
+#[test]
+#[should_panic = "log time has gained under a second"]
+fn log_time_keeps_its_pace_when_a_question_about_a_snapshot_is_lost() {
+    assert_seed_holds(370_004_281);
+}
+
 /// X34. A pause fell within the flush of each vote, and was taken for a slow disk.
 #[test]
 fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {

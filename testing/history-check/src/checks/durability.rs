@@ -198,13 +198,16 @@ pub fn once_only(evidence: &Evidence, finding: &mut Finding) {
             let is_same = *assertions.entry(number).or_insert(sighting.reply) == sighting.reply;
             require!(finding, is_same, "answer {answer} has had two assertions numbered {number}");
         }
-        let mut deadlines = BTreeMap::new();
-        for demand in dossier.demands().filter(|it| !tree.has_played_again(&it.party)) {
+        let mut deadlines = BTreeMap::<_, Vec<_>>::new();
+        for demand in dossier.demands() {
             let Demand { party, standbys, assertion, deadline_ms, .. } = *demand;
-            let first_ms = *deadlines.entry((party, standbys, assertion)).or_insert(deadline_ms);
+            let heard = deadlines.entry((party, standbys, assertion)).or_default();
+            if !heard.contains(&deadline_ms) {
+                heard.push(deadline_ms);
+            }
             require!(
                 finding,
-                first_ms == deadline_ms,
+                heard.len() <= tree.games_of(&party),
                 "{party}'s move at assertion {assertion} of answer {answer} was demanded twice"
             );
         }
