@@ -70,12 +70,14 @@ One run each, with `--history`, in the test profile. They shared 8 or 16 cores w
 | `siege`, `siege-capped`, `siege-lost` | No right one fell | 60,000 or more | | 704 | **Failed** `finality`. The last also failed on clock readings |
 | `peak-faults` | 6,400 of 6,400 | 252,927 | 179 | 704 | **Failed:** 471 timeouts of honest watchers, and a freeze of 16.2 s |
 | `every-fault` | 120 of 150 | 678 | | 704 | **Failed:** it had not ended by its limit |
+| `flood` | 320 of 320 | 462,259 | 1.9 | 704 | **Failed:** receipts stood at 12,494 for over two minutes, and 18,300 purchases were not delivered. That is not traced. It also had the sieges' fault, slow clock readings, and a mistake of `deadlines`, which overlooked a gap in a challenger's feed |
+| `overload` | 300 of 300 | 10,994 | 6.2 | 704 | **Failed:** the sieges' fault, and a freeze of 5.8 s where 5 are allowed |
 | `failover` | | | | 702 | **Failed** on clock readings alone: a p99.99 of 1,025 µs |
 
 **The sieges found a fault in the rules.** An answer past its window stayed pending after its last challenger was out, for 107 ms of log time in the case that was traced. The rules waited for every deferred task,
 so that no volunteer's game would be open on a final answer. But most tasks only clear stances away. The answer is now final at once, and a read takes a volunteer's verdict from the task that is releasing it.
 That task is at the top of the stack, unless a whole later contest has been played before it has finished. A volunteer of the earlier one then has no verdict for a few ticks.
-To store the verdict in the dispute's row would have changed a format. The check was not loosened.
+To store the verdict in the dispute's row would have changed a format. The check was not loosened. No siege has been run since the fix.
 
 **`peak-faults` and `every-fault` are not traced to the code, and were not run again.** Both were starved. In the second, a replica's status took 12 to 62 ms to answer, where it takes 2, and log time gained 32 s in 120.
 In the first, 50 watchers in one process got 96 s of processor time in 249 s, and made 72,039 replays. One move that was traced had 29 s of log time, and was sent after 79 s of real time.

@@ -30,6 +30,8 @@ struct Clocks<'a> {
 
 pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
     let by_cursor = evidence.feed_times();
+    let gaps = evidence.log.event_batches.iter().filter(|it| it.gap && it.after.is_some());
+    let skipped = BTreeSet::from_iter(gaps.map(|it| &it.client));
     for (&answer, dossier) in &evidence.answers {
         let clocks = Clocks::new(evidence, answer, dossier);
         let ends = dossier.news.iter().filter(|(_, news)| matches!(news, News::Settled { .. }));
@@ -49,7 +51,10 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
                 }
                 News::Dismissed { game, by: By::Timeout } => {
                     clocks.had_a_window(finding, game, now);
-                    clocks.was_overdue(finding, game.party, &heard.client, now);
+                    // A client that fell off the feed may have missed the demand.
+                    if !skipped.contains(&heard.client) {
+                        clocks.was_overdue(finding, game.party, &heard.client, now);
+                    }
                 }
                 News::Settled { by: Some(By::Timeout), .. } => {
                     let Some(server) = dossier.server() else { continue };

@@ -77,6 +77,15 @@ fn a_move_that_is_accepted_after_its_deadline_is_caught() {
 }
 
 #[test]
+fn a_challengers_timeout_needs_an_overdue_demand_unless_its_feed_had_a_gap() {
+    let feed = json!({ "kind": "bulletin", "client": "challengers-0" });
+    let demand = json!({ "client": "challengers-0", "events": { "event": "demanded" } });
+    let undemanded = || History::real().without(demand.clone());
+    undemanded().breaks("deadlines");
+    assert!(undemanded().change(feed, json!({ "gap": true })).keeps("deadlines"));
+}
+
+#[test]
 fn a_game_that_goes_on_too_long_is_caught() {
     change(won_by_step(), json!({ "games": { "moves": 9 } })).breaks("rounds");
     change(kind("overview"), json!({ "open_games": 1 })).breaks("rounds");
