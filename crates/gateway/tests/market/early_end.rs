@@ -379,23 +379,28 @@ async fn a_chat_with_no_limit_takes_credits_as_it_grows_and_ends_at_the_last_fre
 
 fn chat_with_no_limit(stream: bool) -> Value {
     json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "ignore_eos": true,
-        "stream": stream, "provider": {"only": ["second"]}})
+        "stream": stream, "provider": {"only": ["second", "third"]}})
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_next_run() {
     let square = Square::open().await;
     let mut runs = Vec::new();
-    for name in ["first", "second"] {
+    for name in ["first", "second", "third"] {
         square.server(name, |config| runs.push(Runs::hold(config))).await;
     }
     let gateway = gateway(&square, &square.party(PRICE + Credits(1400)).await).await;
     tokio::spawn(post(gateway.clone(), None, json!({"provider": {"only": ["first"]}})));
     let _held = runs[0].next().await;
 
-    let reply =
+    let mut reply =
         tokio::spawn(post_to(gateway, "/v1/chat/completions", None, chat_with_no_limit(true)));
-    let mut run = Stepped::new(&square, runs[1].next().await);
+    let [_, second, third] = &mut runs[..] else { unreachable!() };
+    let (job, other) = tokio::select! {
+        job = second.next() => (job, third),
+        job = third.next() => (job, second),
+    };
+    let mut run = Stepped::new(&square, job);
     let affordable = (1400 - run.job.prompt.len()) / 2;
     run.made = affordable - 1;
     run.send(0);
@@ -406,8 +411,11 @@ async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_
     run.send(affordable - 1);
     let truth = run.truth.clone();
     drop(run);
-    let again = runs[1].next().await;
-    runs[1].release(again);
+    let again = tokio::select! {
+        job = other.next() => job,
+        reply = &mut reply => panic!("it has ended with {:?}", reply.unwrap().parts.last()),
+    };
+    other.release(again);
 
     let parts = reply.await.unwrap().parts;
     assert_eq!(parts.last().unwrap(), "[DONE]");
@@ -418,7 +426,9 @@ async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_gets_the_answer_that_ended_at_the_last_credit_though_more_have_come_since() {
     let square = Square::open().await;
-    square.server("second", |_| {}).await;
+    for name in ["second", "third"] {
+        square.server(name, |_| {}).await;
+    }
     for stream in [false, true] {
         let user = square.party(Credits(400)).await;
         let gateway = gateway(&square, &user).await;
