@@ -213,7 +213,7 @@ impl<'a> Room<'a> {
 
     /// Stays ahead of a run that has `made` so many tokens.
     pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
-        let output = self.deal.to_cover(made, self.covered, self.deal.room_ahead());
+        let mut output = self.deal.to_cover(made, self.covered, self.deal.room_ahead());
         if output == self.covered {
             return Ok(());
         }
@@ -225,7 +225,13 @@ impl<'a> Room<'a> {
         let why_full = |_| if capacity.will_fit_soon(lengths) { CROWDED } else { AT_CAP };
         let speed = timeout(JUDGE_PATIENCE, self.reservation.extend(lengths)).await;
         let speed = speed.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
-        self.hold_stake(self.deal.collateral(output, speed)).await?;
+        let mut held = self.hold_stake(self.deal.collateral(output, speed)).await;
+        // A run that has begun goes on with half a stretch, since it may end within that.
+        if held.is_err() && self.covered > 0 {
+            output = self.covered + (output - self.covered).div_ceil(2);
+            held = self.hold_stake(self.deal.collateral(output, speed)).await;
+        }
+        held?;
         self.covered = output;
         Ok(())
     }
