@@ -70,7 +70,7 @@ The simulator caught 20: 10 of the 12 for new rules, and 10 of the 13 old ones. 
 ## An open violation
 
 `sim --seed 370004281 --runs 1` breaks `Pace`: log time gains under a second in 5,020 ms. No answer or verdict is wrong.
-One replica is wiped, two others have been cut off from a leader that keeps 16 KiB of log, and then the wiped one and the fifth cannot send for 4.9 s. This is X41.
+One replica is wiped, two others have been cut off from a leader that keeps 16 KiB of log, and then the wiped one and the fifth cannot send for 4.9 s. This is X41. Seed 380003736 breaks the same check, and is not diagnosed.
 
 A quorum needs snapshots on two followers. One is refused 2.25 s after it arrives, where that usually takes 1.13. Probably a question to a witness was lost, so the second round heard something new, and the silent pair were waited for again.
 That code is older than the tree. The likely cure, untried, is to ask once more within the round (`state_sync/snapshot_quorum.rs`).

@@ -236,7 +236,11 @@ pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Positi
         (locked == named).then_some(position).ok_or_else(|| io::Error::other(why))
     });
     // Whatever this leaves behind goes at the next restore.
-    let position = position.inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
+    let position = position.inspect_err(|_| {
+        _ = fs::remove_dir_all(&draft);
+        // Closing would not free it while a child that another thread is starting has a copy.
+        _ = directory.unlock();
+    })?;
     FOLDERS.iter().try_for_each(|name| fs::rename(draft.join(name), data.join(name)))?;
     fs::remove_dir(draft)?;
     claim_directory(data)?;

@@ -4,7 +4,7 @@ use tollgate_judge::host::{Caller, Link, LogDisk, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, SnapshotPart, Vote, snapshot_part};
 use tollgate_judge::{Disk, Peers, Position, Request};
-use tollgate_rules::Table;
+use tollgate_rules::{MAX_KEY_BYTES, Table};
 
 use super::*;
 
@@ -201,12 +201,12 @@ async fn a_snapshot_is_refused_at_its_first_row_that_is_out_of_order_or_has_no_f
         let mut answers = follower.replica.exchange(Caller::Replica(sender.id), requests);
         matches!(timeout(MOMENT, answers.next()).await, Ok(Some(Err(_))))
     };
-    assert!(!is_refused(&[&[(0, b"a"), (0, b"b")], &[], &[(1, &[0; 32])]]).await);
+    assert!(!is_refused(&[&[(0, b"a"), (0, b"b")], &[], &[(1, &[0; MAX_KEY_BYTES])]]).await);
     assert!(is_refused(&[&[(0, b"b"), (0, b"a")]]).await);
     assert!(is_refused(&[&[(0, b"a")], &[], &[(0, b"a")]]).await);
     assert!(is_refused(&[&[(1, b"a"), (0, b"b")]]).await);
     assert!(is_refused(&[&[(0, b"")]]).await);
-    assert!(is_refused(&[&[(0, &[0; 33])]]).await);
+    assert!(is_refused(&[&[(0, &[0; MAX_KEY_BYTES + 1])]]).await);
 }
 
 #[tokio::test(start_paused = true)]
