@@ -74,3 +74,8 @@ One replica is wiped, two others have been cut off from a leader that keeps 16 K
 
 A quorum needs snapshots on two followers. One is refused 2.25 s after it arrives, where that usually takes 1.13. Probably a question to a witness was lost, so the second round heard something new, and the silent pair were waited for again.
 That code is older than the tree. The likely cure, untried, is to ask once more within the round (`state_sync/snapshot_quorum.rs`).
+
+## A standby that plays for a lie
+
+Seed 380007210 is X42. A standby is wiped, comes back, enrols for a wrong answer, and loses by a step, so it has moved. It should have stayed silent. The lie falls.
+The likely cause, not confirmed, is that it enrols without waiting for a slow replay, and that a move needs the replay only as far as its last cut.

@@ -316,6 +316,13 @@ fn log_time_keeps_its_pace_when_a_question_about_a_snapshot_is_lost() {
     assert_seed_holds(370_004_281);
 }
 
+/// Open bug X42. The lie falls all the same, and the standby has nothing at risk.
+#[test]
+#[should_panic = "standby has lost on #0 by step"]
+fn a_standby_that_enrols_before_its_replay_has_ended_makes_no_move_for_a_lie() {
+    assert_seed_holds(380_007_210);
+}
+
 /// X34. A pause fell within the flush of each vote, and was taken for a slow disk.
 #[test]
 fn log_time_keeps_its_pace_after_slow_disks_have_spoiled_an_election() {
