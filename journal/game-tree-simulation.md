@@ -77,5 +77,7 @@ That code is older than the tree. The likely cure, untried, is to ask once more 
 
 ## A standby that plays for a lie
 
+10,000 runs from seed 380000000, at `c78a0cbe`, had two violations: 380003736 and this one.
+
 Seed 380007210 is X42. A standby is wiped, comes back, enrols for a wrong answer, and loses by a step, so it has moved. It should have stayed silent. The lie falls.
 The likely cause, not confirmed, is that it enrols without waiting for a slow replay, and that a move needs the replay only as far as its last cut.

@@ -42,3 +42,15 @@ None of these is built. The gains are calculated.
 | Let one round span a phase's end, so that five rounds do at arity 64 | 13 | A move that must run a node's VM for many nodes at once |
 
 Only the last two together reach 80 s. The first of them follows from making the judge faster.
+
+## Two fault workloads, by turns
+
+`flood` and `peak-faults` had failed on a crowded machine, with stuck purchases and with 471 honest timeouts. So `4071d756` and `c78a0cbe` ran each three times with `--history`, on 32 cores of their own.
+The limits of 70 s and 160 s were too tight, and cut four runs off before their reports, after every contested answer was settled.
+
+| | Reports, old and new | Violations in them | Verdict p99, s, old | New |
+|---|---|---|---|---|
+| `flood` | 2 and 2 | 0 | 0.65, 0.71 | 0.42, 0.72 |
+| `peak-faults` | 3 and 1 | 0 | 75.9, 71.7, 73.9 | 71.7 |
+
+The new build took 16 to 35% more processor time, though the host was busier in two of its runs. In those the flood was slow: one had a purchase p99 of 20 s for the old 10, and one took 60 s to settle for the old 24.
