@@ -1,74 +1,135 @@
 //! What a server says of a run, to the judge and to the user, and the judge's receipt for it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_vm::{Image, tokens_root};
+use tollgate_vm::{Depths, Image, tokens_root};
 
 use crate::{
-    AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime, Order, PartyKey,
-    Refusal, Root, Signable, Signed, Stream, Token,
+    AnswerId, AnswerNo, ClusterId, Credits, Lengths, LogTime, Manifest, Order, OrderHeader, Origin,
+    OutputKey, OutputLeaf, PartyKey, PassLock, Payload, PayloadContext, PayloadFacts, PayloadId,
+    Refusal, Root, Salt, Signable, Signed, Token,
 };
 
-/// A server's statement that running an order ends in the state `root`.
+/// The most tokens that a server streams under one signature.
+pub const CHUNK_TOKENS: u32 = 256;
+
+/// A server's public statement that running an order ends in the state `root`. It is all that the log
+/// holds of a claim. The task's salt is under each of its hashes, so none confirms a guess.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
-    /// The user's order.
-    pub order: Signed<Order>,
+    /// The public part of the user's order.
+    pub order: Signed<OrderHeader>,
+    /// As in the model's manifest.
+    pub depths: Depths,
+    /// As in the model's manifest.
+    pub vocabulary: u32,
     /// How many tokens the run made.
     pub output_len: u32,
-    /// Their Merkle root.
+    /// Their [commitment](OutputKey::root).
     pub output_root: Root,
-    /// The root of the final KV cache: the one part of `root` that the judge cannot work out.
-    pub cache_root: Root,
+    /// The root of the run's first memory.
+    pub start_root: Root,
     /// The root of the run's final memory.
     pub root: Root,
+    /// What lets an auditor pass the answer and reveal nothing.
+    pub pass_lock: PassLock,
 }
 
 impl Claim {
-    /// The claim that `order` made `output` on the model of `image`, and left that cache.
-    pub fn new(order: Signed<Order>, image: &Image, output: &[Token], cache_root: Root) -> Self {
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let root = image.final_root(&order.body.task, output_len, output_root, cache_root);
-        Self { order, output_len, output_root, cache_root, root }
+    /// The id of its answer.
+    pub fn id(&self) -> AnswerId {
+        self.order.body.id
     }
 
     /// The lengths that it states.
     pub fn lengths(&self) -> Lengths {
-        Lengths::of(&self.order.body.task, self.output_len)
+        let order = &self.order.body;
+        Lengths { prompt: order.prompt_len, steering: order.steering_len, output: self.output_len }
+    }
+
+    /// The model's image, as it states that.
+    pub fn image(&self) -> Image {
+        Image { root: self.order.body.model, depths: self.depths }
+    }
+
+    /// What the [check](Payload::check) of its payload must give. A replica stores no claim without
+    /// such a payload, and the rules take that as done.
+    pub fn payload_id(&self) -> PayloadId {
+        let facts = PayloadFacts {
+            id: self.id(),
+            user: self.order.signer,
+            image: self.image(),
+            vocabulary: self.vocabulary,
+            lengths: self.lengths(),
+            start_root: self.start_root,
+            output_root: self.output_root,
+            root: self.root,
+            max_tokens: Some(self.order.body.max_tokens),
+        };
+        facts.id()
     }
 
     /// Whether the run ended at a limit to which the user had shortened its order.
     pub fn is_cut_short(&self) -> bool {
-        self.order.body.shortened_by > 0 && self.output_len == self.order.body.task.max_tokens
+        self.order.body.is_shortened && self.output_len == self.order.body.max_tokens
+    }
+
+    pub(crate) fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
+        if self.order.body.server != signer {
+            return Err(Refusal::malformed("the order is addressed to another server"));
+        }
+        self.order.verify(cluster)
     }
 }
 
-/// A claim with some of its tokens. Most claims are a single piece.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ClaimPart {
-    /// Repeated in every piece, so that each can be checked alone.
+/// All that a server sends the judge for one answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Filing {
+    /// What goes into the log.
     pub claim: Claim,
-    /// In ascending order of stream and index.
-    pub chunks: Vec<Chunk>,
+    /// What goes beside it.
+    pub payload: Arc<Payload>,
 }
 
-impl ClaimPart {
-    pub(crate) fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
-        let Self { claim, chunks } = self;
-        if claim.order.body.server != signer {
-            return Err(Refusal::malformed("the order is addressed to another server"));
-        }
-        if !chunks.is_sorted_by(|a, b| (a.stream, a.index) < (b.stream, b.index)) {
-            return Err(Refusal::malformed("chunks must be distinct and in ascending order"));
-        }
-        let task = &claim.order.body.task;
-        let opens = |chunk: &Chunk| match chunk.stream {
-            Stream::Prompt => chunk.opens(task.prompt_root, task.input_len()),
-            Stream::Output => chunk.opens(claim.output_root, claim.output_len),
+impl Filing {
+    /// States that `order`, whose prompt and steering are `prompt`, made `output` and left that cache.
+    /// Its audit is private only once it has a [lock](Self::with_pass_lock).
+    pub fn new(
+        cluster: ClusterId,
+        order: &Signed<Order>,
+        manifest: &Manifest,
+        prompt: &[Token],
+        output: &[Token],
+        cache_root: Root,
+    ) -> Self {
+        let Order { nonce, shortened_by, ref task, .. } = order.body;
+        let Manifest { image, vocabulary, .. } = *manifest;
+        let origin = Origin::Claimed { nonce, shortened_by, cache_root };
+        let payload = Payload {
+            user: order.signer,
+            context: PayloadContext { image, vocabulary, task: task.clone(), origin },
+            prompt: prompt.to_vec(),
+            output: output.to_vec(),
         };
-        if chunks.is_empty() || !chunks.iter().all(opens) {
-            return Err(Refusal::malformed("the tokens are not those that the roots commit to"));
-        }
-        claim.order.verify(cluster)
+        let facts = payload.facts(cluster, tokens_root(output), &mut || ());
+        let claim = Claim {
+            order: order.header(cluster),
+            depths: image.depths,
+            vocabulary,
+            output_len: facts.lengths.output,
+            output_root: facts.output_root,
+            start_root: facts.start_root,
+            root: facts.root,
+            pass_lock: PassLock::NONE,
+        };
+        Self { claim, payload: payload.into() }
+    }
+
+    /// Adds the lock that follows from the two `children` of the cache's root.
+    pub fn with_pass_lock(mut self, children: &[Root; 2]) -> Self {
+        self.claim.pass_lock = PassLock::new(self.payload.context.task.salt, children);
+        self
     }
 }
 
@@ -98,9 +159,11 @@ impl SignedTokens {
         u64::from(self.start) + self.tokens.len() as u64 > output_len.into()
     }
 
-    fn differs_from(&self, chunk: &Chunk) -> bool {
+    /// The first place at which it has another token than one of those `claimed`.
+    fn first_difference(&self, claimed: impl IntoIterator<Item = (u32, Token)>) -> Option<u32> {
         let said = |place: u32| self.tokens.get(place.checked_sub(self.start)? as usize);
-        chunk.placed().any(|(place, claimed)| said(place).is_some_and(|&said| said != claimed))
+        let differs = |&(place, token): &_| said(place).is_some_and(|&said| said != token);
+        claimed.into_iter().find(differs).map(|(place, _)| place)
     }
 }
 
@@ -111,21 +174,22 @@ pub struct Equivocation {
     pub answer: AnswerNo,
     /// What the server streamed.
     pub excerpt: Signed<SignedTokens>,
-    /// What it claimed there; none if the excerpt runs past the claimed output.
-    pub chunk: Option<Chunk>,
+    /// What it claimed where they first differ; none if the excerpt runs past the claimed output.
+    pub leaf: Option<OutputLeaf>,
 }
 
 impl Equivocation {
-    /// The evidence, if `excerpt` disagrees with the `claimed` output.
+    /// The evidence, if `excerpt` disagrees with the `claimed` output of a task with this `salt`.
     pub fn find(
         answer: AnswerNo,
         excerpt: &Signed<SignedTokens>,
         claimed: &[Token],
+        salt: Salt,
     ) -> Option<Self> {
         if excerpt.body.overruns(claimed.len() as u32) {
-            return Some(Self { answer, excerpt: excerpt.clone(), chunk: None });
+            return Some(Self { answer, excerpt: excerpt.clone(), leaf: None });
         }
-        Self::find_within(answer, excerpt, claimed)
+        Self::find_within(answer, excerpt, claimed, salt)
     }
 
     /// The same, but tokens past the end of the `claimed` output do not count.
@@ -133,10 +197,11 @@ impl Equivocation {
         answer: AnswerNo,
         excerpt: &Signed<SignedTokens>,
         claimed: &[Token],
+        salt: Salt,
     ) -> Option<Self> {
-        let mut chunks = Chunk::cut(Stream::Output, claimed).into_iter();
-        let chunk = chunks.find(|chunk| excerpt.body.differs_from(chunk))?;
-        Some(Self { answer, excerpt: excerpt.clone(), chunk: Some(chunk) })
+        let place = excerpt.body.first_difference((0..).zip(claimed.iter().copied()))?;
+        let leaf = OutputKey::of(salt).open(claimed, place as usize);
+        Some(Self { answer, excerpt: excerpt.clone(), leaf: Some(leaf) })
     }
 
     /// Whether the signed tokens disagree with the output of this root and length.
@@ -146,9 +211,11 @@ impl Equivocation {
     /// counted, a user could take its collateral by ordering the same answer again, shortened.
     pub fn holds(&self, output_root: Root, output_len: u32, is_cut_short: bool) -> bool {
         let excerpt = &self.excerpt.body;
-        match &self.chunk {
+        match &self.leaf {
             None => !is_cut_short && excerpt.overruns(output_len),
-            Some(chunk) => chunk.opens(output_root, output_len) && excerpt.differs_from(chunk),
+            Some(leaf) => leaf
+                .tokens_under(output_root, output_len)
+                .is_some_and(|claimed| excerpt.first_difference(claimed).is_some()),
         }
     }
 }

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, Lengths, LogTime, PartyKey,
-    Root, SequenceNo, Side, Status, Task, Token,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, ClaimSummary, LogTime, PartyKey,
+    SequenceNo, Side, Status,
 };
 
 /// Something that an entry in the log brought about.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Event {
-    /// A claim is complete, and its window is open.
-    Claimed(Arc<Transcript>),
+    /// A claim is filed, and its window is open.
+    Claimed(Arc<ClaimSummary>),
     /// A challenge has opened a contest, or a move has made a new assertion.
     Asserted {
         /// The answer.
@@ -122,7 +122,7 @@ impl Event {
     /// The answer that it is about.
     pub fn answer(&self) -> AnswerNo {
         match *self {
-            Self::Claimed(ref transcript) => transcript.answer,
+            Self::Claimed(ref claim) => claim.answer,
             Self::Demanded { answer, .. }
             | Self::Asserted { answer, .. }
             | Self::ServerLate { answer, .. }
@@ -151,41 +151,10 @@ impl Event {
     }
 }
 
-/// All that anyone needs to check an answer or to defend it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Transcript {
-    /// The claim's place in the log.
-    pub answer: AnswerNo,
-    /// The answer's id.
-    pub id: AnswerId,
-    /// Who claimed it.
-    pub server: PartyKey,
-    /// The model's root.
-    pub model: Root,
-    /// What was ordered.
-    pub task: Task,
-    /// The prompt.
-    pub prompt: Vec<Token>,
-    /// The claimed output.
-    pub output: Vec<Token>,
-    /// The claimed final state.
-    pub root: Root,
-    /// From this time on, only its auditor may challenge it, or a seat until the
-    /// [frontier](crate::Staffing::frontier) has passed it.
-    pub window_closes_at: LogTime,
-}
-
-impl Transcript {
-    /// The answer's size.
-    pub fn lengths(&self) -> Lengths {
-        Lengths::of(&self.task, self.output.len() as u32)
-    }
-}
-
 /// The part of the feed that a party wants. The default is heartbeats alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topics {
-    /// Every claim, with its tokens.
+    /// Every claim.
     pub claims: bool,
     /// What a challenger needs: every assertion, demand, call, dismissal, clearing and overturning.
     pub games: bool,

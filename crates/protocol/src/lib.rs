@@ -16,7 +16,7 @@ mod batch;
 mod bisection;
 mod chain;
 mod claim;
-mod claims_hash;
+mod claim_summary;
 mod economics;
 mod event;
 mod fingerprint;
@@ -27,6 +27,9 @@ mod moves;
 mod name;
 mod order;
 mod outcome;
+mod output;
+mod pass;
+mod payload;
 mod query;
 mod refusal;
 mod sale;
@@ -37,8 +40,8 @@ mod span;
 mod speed;
 mod status;
 mod tariff;
-mod tokens;
 mod transaction;
+mod transcript;
 mod units;
 
 pub use answers::Answers;
@@ -50,24 +53,27 @@ pub use audit::{
 pub use batch::Batch;
 pub use bisection::{Bisection, Interval};
 pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
-pub use claim::{Claim, ClaimPart, Equivocation, Receipt, SignedTokens};
-pub use claims_hash::ClaimSummary;
+pub use claim::{CHUNK_TOKENS, Claim, Equivocation, Filing, Receipt, SignedTokens};
+pub use claim_summary::ClaimSummary;
 pub use economics::Economics;
-pub use event::{Event, Topics, Transcript};
+pub use event::{Event, Topics};
 pub use fingerprint::{Cut, Fingerprint};
 pub use lengths::Lengths;
 pub use logprobs::{Logprob, WantedLogprobs};
 pub use manifest::{FloorSpeed, Manifest};
 pub use moves::{AssertionNo, AssertionView, Dissection, DissectionHash, Move};
-pub use name::{AnswerId, BadName, ClusterId, PartyKey};
-pub use order::{Order, PlacedOrder};
+pub use name::{AnswerId, BadName, ClusterId, PartyKey, PayloadId};
+pub use order::{Order, OrderHeader, PlacedOrder};
 pub use outcome::{Effect, Outcome};
+pub use output::{OutputKey, OutputLeaf, STEP_TOKENS};
+pub use pass::{PassLock, PassProof};
+pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
     LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
     RecentSales, Record, Reply, Scope, Turn,
 };
-pub use refusal::{Fund, Refusal};
+pub use refusal::{BadPayload, Fund, Refusal};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery};
 pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
@@ -76,10 +82,10 @@ pub use span::Span;
 pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
 pub use tariff::Tariff;
-pub use tokens::{CHUNK_TOKENS, Chunk, Stream};
 pub use tollgate_merkle::Root;
-pub use tollgate_vm::{NodeIndex, Sampling, StepIndex, Task, Token};
+pub use tollgate_vm::{NodeIndex, Salt, Sampling, StepIndex, Task, Token};
 pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};
+pub use transcript::{KeptClaim, Transcript};
 pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};
 
 /// The one encoding of `value`.

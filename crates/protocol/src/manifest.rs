@@ -114,19 +114,27 @@ impl Manifest {
     /// Checks that an honest run of `task` cannot trap, whatever its prompt's tokens are, so long
     /// as [`admits_tokens`](Self::admits_tokens) passes them. Its steering may be any words.
     pub fn admits(&self, task: &Task) -> Result<(), Refusal> {
-        if task.prompt_len == 0 || task.max_tokens == 0 {
-            return Err(Refusal::malformed("the prompt and the length limit must not be empty"));
-        }
-        if task.prompt_len.saturating_add(task.max_tokens) > self.context {
-            return Err(Refusal::malformed("the prompt and the length limit exceed the context"));
-        }
-        if task.steering_len as usize > MAX_STEERING || task.input_len() as usize > MAX_TOKENS {
-            return Err(Refusal::malformed("the steering is too long"));
-        }
+        self.admits_lengths(Lengths::of(task, task.max_tokens))?;
         if task.stop.len() > MAX_STOP_TOKENS {
             return Err(Refusal::malformed("there are too many stop tokens"));
         }
         self.admits_tokens(&task.stop)
+    }
+
+    /// Checks that the `longest` answer that an order allows fits the model.
+    pub fn admits_lengths(&self, longest: Lengths) -> Result<(), Refusal> {
+        let Lengths { prompt, steering, output } = longest;
+        if prompt == 0 || output == 0 {
+            return Err(Refusal::malformed("the prompt and the length limit must not be empty"));
+        }
+        if prompt.saturating_add(output) > self.context {
+            return Err(Refusal::malformed("the prompt and the length limit exceed the context"));
+        }
+        if steering as usize > MAX_STEERING || prompt.saturating_add(steering) as usize > MAX_TOKENS
+        {
+            return Err(Refusal::malformed("the steering is too long"));
+        }
+        Ok(())
     }
 
     /// Checks that the model knows each of `tokens`.

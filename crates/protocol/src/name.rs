@@ -73,6 +73,10 @@ name!(
     /// The name of an answer, known from the moment that it is ordered. See [`AnswerId::of`].
     AnswerId
 );
+name!(
+    /// The address of a [`Payload`](crate::Payload): a hash of what its claim states about it.
+    PayloadId
+);
 
 impl AnswerId {
     pub(crate) const PURCHASE_BYTES: usize = 8;

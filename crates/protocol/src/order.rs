@@ -1,20 +1,17 @@
 //! What a user asks of a server, and agrees to pay.
 
-use std::io;
-use std::num::NonZeroU32;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::tokens_root;
 
 use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Sampling, Signable, Signed,
-    Tariff, Task, Token, WantedLogprobs, encode,
+    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Salt, Sampling, Signable,
+    Signed, Tariff, Task, Token, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
-/// included, so the server has nothing to choose.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// included, so the server has nothing to choose. Only its [`OrderHeader`] becomes public.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Order {
     /// Names the purchase. Of all the orders that a user signs with one nonce, only one is paid.
     pub nonce: [u8; 16],
@@ -36,11 +33,6 @@ pub struct Order {
 }
 
 impl Order {
-    /// The bits of the byte that follows `expires_at` in the encoding. `shortened_by` follows only if
-    /// it is not zero, so an order at its full length has the same bytes in every release.
-    const AUDIT: u8 = 1;
-    const SHORTENED: u8 = 2;
-
     /// The same order with a lower length limit, for a user who wants the run to end there. None if
     /// `max_tokens` is zero or no lower.
     ///
@@ -49,62 +41,83 @@ impl Order {
     pub fn shortened_to(&self, max_tokens: u32) -> Option<Self> {
         (1..self.task.max_tokens).contains(&max_tokens).then(|| Self {
             task: Task { max_tokens, ..self.task.clone() },
-            shortened_by: self.full_limit() - max_tokens,
+            shortened_by: self.task.max_tokens.saturating_add(self.shortened_by) - max_tokens,
             ..self.clone()
         })
     }
 
-    /// The length limit before any shortening.
-    fn full_limit(&self) -> u32 {
-        self.task.max_tokens.saturating_add(self.shortened_by)
-    }
-}
-
-impl BorshSerialize for Order {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by } = self;
-        let is_shortened = *shortened_by > 0;
-        let flags = u8::from(*audit) * Self::AUDIT + u8::from(is_shortened) * Self::SHORTENED;
-        BorshSerialize::serialize(
-            &(nonce, server, model, task, tariff, expires_at, flags),
-            writer,
-        )?;
-        if is_shortened { BorshSerialize::serialize(shortened_by, writer) } else { Ok(()) }
-    }
-}
-
-impl BorshDeserialize for Order {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (nonce, server, model, task, tariff, expires_at) = <_>::deserialize_reader(reader)?;
-        let flags = u8::deserialize_reader(reader)?;
-        if flags > Self::AUDIT | Self::SHORTENED {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "an order has unknown flags"));
+    /// What `user` signs for it.
+    pub fn header(&self, cluster: ClusterId, user: PartyKey) -> OrderHeader {
+        let Self { nonce, server, model, ref task, tariff, expires_at, audit, shortened_by } =
+            *self;
+        OrderHeader {
+            id: AnswerId::of_shortened(cluster, user, nonce, model, task, shortened_by),
+            server,
+            model,
+            prompt_len: task.prompt_len,
+            steering_len: task.steering_len,
+            max_tokens: task.max_tokens,
+            tariff,
+            expires_at,
+            audit,
+            is_shortened: shortened_by > 0,
         }
-        let shortened_by = match flags & Self::SHORTENED {
-            0 => 0,
-            _ => NonZeroU32::deserialize_reader(reader)?.get(),
-        };
-        let audit = flags & Self::AUDIT != 0;
-        Ok(Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by })
     }
+}
+
+/// The public part of an [`Order`]. One signature serves for both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderHeader {
+    /// The answer's id. It commits to the nonce and the task, and the task's salt hides them.
+    pub id: AnswerId,
+    /// As in the order.
+    pub server: PartyKey,
+    /// As in the order.
+    pub model: Root,
+    /// As in the task.
+    pub prompt_len: u32,
+    /// As in the task.
+    pub steering_len: u32,
+    /// As in the task.
+    pub max_tokens: u32,
+    /// As in the order.
+    pub tariff: Tariff,
+    /// As in the order.
+    pub expires_at: LogTime,
+    /// As in the order.
+    pub audit: bool,
+    /// Whether the user has lowered the length limit.
+    pub is_shortened: bool,
+}
+
+impl Signable for OrderHeader {
+    const PURPOSE: &'static str = "tollgate 2 order";
 }
 
 impl Signable for Order {
-    const PURPOSE: &'static str = "tollgate 1 order";
+    const PURPOSE: &'static str = OrderHeader::PURPOSE;
+
+    fn digest(&self, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
+        self.header(cluster, signer).digest(cluster, signer)
+    }
 }
 
 impl Signed<Order> {
     /// The id of the answer that it asks for. Shortening an order does not change it.
     pub fn id(&self, cluster: ClusterId) -> AnswerId {
-        let Order { nonce, model, task, .. } = &self.body;
-        let task = Task { max_tokens: self.body.full_limit(), ..task.clone() };
-        AnswerId::of(cluster, self.signer, *nonce, *model, &task)
+        self.body.header(cluster, self.signer).id
+    }
+
+    /// Its public part, under the same signature.
+    pub fn header(&self, cluster: ClusterId) -> Signed<OrderHeader> {
+        let Self { ref body, signer, signature } = *self;
+        Signed { body: body.header(cluster, signer), signer, signature }
     }
 }
 
 /// An order as its user hands it to the server.
 ///
-/// A claim makes the order public. The second signature stays with the server, so nobody who reads
+/// A claim makes the order's header public. The second signature stays with the server, so nobody who reads
 /// the log can send the order again and have that held against its user.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlacedOrder {
@@ -122,6 +135,12 @@ pub struct PlacedOrder {
 const PLACING: &str = "tollgate 1 placing";
 
 impl Identity {
+    /// The salt of this user's purchase with `nonce`. A retry finds the same one, and so keeps its id.
+    pub fn salt(&self, cluster: ClusterId, nonce: [u8; 16]) -> Salt {
+        let hash = blake3::derive_key("tollgate 1 salt", &encode(&(self.secret(), cluster, nonce)));
+        Salt(*hash.first_chunk().expect("a hash is longer than a salt"))
+    }
+
     /// Signs `order`, for sending to its server.
     pub fn place(&self, cluster: ClusterId, order: Order) -> PlacedOrder {
         let signature = self.sign_bytes(&digest(PLACING, cluster, self.key(), &order));
@@ -148,6 +167,7 @@ impl PlacedOrder {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         };
         let expires_at = LogTime(0);
         let order =
@@ -177,8 +197,28 @@ impl AnswerId {
         model: Root,
         task: &Task,
     ) -> Self {
+        Self::of_shortened(cluster, user, nonce, model, task, 0)
+    }
+
+    /// The same for a `task` whose length limit has been lowered by so many tokens.
+    pub(crate) fn of_shortened(
+        cluster: ClusterId,
+        user: PartyKey,
+        nonce: [u8; 16],
+        model: Root,
+        task: &Task,
+        shortened_by: u32,
+    ) -> Self {
         let purchase = Self::of_purchase(cluster, user, nonce).0;
-        let mut id = Self::hash("tollgate 1 answer", encode(&(purchase, model, task)));
+        let Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens, salt } = task;
+        let full_limit = max_tokens.saturating_add(shortened_by);
+        let task = (prompt_len, steering_len, prompt_root, sampling, stop, full_limit);
+        let mut bytes = encode(&(purchase, model, task));
+        // With no salt it is the id that the first release gave.
+        if *salt != Salt::NONE {
+            bytes.extend(salt.0);
+        }
+        let mut id = Self::hash("tollgate 1 answer", bytes);
         id[..Self::PURCHASE_BYTES].copy_from_slice(&purchase[..Self::PURCHASE_BYTES]);
         Self(id)
     }
@@ -208,6 +248,7 @@ mod tests {
             sampling: Sampling::GREEDY,
             stop: vec![2],
             max_tokens: 100,
+            salt: Salt::NONE,
         };
         Order {
             nonce: [2; 16],
@@ -222,14 +263,20 @@ mod tests {
     }
 
     #[test]
-    fn an_order_at_its_full_length_has_the_bytes_and_the_id_that_it_had_in_the_first_release() {
+    fn an_order_with_no_salt_has_the_id_that_it_had_in_the_first_release() {
         let user = Identity::from_secret([7; 32]);
-        let Order { nonce, server, model, task, tariff, expires_at, audit, .. } = order();
-        let bytes = encode(&(nonce, server, model, &task, tariff, expires_at, audit));
-        assert_eq!(encode(&order()), bytes);
-        assert_eq!(borsh::from_slice::<Order>(&bytes).unwrap(), order());
-        let id = AnswerId::of(CLUSTER, user.key(), nonce, model, &task);
-        assert_eq!(user.sign(CLUSTER, order()).id(CLUSTER), id);
+        let Order { nonce, model, task, .. } = order();
+        let purchase =
+            blake3::derive_key("tollgate 1 purchase", &encode(&(CLUSTER, user.key(), nonce)));
+        let old_task = (3u32, 0u32, task.prompt_root, task.sampling, &task.stop, 100u32);
+        let mut id = blake3::derive_key("tollgate 1 answer", &encode(&(purchase, model, old_task)));
+        id[..8].copy_from_slice(&purchase[..8]);
+        assert_eq!(user.sign(CLUSTER, order()).id(CLUSTER), AnswerId(id));
+
+        let task = Task { salt: user.salt(CLUSTER, nonce), ..task };
+        let salted = user.sign(CLUSTER, Order { task, ..order() }).id(CLUSTER);
+        assert_ne!(salted, AnswerId(id));
+        assert_eq!(salted.purchase(), AnswerId(id).purchase(), "only one of the two can be paid");
     }
 
     #[test]
@@ -245,11 +292,21 @@ mod tests {
     }
 
     #[test]
-    fn an_order_has_only_one_encoding() {
-        let bytes = encode(&order());
-        let fields = &bytes[..bytes.len() - 1];
-        for ending in [&[3, 0, 0, 0, 0][..], &[4], &[6, 1, 0, 0, 0], &[2]] {
-            assert!(borsh::from_slice::<Order>(&[fields, ending].concat()).is_err());
+    fn one_signature_holds_for_an_order_and_its_header_and_covers_the_private_fields() {
+        let signed = Identity::from_secret([7; 32]).sign(CLUSTER, order());
+        assert_eq!(signed.header(CLUSTER).verify(CLUSTER), Ok(()));
+        let alterations: [fn(&mut Order); 6] = [
+            |order| order.nonce[15] ^= 1,
+            |order| order.task.prompt_root = Root::default(),
+            |order| order.task.sampling.seed = 1,
+            |order| order.task.stop.clear(),
+            |order| order.task.salt = Salt([1; 16]),
+            |order| order.shortened_by = 1,
+        ];
+        for alter in alterations {
+            let mut altered = signed.clone();
+            alter(&mut altered.body);
+            assert_eq!(altered.verify(CLUSTER), Err(Refusal::BadSignature));
         }
     }
 }

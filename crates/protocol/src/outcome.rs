@@ -16,9 +16,7 @@ pub type Outcome = Result<Effect<Signed<Receipt>>, Refusal>;
 pub enum Effect<R: Clone = Receipt> {
     /// There is nothing more to say.
     Accepted,
-    /// The piece is held, and others are still missing. Held pieces lapse after a minute.
-    Partial,
-    /// The claim is complete. Every retry gets the same receipt, though another replica may sign it.
+    /// The claim is filed. Every retry gets the same receipt, though another replica may sign it.
     Claimed(Box<R>),
     /// A challenge or a move has made its player back an assertion. Each move that it then owes is
     /// [demanded](crate::Event::Demanded) of it.
@@ -48,7 +46,7 @@ pub enum Effect<R: Clone = Receipt> {
 fn read_parts<R: Clone + BorshDeserialize>(
     reader: &mut impl io::Read,
 ) -> io::Result<Vec<Result<Effect<R>, Refusal>>> {
-    const EACH: u8 = 5;
+    const EACH: u8 = 4;
     struct Part<R: Clone>(Effect<R>);
     impl<R: Clone + BorshDeserialize> BorshDeserialize for Part<R> {
         fn deserialize_reader<T: io::Read>(reader: &mut T) -> io::Result<Self> {
@@ -71,7 +69,6 @@ impl Effect {
     pub fn seal(self, cluster: ClusterId, replica: &Identity) -> Effect<Signed<Receipt>> {
         match self {
             Self::Accepted => Effect::Accepted,
-            Self::Partial => Effect::Partial,
             Self::Claimed(receipt) => Effect::Claimed(Box::new(replica.sign(cluster, *receipt))),
             Self::Backed { assertion, ahead } => Effect::Backed { assertion, ahead },
             Self::Following { challenge, ahead } => Effect::Following { challenge, ahead },

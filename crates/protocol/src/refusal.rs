@@ -62,8 +62,8 @@ pub enum Refusal {
         /// The answer that stands.
         by: AnswerId,
     },
-    /// The claimed root is not that of a finished run with these tokens.
-    #[error("the root does not open to a finished run with these tokens")]
+    /// No payload that came with the claim has the id that its header gives.
+    #[error("no payload sent with the claim is a finished run with the roots that it states")]
     WrongRoot,
     /// The challenge window has closed, or the move's deadline has passed.
     #[error("the time for this has run out")]
@@ -142,6 +142,29 @@ pub enum Refusal {
         /// For [`ChallengeAgain`](crate::Transaction::ChallengeAgain).
         next_serial: u32,
     },
+    /// The claim's payload fails its check.
+    #[error(transparent)]
+    BadPayload(#[from] BadPayload),
+}
+
+/// Why no claim could have this [`Payload`](crate::Payload).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum BadPayload {
+    /// It is past a stated limit.
+    #[error(
+        "the payload is over a limit: 131,072 tokens of prompt or of output, 16,384 words of \
+         steering, 8 stop tokens, or a model whose proofs fit 4 KiB"
+    )]
+    OverLimit,
+    /// The prompt is empty, or has another length or root than the task states.
+    #[error("the payload's prompt is not the one that was ordered")]
+    WrongPrompt,
+    /// A token of the prompt, of the output or of the stop rule is too large.
+    #[error("a token is outside the model's vocabulary")]
+    OutsideVocabulary,
+    /// The output is empty, ends early or runs on.
+    #[error("the output does not end where the stop rule fires")]
+    StopRule,
 }
 
 impl Refusal {

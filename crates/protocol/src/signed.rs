@@ -15,6 +15,11 @@ use crate::{ClusterId, PartyKey, Refusal};
 pub trait Signable: BorshSerialize {
     /// Differs for every type, so that a signature over one can never pass for another.
     const PURPOSE: &'static str;
+
+    /// The message that `signer` signs for it.
+    fn digest(&self, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
+        digest(Self::PURPOSE, cluster, signer, &self)
+    }
 }
 
 /// A value, who vouches for it, and their signature. Holding one proves nothing until
@@ -32,7 +37,7 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        verify(self.signer, &digest(T::PURPOSE, cluster, self.signer, &self.body), &self.signature)
+        verify(self.signer, &self.body.digest(cluster, self.signer), &self.signature)
     }
 }
 
@@ -154,7 +159,7 @@ impl Identity {
     /// Signs `body` for use on `cluster` and nowhere else.
     pub fn sign<T: Signable>(&self, cluster: ClusterId, body: T) -> Signed<T> {
         let signer = self.key();
-        let signature = self.sign_bytes(&digest(T::PURPOSE, cluster, signer, &body));
+        let signature = self.sign_bytes(&body.digest(cluster, signer));
         Signed { body, signer, signature }
     }
 

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Answers, AssertionNo, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics,
-    Equivocation, LogTime, Manifest, Move, PartyKey, Permit, Refusal, Root, Speed, Stream, Tariff,
-    Token, encoded_len,
+    AnswerNo, Answers, AssertionNo, Claim, ClusterId, Credits, Economics, Equivocation, LogTime,
+    Manifest, Move, PartyKey, PassProof, Permit, Refusal, Root, Speed, Tariff,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -19,8 +18,8 @@ pub const MAX_TRANSACTION_BYTES: usize = 4096;
 /// One thing for the judge to check and do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Transaction {
-    /// A server files a claim, or part of one.
-    Claim(Box<ClaimPart>),
+    /// A server files a claim. Its [`Payload`](crate::Payload) goes beside the batch.
+    Claim(Box<Claim>),
     /// A bonded party starts its first game on an answer.
     Challenge {
         /// The answer.
@@ -116,8 +115,8 @@ pub enum Transaction {
     Pass {
         /// The answer.
         answer: AnswerNo,
-        /// The two children of the claim's cache root, left first.
-        children: Box<[Root; 2]>,
+        /// What only a replay finds.
+        proof: Box<PassProof>,
     },
     /// A bonded party that sells nothing takes a seat for a model's audits, or leaves it. It gets its
     /// bond back when it has finished the audits that it was given before it left.
@@ -379,7 +378,7 @@ impl Transaction {
     /// transaction; the rules take them as made.
     pub fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
         match self {
-            Self::Claim(piece) => piece.check(cluster, signer),
+            Self::Claim(claim) => claim.check(cluster, signer),
             Self::Contradict(evidence) if !evidence.excerpt.body.is_well_formed() => {
                 Err(Refusal::malformed("an excerpt holds from 1 to 256 tokens"))
             }
@@ -422,25 +421,8 @@ impl Transaction {
     }
 }
 
-impl Claim {
-    /// The transactions that file this claim, each small enough for one check. They may arrive in
-    /// any order, and whichever completes the claim is answered with the receipt.
-    pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Transaction> {
-        let blank = ClaimPart { claim: self.clone(), chunks: vec![] };
-        let room =
-            MAX_TRANSACTION_BYTES - encoded_len(&Transaction::Claim(Box::new(blank.clone())));
-        let (mut pieces, mut used) = (vec![], 0);
-        let mut piece = blank.clone();
-        let chunks = [Chunk::cut(Stream::Prompt, prompt), Chunk::cut(Stream::Output, output)];
-        for chunk in chunks.into_iter().flatten() {
-            if used + encoded_len(&chunk) > room {
-                pieces.push(std::mem::replace(&mut piece, blank.clone()));
-                used = 0;
-            }
-            used += encoded_len(&chunk);
-            piece.chunks.push(chunk);
-        }
-        pieces.push(piece);
-        pieces.into_iter().map(|piece| Transaction::Claim(Box::new(piece))).collect()
+impl From<Claim> for Transaction {
+    fn from(claim: Claim) -> Self {
+        Self::Claim(Box::new(claim))
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Root, Side, Status, Task, Token, Work,
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, PassLock, Receipt, Root, Side, Status, Work,
 };
 
 use crate::audit_stage::Audit;
@@ -21,7 +21,7 @@ pub(crate) struct Answer {
     pub lengths: Lengths,
     /// The server's and a challenger's: see [`worst_move`](Self::worst_move).
     pub worst_moves: [Work; 2],
-    /// The state that the order implies, as the judge derived it.
+    /// The state that the order implies.
     pub start_root: Root,
     /// The state that the server claims.
     pub root: Root,
@@ -43,7 +43,8 @@ pub(crate) struct Answer {
     pub flags: Flags,
 }
 
-/// The last byte of an answer's row, a bit for each field. A new flag thus needs no row to be rewritten.
+/// The end of an answer's row: a byte with a bit for each field, and then `sealed` if it is there. A new
+/// field thus needs no row to be rewritten.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Flags {
     /// Whether anything has kept it pending past its window: see [`retention`](crate::retention).
@@ -53,34 +54,39 @@ pub(crate) struct Flags {
     pub is_cut_short: bool,
     /// Whether its price is held for a [late refund](crate::late_refund). Earlier releases held none.
     pub is_refundable: bool,
+    /// None if it was claimed under a release that had the tokens in the log.
+    pub sealed: Option<Sealed>,
+}
+
+/// What a row keeps of a claim's header because the rules never see the task.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sealed {
+    pub max_tokens: u32,
+    pub pass_lock: PassLock,
 }
 
 impl BorshSerialize for Flags {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let [late, cut_short, refundable] =
-            [self.is_late, self.is_cut_short, self.is_refundable].map(u8::from);
-        (late | cut_short << 1 | refundable << 2).serialize(writer)
+        let [late, cut_short, refundable, sealed] =
+            [self.is_late, self.is_cut_short, self.is_refundable, self.sealed.is_some()]
+                .map(u8::from);
+        (late | cut_short << 1 | refundable << 2 | sealed << 3).serialize(writer)?;
+        self.sealed.map_or(Ok(()), |sealed| sealed.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Flags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
-            bits @ 0..8 => Ok(Self {
+            bits @ 0..16 => Ok(Self {
                 is_late: bits & 1 != 0,
                 is_cut_short: bits & 2 != 0,
                 is_refundable: bits & 4 != 0,
+                sealed: (bits & 8 != 0).then(|| Sealed::deserialize_reader(reader)).transpose()?,
             }),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),
         }
     }
-}
-
-/// What only a replay needs.
-pub(crate) struct Tokens {
-    pub task: Task,
-    pub prompt: Vec<Token>,
-    pub output: Vec<Token>,
 }
 
 impl Answer {
@@ -92,6 +98,10 @@ impl Answer {
     /// Whose escrow holds the price.
     pub fn payer(&self) -> AccountNo {
         self.refunded_by.unwrap_or(self.user)
+    }
+
+    pub fn pass_lock(&self) -> PassLock {
+        self.flags.sealed.map_or(PassLock::NONE, |sealed| sealed.pass_lock)
     }
 
     pub fn receipt(&self) -> Receipt {

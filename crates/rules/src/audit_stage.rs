@@ -1,7 +1,7 @@
 //! What is stored of one [audit](crate::audit).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AuditStatus, Credits, LogTime, Root, SequenceNo};
+use tollgate_protocol::{AuditStatus, Credits, LogTime, SequenceNo};
 
 use crate::clock::Debt;
 use crate::numbers::{AccountNo, TenureNo};
@@ -20,8 +20,8 @@ pub(crate) enum Cause {
 /// What is fixed about an audit from its start.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Commission {
-    /// What a pass must open. A forced audit comes too late to know it.
-    pub cache_root: Root,
+    /// Earlier releases kept the cache's root here.
+    pub unused: [u8; 32],
     /// What a pass earns.
     pub price: Credits,
     pub cause: Cause,

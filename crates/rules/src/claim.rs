@@ -1,13 +1,15 @@
 //! Filing a claim.
+//!
+//! The rules see only its header. No replica stores a claim before it has checked a payload with the id that
+//! the header gives, so the roots are those of a finished run.
 
-use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, CHUNK_TOKENS, ClaimPart, ClaimSummary, Credits, Effect, Fund, Manifest, Order,
-    Refusal, Side, Status, Stream, Task, Token, Transcript, Work,
+    AnswerNo, Claim, ClaimSummary, Credits, Effect, Event, Fund, Lengths, Manifest, PayloadFacts,
+    PayloadId, Refusal, Side, Status, Work,
 };
 
-use crate::answer::{Answer, Flags, Tokens};
+use crate::answer::{Answer, Flags, Sealed};
 use crate::audit_stage::{Cause, Commission, Undrawn};
 use crate::ledger::Sells;
 use crate::numbers::AccountNo;
@@ -15,13 +17,8 @@ use crate::state::State;
 use crate::{Quote, audit_price};
 
 impl State {
-    pub fn claim(
-        &mut self,
-        signer: Option<AccountNo>,
-        piece: &ClaimPart,
-    ) -> Result<Effect, Refusal> {
-        let claim = &piece.claim;
-        let (order, id) = (&claim.order.body, claim.order.id(self.genesis.cluster));
+    pub fn claim(&mut self, signer: Option<AccountNo>, claim: &Claim) -> Result<Effect, Refusal> {
+        let (order, id) = (&claim.order.body, claim.id());
         // A retry must get its receipt even if the order has expired or the funds have gone since.
         if let Some(earlier) = self.purchased(id)? {
             return if (earlier.id, Some(earlier.server), earlier.root) == (id, signer, claim.root) {
@@ -42,12 +39,12 @@ impl State {
             ));
         }
         let manifest = self.manifest(model);
-        check_against(manifest, piece)?;
+        check_against(manifest, claim)?;
 
         let (settings, lengths) = (&self.genesis.settings, claim.lengths());
         let price = order.tariff.price(lengths);
         let commission = (order.audit || self.head.terms.audit_share_ppm > 0).then(|| Commission {
-            cache_root: claim.cache_root,
+            unused: [0; 32],
             price: audit_price(self.head.terms, manifest, lengths),
             cause: if order.audit { Cause::Ordered } else { Cause::Drawn },
             refunded_by: None,
@@ -69,7 +66,7 @@ impl State {
             lengths,
             worst_moves: [Side::Server, Side::Challenger]
                 .map(|side| manifest.worst_move(side, lengths)),
-            start_root: manifest.image.start_root(&order.task),
+            start_root: claim.start_root,
             root: claim.root,
             output_root: claim.output_root,
             price,
@@ -84,14 +81,11 @@ impl State {
                 is_late: false,
                 is_cut_short: claim.is_cut_short(),
                 is_refundable: true,
+                sealed: Some(Sealed { max_tokens: order.max_tokens, pass_lock: claim.pass_lock }),
             },
         };
         self.check_cap(server, Side::Server, &answer)?;
-        let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
-            return Ok(Effect::Partial);
-        };
-        self.add_to_claims_hash(&answer, order);
-        self.file(&answer, tokens);
+        self.file(&answer);
         if let Some(commission) = commission {
             charge(Unit::Step, 1);
             self.ledger.escrow(user, for_audit);
@@ -101,18 +95,35 @@ impl State {
         Ok(Effect::Claimed(Box::new(answer.receipt())))
     }
 
-    pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {
-        Transcript {
+    pub fn summary(&self, answer: &Answer) -> ClaimSummary {
+        ClaimSummary {
             answer: answer.no,
             id: answer.id,
             server: self.ledger[answer.server].key,
             model: self.manifest(answer.model).root(),
-            task: tokens.task,
-            prompt: tokens.prompt,
-            output: tokens.output,
+            lengths: answer.lengths,
+            start_root: answer.start_root,
+            output_root: answer.output_root,
             root: answer.root,
+            pass_lock: answer.pass_lock(),
             window_closes_at: answer.window_closes_at,
         }
+    }
+
+    pub fn payload_id(&self, answer: &Answer) -> PayloadId {
+        let Manifest { image, vocabulary, .. } = *self.manifest(answer.model);
+        let facts = PayloadFacts {
+            id: answer.id,
+            user: self.ledger[answer.user].key,
+            image,
+            vocabulary,
+            lengths: answer.lengths,
+            start_root: answer.start_root,
+            output_root: answer.output_root,
+            root: answer.root,
+            max_tokens: answer.flags.sealed.map(|sealed| sealed.max_tokens),
+        };
+        facts.id()
     }
 
     /// Fails if taking `side` on `answer` would put `party` past the cap for its declared speed. The cap
@@ -127,62 +138,29 @@ impl State {
         Ok(())
     }
 
-    fn add_to_claims_hash(&mut self, answer: &Answer, order: &Order) {
-        let summary = ClaimSummary {
-            answer: answer.no,
-            id: answer.id,
-            server: order.server,
-            model: order.model,
-            task: &order.task,
-            output_len: answer.lengths.output,
-            output_root: answer.output_root,
-            root: answer.root,
-            window_closes_at: answer.window_closes_at,
-        };
-        self.head.claims_hash = summary.hash_after(self.head.claims_hash);
-    }
-
-    fn file(&mut self, answer: &Answer, tokens: Bytes) {
+    fn file(&mut self, answer: &Answer) {
         self.ledger.escrow(answer.user, answer.price);
         self.ledger.lock(answer.server, answer.collateral);
         self.ledger[answer.server].record.claimed += 1;
         self.ledger[answer.server].obligations.open(Side::Server, answer);
         self.ledger[answer.server].recent.sell(answer.no, answer.claimed_at);
         self.head.counts.claimed += 1;
-        self.keep_claim(answer, tokens.clone());
-        self.events.push_claim(answer.clone(), tokens);
+        self.keep_claim(answer);
+        let summary = self.summary(answer);
+        self.head.claims_hash = summary.hash_after(self.head.claims_hash);
+        self.events.push(Event::Claimed(summary.into()));
     }
 }
 
-/// Checks that the order cannot trap an honest run, and that the claimed root is that of a finished
-/// run with exactly the claimed tokens. What is left for a game is whether the model made them.
-fn check_against(
-    manifest: &Manifest,
-    ClaimPart { claim, chunks }: &ClaimPart,
-) -> Result<(), Refusal> {
-    let task = &claim.order.body.task;
-    manifest.admits(task)?;
-    if !(1..=task.max_tokens).contains(&claim.output_len) {
+/// Checks that the order cannot trap an honest run, and that the payload was checked for this very model.
+fn check_against(manifest: &Manifest, claim: &Claim) -> Result<(), Refusal> {
+    let max_tokens = claim.order.body.max_tokens;
+    manifest.admits_lengths(Lengths { output: max_tokens, ..claim.lengths() })?;
+    if !(1..=max_tokens).contains(&claim.output_len) {
         return Err(Refusal::malformed("the output is empty, or longer than the order allows"));
     }
-    for chunk in chunks {
-        // Once against the vocabulary, and once against the stop rule.
-        charge(Unit::CodedByte, 2 * size_of_val(&chunk.tokens[..]));
-        let tokens = match chunk.stream {
-            Stream::Prompt => task.prompt_len.saturating_sub(chunk.index * CHUNK_TOKENS) as usize,
-            Stream::Output => chunk.tokens.len(),
-        };
-        manifest.admits_tokens(&chunk.tokens[..tokens.min(chunk.tokens.len())])?;
-        let obeys = |(place, token)| stops(task, place, token) == (place + 1 == claim.output_len);
-        if chunk.stream == Stream::Output && !chunk.placed().all(obeys) {
-            return Err(Refusal::malformed("the output does not end where the stop rule fires"));
-        }
+    if (claim.image(), claim.vocabulary) != (manifest.image, manifest.vocabulary) {
+        return Err(Refusal::malformed("the depths or the vocabulary are not the model's"));
     }
-    let finished =
-        manifest.image.final_root(task, claim.output_len, claim.output_root, claim.cache_root);
-    if claim.root == finished { Ok(()) } else { Err(Refusal::WrongRoot) }
-}
-
-fn stops(task: &Task, place: u32, token: Token) -> bool {
-    place + 1 == task.max_tokens || task.stop.contains(&token)
+    Ok(())
 }

@@ -33,7 +33,7 @@ impl State {
         if answer.refunded_by.is_some() {
             return Err(Refusal::Repeated);
         }
-        if answer.held_for_refund() == Credits::ZERO || self.token_row(answer.no)?.is_none() {
+        if answer.held_for_refund() == Credits::ZERO || !self.keeps_tokens(answer.no) {
             return Err(TOO_LATE);
         }
 

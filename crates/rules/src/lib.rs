@@ -36,7 +36,6 @@ mod budget;
 mod claim;
 mod clock;
 mod dispute;
-mod drafts;
 mod effort;
 mod entry;
 mod event_buffer;
@@ -49,7 +48,6 @@ mod numbers;
 mod obligations;
 mod open_audits;
 mod outlook;
-mod packed;
 mod paging;
 mod payment;
 mod payout;
@@ -82,6 +80,7 @@ use crate::paging::DisputeCache;
 pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, PREFETCHED_CHECKS, check_genesis};
 pub use crate::query::{AssertionCopy, NextMove};
 pub use crate::quote::{Quote, audit_price, seat_bond};
+pub use crate::retention::LiveAnswers;
 pub use crate::rows::{
     FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
 };
@@ -199,8 +198,8 @@ impl<S: Store> Rules<S> {
     ) -> Result<Effect, Refusal> {
         let party = self.state.ledger.signer(signer);
         match transaction {
-            Transaction::Claim(piece) => {
-                return self.run(observer, |state| state.claim(party, piece));
+            Transaction::Claim(claim) => {
+                return self.run(observer, |state| state.claim(party, claim));
             }
             Transaction::Challenge { answer, refunds } => {
                 return self
@@ -232,8 +231,8 @@ impl<S: Store> Rules<S> {
                     outcome => outcome,
                 }
             }
-            Transaction::Pass { answer, children } => {
-                self.play(*answer, observer, |state, d| state.pass(&mut d.answer, party, children))
+            Transaction::Pass { answer, proof } => {
+                self.play(*answer, observer, |state, d| state.pass(&mut d.answer, party, proof))
             }
             Transaction::Seat { version, model, is_taken } => {
                 self.state.take_or_leave_seat(party, *version, *model, *is_taken)
@@ -276,9 +275,7 @@ impl<S: Store> Rules<S> {
 
     /// Takes the same, with the challengers who have come to need a dispute's events at once.
     pub fn news(&mut self) -> (Vec<Event>, Vec<Insider>) {
-        std::mem::take(&mut self.state.events).unpack(|answer, tokens| {
-            Event::Claimed(self.state.transcript(answer, packed::read(tokens)).into())
-        })
+        std::mem::take(&mut self.state.events).unpack()
     }
 
     /// Whether `party` is owed a share of the judge under overload: it has the least stake, or had

@@ -5,14 +5,38 @@
 //! one that a game, an audit or its seats have kept pending past its window. When such an answer is settled,
 //! it joins a queue. The retention never changes, so the queue is in the order in which its answers fall due.
 //!
-//! The queue is in the store, and only its two ends are in memory.
+//! The queue is in the store, and only its two ends are in memory. The tokens themselves lie beside the
+//! log, and the rules only say [whose are still needed](LiveAnswers).
 
-use tollgate_protocol::{Refusal, Status};
+use std::ops::Range;
+
+use tollgate_protocol::{AnswerNo, Refusal, Status};
 
 use crate::answer::Answer;
 use crate::state::{Expiries, Expiry, State};
 
+/// The answers whose payloads a replica must hold. Any other answer's may go.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LiveAnswers {
+    /// From the pruning cursor to the next answer's number.
+    pub recent: Range<AnswerNo>,
+    /// The earlier ones that are spared, in ascending order.
+    pub late: Vec<AnswerNo>,
+}
+
 impl State {
+    pub fn live_answers(&self) -> LiveAnswers {
+        LiveAnswers { recent: self.recent_answers(), late: self.spared.iter().copied().collect() }
+    }
+
+    pub fn keeps_tokens(&self, no: AnswerNo) -> bool {
+        self.recent_answers().contains(&no) || self.spared.contains(&no)
+    }
+
+    fn recent_answers(&self) -> Range<AnswerNo> {
+        self.head.pruning_cursor..AnswerNo(self.head.counts.claimed)
+    }
+
     /// A game or an audit has kept `answer` pending until now.
     pub fn note_pending(&self, answer: &mut Answer) {
         answer.flags.is_late |= self.head.now > answer.window_closes_at;
@@ -39,7 +63,7 @@ impl State {
             return Ok(false);
         }
         if answer.settled == Status::Pending || answer.flags.is_late {
-            self.spare_tokens(no)?;
+            self.spare_tokens(no);
         } else {
             self.release_refund(&answer);
         }

@@ -9,7 +9,6 @@ use tollgate_protocol::{
 };
 
 use crate::audit_stage::Undrawn;
-use crate::drafts::Drafts;
 use crate::event_buffer::EventBuffer;
 use crate::ledger::Ledger;
 use crate::numbers::{AccountNo, ModelNo, TenureNo};
@@ -26,7 +25,8 @@ pub(crate) struct State {
     /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
     pub grace_ms: u64,
     pub ledger: Ledger,
-    pub drafts: Drafts,
+    /// The answers before the pruning cursor whose tokens are [spared](crate::retention). It mirrors their rows.
+    pub spared: BTreeSet<AnswerNo>,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
     pub rosters: Rosters,

@@ -64,7 +64,6 @@ impl<S: Store> Rules<S> {
                 self.run(observer, State::prune_next_spared) == Ok(true)
             }),
             budget().finish(4, observer, |budget, observer| self.requeue_next(budget, observer)),
-            budget().finish(row, observer, |_, _| self.state.drafts.lapse_one(now)),
         ];
         self.state.head.is_behind = finished.contains(&false);
         // Finding that nothing more is due is a check too.

@@ -71,9 +71,8 @@ impl Image {
         output_root: Root,
         cache_root: Root,
     ) -> Root {
-        let mut header = Header::new(task);
-        (header.output_len, header.finished) = (output_len, 1);
-        let (header, output, cache) = (header.root(), output_root, cache_root);
+        let header = Header::finished(task, output_len).root();
+        let (output, cache) = (output_root, cache_root);
         MemoryRoots { header, output, cache, ..self.start_memory(task) }.root()
     }
 

@@ -40,7 +40,7 @@ pub use prover::{Past, Prover, Rom};
 pub use ram::{Ram, Timeline};
 pub use segment::Segment;
 pub use task::{
-    Header, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, Sampling, TOKEN_DEPTH, Task, Token,
+    Header, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, Salt, Sampling, TOKEN_DEPTH, Task, Token,
     tokens_root,
 };
 

@@ -44,6 +44,19 @@ impl Sampling {
     pub const GREEDY: Self = Self { temperature_q16: 0, top_p_q16: 1 << 16, seed: 0 };
 }
 
+/// Secret bytes in a run's header. No program reads them, so they change no token. They keep the roots of
+/// the run's memory from confirming a guess of its prompt.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable, BorshSerialize, BorshDeserialize,
+)]
+#[repr(transparent)]
+pub struct Salt(pub [u8; 16]);
+
+impl Salt {
+    /// For a run that has nothing to hide.
+    pub const NONE: Self = Self([0; 16]);
+}
+
 /// What an order asks a model to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Task {
@@ -60,6 +73,8 @@ pub struct Task {
     pub stop: Vec<Token>,
     /// The length at which the output ends in any case.
     pub max_tokens: u32,
+    /// The buyer's secret for this purchase.
+    pub salt: Salt,
 }
 
 impl Task {
@@ -107,7 +122,9 @@ pub struct Header {
     pub steering_len: u32,
     /// The program's own, for the steering. It is 0 at the start and at the end.
     pub state: u64,
-    padding: [u32; 12],
+    /// As in [`Task`].
+    pub salt: Salt,
+    padding: [u32; 8],
 }
 
 impl Header {
@@ -122,10 +139,16 @@ impl Header {
             max_tokens: task.max_tokens,
             stop_len: stop_len as u32,
             steering_len: task.steering_len,
+            salt: task.salt,
             ..Self::zeroed()
         };
         header.stop[..stop_len].copy_from_slice(&task.stop[..stop_len]);
         header
+    }
+
+    /// The header after a run that has made `output_len` tokens.
+    pub fn finished(task: &Task, output_len: u32) -> Self {
+        Self { output_len, finished: 1, ..Self::new(task) }
     }
 
     /// The header as it lies in memory.
@@ -139,7 +162,7 @@ impl Header {
     }
 
     /// The root of the header's segment.
-    pub(crate) fn root(self) -> Root {
+    pub fn root(self) -> Root {
         merkle::leaf(&self.to_leaf())
     }
 }

@@ -36,7 +36,7 @@ pub struct Prechecked {
 }
 
 /// A sender with earlier rules than these cannot make a move.
-const FIRST_VERSION_OF_THE_GAME: u32 = 37;
+const FIRST_VERSION_OF_THE_GAME: u32 = 38;
 
 /// Keeps a sender from staking anything on a game that it could not play. It may still withdraw.
 pub fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {

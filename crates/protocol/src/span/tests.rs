@@ -72,6 +72,7 @@ impl Counter {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 0,
+            salt: crate::Salt::NONE,
         };
         let mut roots = self.manifest.image.start_memory(&task);
         roots.header = root_of(&[], 0);

@@ -4,7 +4,7 @@
 //! the answer, and finality waits for that. The price comes out of the part of the lost bond that would be
 //! burned, so it costs the server and the user nothing.
 
-use tollgate_protocol::{Credits, Refusal, Root};
+use tollgate_protocol::Credits;
 
 use crate::answer::Answer;
 use crate::audit_stage::{Cause, Commission, Stage};
@@ -33,7 +33,7 @@ impl State {
         self.head.undrawn.remove(&answer.no);
         let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
         let commission = Commission {
-            cache_root: Root::default(),
+            unused: [0; 32],
             price: price.min(forfeit),
             cause: Cause::Forced { by: challenger },
             refunded_by: None,
@@ -41,17 +41,5 @@ impl State {
         self.open_audit(answer, commission);
         self.advance_audit(answer, Stage::Waiting);
         commission.price
-    }
-
-    /// Whether the claim has this cache root. An answer's row lacks it, so the claim's root is derived again.
-    pub(super) fn is_claimed_cache(
-        &self,
-        answer: &Answer,
-        cache_root: Root,
-    ) -> Result<bool, Refusal> {
-        let task = self.task(answer.no)?;
-        let image = &self.manifest(answer.model).image;
-        let root = image.final_root(&task, answer.lengths.output, answer.output_root, cache_root);
-        Ok(root == answer.root)
     }
 }

@@ -19,9 +19,8 @@ mod draw;
 mod forced;
 mod seat;
 
-use tollgate_merkle::parent;
 use tollgate_protocol::{
-    AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Side,
+    AuditStatus, AuditView, Credits, Event, LogTime, PassProof, Refusal, SequenceNo, Side,
 };
 
 use crate::answer::Answer;
@@ -59,28 +58,23 @@ impl State {
         answer.audit.as_ref()?.owed().filter(|_| self.auditor_of(answer) == Some(party))
     }
 
-    /// The auditor shows the two children of the claim's cache root. The claim does not hold them, and
-    /// only a replay finds them.
+    /// The auditor shows what only a replay finds.
     pub fn pass(
         &mut self,
         answer: &mut Answer,
         signer: Option<AccountNo>,
-        [left, right]: &[Root; 2],
+        proof: &PassProof,
     ) -> Result<(), Refusal> {
         let (audit, auditor) = answer.audit.as_ref().zip(signer).ok_or(Refusal::OutOfTurn)?;
         if matches!(audit.stage, Stage::Passed) && audit.auditor == signer {
             return Err(Refusal::Repeated);
         }
-        let Commission { cache_root, price, cause, refunded_by } = audit.commission;
+        let Commission { price, cause, refunded_by, .. } = audit.commission;
         let (debt, _) = self.audit_owed_by(answer, auditor).ok_or(Refusal::OutOfTurn)?;
         if self.head.now > debt.deadline {
             return Err(Refusal::Late);
         }
-        let opens_claim = match cause {
-            Cause::Drawn | Cause::Ordered => parent(left, right) == cache_root,
-            Cause::Forced { .. } => self.is_claimed_cache(answer, parent(left, right))?,
-        };
-        if !opens_claim {
+        if !proof.passes(&self.manifest(answer.model).image, answer.root, answer.pass_lock()) {
             return Err(Refusal::BadPass);
         }
 

@@ -3,18 +3,18 @@
 //!
 //! Whatever here returns a `Result` may miss.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Task, encode,
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
 };
 
-use crate::answer::{Answer, Tokens};
+use crate::answer::Answer;
 use crate::dispute::Dispute;
-use crate::packed;
-use crate::rows::{Item, Table, decode};
+use crate::rows::{Item, Store, Table, decode};
 use crate::state::{Expiry, State};
 
 pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
@@ -44,6 +44,15 @@ fn expiry_key(place: u64) -> Vec<u8> {
     encode(&(b'e', place.to_be_bytes()))
 }
 
+/// A spared answer's row holds only its number. The table's other rows are each an [`Expiry`].
+pub(super) fn spared_answers(store: &impl Store) -> BTreeSet<AnswerNo> {
+    let mut spared = BTreeSet::new();
+    store.scan(Table::KeptTokens, |row| {
+        spared.extend((row.len() == size_of::<AnswerNo>()).then(|| decode::<AnswerNo>(row)));
+    });
+    spared
+}
+
 impl State {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
@@ -57,9 +66,8 @@ impl State {
     }
 
     /// Keeps an answer that has just been claimed.
-    pub fn keep_claim(&mut self, answer: &Answer, tokens: Bytes) {
+    pub fn keep_claim(&mut self, answer: &Answer) {
         self.rows.write(Table::Answers, &answer_key(answer.no), answer);
-        self.rows.put(Table::Tokens, &answer_key(answer.no), tokens);
         self.rows.write(Table::Purchases, answer.id.purchase(), &answer.no);
     }
 
@@ -68,32 +76,14 @@ impl State {
         self.rows.write(Table::Answers, &answer_key(answer.no), answer);
     }
 
-    pub fn tokens(&self, no: AnswerNo) -> Result<Option<Tokens>, Refusal> {
-        Ok(self.token_row(no)?.map(|row| packed::read(&row)))
-    }
-
-    pub fn token_row(&self, no: AnswerNo) -> Result<Option<Bytes>, Refusal> {
-        self.rows.get(self.tokens_table(no), &answer_key(no))
-    }
-
-    /// The task of an answer that is pending.
-    pub fn task(&self, no: AnswerNo) -> Result<Task, Refusal> {
-        Ok(packed::task(&self.rows.get_kept(self.tokens_table(no), &answer_key(no))?))
-    }
-
-    fn tokens_table(&self, no: AnswerNo) -> Table {
-        if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens }
-    }
-
     /// Spares the tokens of the answer at the pruning cursor, until their [`Expiry`].
-    pub fn spare_tokens(&mut self, no: AnswerNo) -> Result<(), Refusal> {
-        if let Some(tokens) = self.rows.get(Table::Tokens, &answer_key(no))? {
-            self.rows.put(Table::KeptTokens, &answer_key(no), tokens);
-        }
-        Ok(())
+    pub fn spare_tokens(&mut self, no: AnswerNo) {
+        self.spared.insert(no);
+        self.rows.write(Table::KeptTokens, &answer_key(no), &no);
     }
 
     pub fn discard_spared_tokens(&mut self, no: AnswerNo) {
+        self.spared.remove(&no);
         self.rows.delete(Table::KeptTokens, &answer_key(no));
     }
 

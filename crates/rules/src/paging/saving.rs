@@ -59,7 +59,7 @@ impl<S: Store> Rules<S> {
             finality,
             open_audits: OpenAudits::default(),
             ledger,
-            drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
+            spared: super::records::spared_answers(&store),
             agenda: BTreeSet::new(),
             events: EventBuffer::default(),
         };
@@ -70,13 +70,12 @@ impl<S: Store> Rules<S> {
     /// same on every replica that has applied the same entries, whenever else it saved.
     pub fn save(&mut self) {
         self.save_ahead(0);
-        let State { head, finality, grace_ms, drafts, ledger, .. } = &self.state;
+        let State { head, finality, grace_ms, ledger, .. } = &self.state;
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, b"finality", finality);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, GRACE, grace_ms);
-        self.store.write(Table::Singles, b"drafts", drafts);
         self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
     }
 

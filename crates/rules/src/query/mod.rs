@@ -6,13 +6,13 @@ mod tree;
 use std::iter;
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Overview, Page, PurchaseView, Query, Reply,
-    Scope, Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, AnswerView, KeptClaim, Overview, Page, Payload, PurchaseView,
+    Query, Reply, Scope, Status, Transcript,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
 use crate::numbers::AccountNo;
-use crate::{Rules, Store};
+use crate::{LiveAnswers, Rules, Store};
 
 /// What one page may cost, in units of about one row read or 100 bytes sent.
 const PAGE_UNITS: usize = 2048;
@@ -21,7 +21,8 @@ const PAGE_UNITS: usize = 2048;
 const TRANSCRIPT_UNITS: usize = 4;
 
 impl<S: Store> Rules<S> {
-    /// Answers a question about the state as it is now.
+    /// Answers a question about the state as it is now. The rules hold no tokens, so whoever has the
+    /// payloads must answer [`Query::Transcripts`] with [`transcripts`](Self::transcripts) instead.
     pub fn query(&self, query: &Query) -> Reply {
         let ledger = &self.state.ledger;
         match query {
@@ -47,7 +48,7 @@ impl<S: Store> Rules<S> {
             Query::GameHistory { answer, challenger } => {
                 Reply::GameHistory(self.game_history(*answer, *challenger))
             }
-            Query::Transcripts(scope) => Reply::Transcripts(self.transcripts(scope)),
+            Query::Transcripts(_) => Reply::Transcripts(Page { items: Vec::new(), next: None }),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
             Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
@@ -141,14 +142,42 @@ impl<S: Store> Rules<S> {
         })
     }
 
-    fn transcripts(&self, scope: &Scope) -> Page<Transcript> {
+    /// The number that the next claim will get.
+    pub fn next_answer(&self) -> AnswerNo {
+        AnswerNo(self.state.head.counts.claimed)
+    }
+
+    /// Whose tokens are still needed. It follows from the saved rows alone.
+    pub fn live_answers(&self) -> LiveAnswers {
+        self.state.live_answers()
+    }
+
+    /// None once the answer's tokens may go.
+    pub fn kept_claim(&self, no: AnswerNo) -> Option<KeptClaim> {
+        let state = &self.state;
+        let answer = state.keeps_tokens(no).then(|| self.read(&(), || state.answer(no)))??;
+        Some(KeptClaim { summary: state.summary(&answer), payload_id: state.payload_id(&answer) })
+    }
+
+    /// The reply to [`Query::Transcripts`], with the payloads that `load` finds. It fails if that does.
+    pub fn transcripts<E>(
+        &self,
+        scope: &Scope,
+        mut load: impl FnMut(&KeptClaim) -> Result<Payload, E>,
+    ) -> Result<Page<Transcript>, E> {
+        let Page { items, next } = self.kept_claims(scope);
+        let items = items.iter().map(|claim| Ok(claim.join(load(claim)?)));
+        Ok(Page { items: items.collect::<Result<_, _>>()?, next })
+    }
+
+    /// The claims whose [transcripts](Self::transcripts) make up one page.
+    pub fn kept_claims(&self, scope: &Scope) -> Page<KeptClaim> {
         let state = &self.state;
         let read = |no: AnswerNo| {
-            let tokens = self.read(&(), || state.tokens(no)).flatten();
-            let answer = || self.read(&(), || state.answer(no));
-            let found = tokens.and_then(|tokens| Some(state.transcript(&answer()?, tokens)));
-            let tokens = found.as_ref().map_or(0, |found| found.prompt.len() + found.output.len());
-            (TRANSCRIPT_UNITS + tokens / 32, found)
+            let found = self.kept_claim(no);
+            let lengths = found.map(|found| found.summary.lengths);
+            let tokens = lengths.map_or(0, |it| it.prompt + it.steering + it.output);
+            (TRANSCRIPT_UNITS + tokens as usize / 32, found)
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),

@@ -36,9 +36,9 @@ pub enum Table {
     Answers,
     /// The number of the answer that each purchase led to. The one lasting table with random keys.
     Purchases,
-    /// Each answer's task and tokens, by number. None is ever deleted: see [`FIRST_TOKENS`].
+    /// Empty. Earlier releases kept each answer's tokens here, and their backups name tables by number.
     Tokens,
-    /// The same, for answers that were spared when their turn came to be pruned; and when those are due, by place in a queue.
+    /// The answers whose tokens were spared when their turn came to be pruned, by number; and when those are due, by place in a queue.
     KeptTokens,
     /// Disputes that have a game open or deferred steps left, by answer.
     Disputes,
