@@ -13,7 +13,7 @@ use tollgate_model::backend::Backend;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Model, Replay, Run};
 use tollgate_model_import::Catalog;
-use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
+use tollgate_vm::{NodeIndex, Salt, Sampling, Task, Token, tokens_root};
 
 const PROMPT: usize = 1020;
 const OUTPUT: usize = 129;
@@ -70,6 +70,7 @@ fn order(model: &Model, seed: u64) -> Run {
         sampling: Sampling { temperature_q16: 1 << 16, top_p_q16: 62_259, seed },
         stop: Vec::new(),
         max_tokens: OUTPUT as u32,
+        salt: Salt::NONE,
     };
     Run::new(model, task, prompt).unwrap()
 }

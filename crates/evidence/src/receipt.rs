@@ -4,8 +4,9 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use serde::Deserialize;
-use tollgate_protocol::{AnswerId, Credits, Genesis, LogTime, Receipt, Root, Signed, Token};
-use tollgate_vm::tokens_root;
+use tollgate_protocol::{
+    AnswerId, Credits, Genesis, LogTime, OutputKey, Receipt, Root, Signed, Token,
+};
 
 use crate::hex_value::Hex;
 
@@ -20,6 +21,8 @@ pub struct SavedReceipt {
 #[derive(Debug, Deserialize)]
 struct Fields {
     tokens: Option<Vec<Token>>,
+    /// Absent from a receipt that is older than salts.
+    output_key: Option<Hex<OutputKey>>,
     root: Hex<Root>,
     price: Credits,
     claimed_at_ms: LogTime,
@@ -62,7 +65,7 @@ pub enum BadReceipt {
 impl SavedReceipt {
     /// What two replicas of the cluster with this `genesis` signed.
     pub fn check(&self, genesis: &Genesis) -> Result<&Receipt, BadReceipt> {
-        let Fields { tokens, root, price, claimed_at_ms, window_closes_at_ms, signed } =
+        let Fields { tokens, output_key, root, price, claimed_at_ms, window_closes_at_ms, signed } =
             &self.receipt;
         let Hex(Signatures(first, second)) = signed.as_ref().ok_or(BadReceipt::Unsigned)?;
         if second.iter().chain([first]).any(|it| genesis.replica_that_signed(it).is_none()) {
@@ -70,8 +73,9 @@ impl SavedReceipt {
         }
         let body = &first.body;
         let stated = (self.id, root.0, *price, *claimed_at_ms, *window_closes_at_ms);
+        let key = output_key.as_ref().map(|key| key.0).unwrap_or_default();
         let is_output = |tokens: &Vec<Token>| {
-            tokens.len() == body.output_len as usize && tokens_root(tokens) == body.output_root
+            tokens.len() == body.output_len as usize && key.root(tokens) == body.output_root
         };
         if stated != (body.id, body.root, body.price, body.claimed_at, body.window_closes_at)
             || !tokens.iter().all(is_output)
@@ -106,7 +110,7 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
                 answer: AnswerNo(0),
                 root,
                 output_len,
-                output_root: tokens_root(&output),
+                output_root: OutputKey([9; 32]).root(&output),
                 price,
                 claimed_at: time,
                 window_closes_at: time,
@@ -117,6 +121,7 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
         let (root, signed) = (Hex(root), Some(Hex(signed)));
         let receipt = Fields {
             tokens: Some(tokens.to_vec()),
+            output_key: Some(Hex(OutputKey([9; 32]))),
             root,
             price,
             claimed_at_ms: time,

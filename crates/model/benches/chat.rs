@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Replay, Run};
 use tollgate_model_import::{Catalog, ModelName};
-use tollgate_vm::{Sampling, Task, Token, tokens_root};
+use tollgate_vm::{Salt, Sampling, Task, Token, tokens_root};
 
 const EARLIER: u64 = 2260;
 const NEW: u64 = 40;
@@ -42,6 +42,7 @@ fn first_token(engine: &Engine, prompt: Vec<Token>) -> Duration {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens: 1,
+        salt: Salt::NONE,
     };
     let start = Instant::now();
     let mut run = Run::new(engine.model(), task, prompt).expect("the chat fits the model");

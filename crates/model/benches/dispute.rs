@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Model, NodeKind, Replay, Run, Shape, Weights};
-use tollgate_vm::{NodeIndex, Sampling, StepIndex, Task, tokens_root};
+use tollgate_vm::{NodeIndex, Salt, Sampling, StepIndex, Task, tokens_root};
 
 const ARITY: u32 = 32;
 const GAMES: u64 = 300;
@@ -22,7 +22,15 @@ fn main() {
 fn answer(model: &Arc<Model>, prompt_len: u32, max_tokens: u32) -> Run {
     let prompt: Vec<_> = (0..prompt_len).map(|at| at % model.shape().vocabulary as u32).collect();
     let (prompt_root, sampling, stop) = (tokens_root(&prompt), Sampling::GREEDY, Vec::new());
-    let task = Task { prompt_len, steering_len: 0, prompt_root, sampling, stop, max_tokens };
+    let task = Task {
+        prompt_len,
+        steering_len: 0,
+        prompt_root,
+        sampling,
+        stop,
+        max_tokens,
+        salt: Salt::NONE,
+    };
     let mut run = Run::new(model, task, prompt).expect("the task fits the model");
     Engine::new(model.clone(), Kernels::best(), 1).finish(&mut run);
     run

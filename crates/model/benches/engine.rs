@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Model, Run, Shape, Weights};
-use tollgate_vm::{Sampling, Task, Token, tokens_root};
+use tollgate_vm::{Salt, Sampling, Task, Token, tokens_root};
 
 const SMOLLM2: Shape = Shape {
     layers: 30,
@@ -95,6 +95,7 @@ impl Case {
             sampling: Sampling::GREEDY,
             stop: Vec::new(),
             max_tokens: self.output,
+            salt: Salt::NONE,
         };
         let mut run = Run::new(engine.model(), task, prompt).unwrap();
         if self.replayed {

@@ -119,10 +119,22 @@ impl FarJudge {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         };
         let (server, model) = (PartyKey([0; 32]), self.manifest.root());
         let (prompt, output) = (vec![0], vec![0]);
-        Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
+        Transcript {
+            answer,
+            id,
+            server,
+            model,
+            task,
+            prompt,
+            output,
+            root,
+            window_closes_at,
+            pass_lock: PassLock::NONE,
+        }
     }
 
     fn lies_from(&self, from: AnswerNo) -> Page<Transcript> {

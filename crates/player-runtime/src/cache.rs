@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerNo, Transcript};
+use tollgate_protocol::{AnswerNo, PassLock, Transcript};
 
 /// Why a trace is kept. Those that come first here give way first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +120,7 @@ impl Cache {
 #[cfg(test)]
 mod tests {
     use tollgate_model::{Engine, Model, Replay, Run};
-    use tollgate_protocol::{AnswerId, LogTime, PartyKey, Sampling, Task};
+    use tollgate_protocol::{AnswerId, LogTime, PartyKey, Salt, Sampling, Task};
     use tollgate_vm::{MAX_STEERING, tokens_root};
 
     use super::*;
@@ -135,6 +135,7 @@ mod tests {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         };
         let run = Run::new(engine.model(), task.clone(), input.clone()).unwrap();
         let mut trace = Replay::of_run(engine, run);
@@ -148,6 +149,7 @@ mod tests {
             output: trace.output().to_vec(),
             root: trace.cache_root(),
             window_closes_at: LogTime(0),
+            pass_lock: PassLock::NONE,
         };
         (transcript, trace)
     }

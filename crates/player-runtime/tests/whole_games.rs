@@ -12,7 +12,7 @@ use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Threads};
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AnswerView, By, Claim, Credits, Economics, GameParams, LogTime, Order,
-    Root, Sampling, Side, Status, Tariff, Task, Verdict,
+    Root, Salt, Sampling, Side, Status, Tariff, Task, Verdict,
 };
 use tollgate_vm::tokens_root;
 
@@ -48,6 +48,7 @@ impl Market {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 3,
+            salt: Salt::NONE,
         };
         let honest = Honest::single_threaded(TINY.clone());
         let mut run = Replay::new(&honest.0, &task, &prompt, &[0; 3]).unwrap();

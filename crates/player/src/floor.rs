@@ -8,8 +8,8 @@ use tollgate_model::spec::layout::{CacheLayout, ScratchLayout};
 use tollgate_model::spec::steering::{self, Steering};
 use tollgate_model::{Engine, Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
-    Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
-    Task, Token,
+    Bisection, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Salt, Sampling, Side,
+    StepIndex, Task, Token,
 };
 use tollgate_vm::{Graph, Image, tokens_root};
 
@@ -198,6 +198,7 @@ pub(crate) fn trial_replay(
         sampling: TRIAL_SAMPLING,
         stop: Vec::new(),
         max_tokens: claimed.len() as u32,
+        salt: Salt::NONE,
     };
     Replay::new(engine, &task, &prompt, claimed).expect("the lengths fit")
 }

@@ -135,7 +135,7 @@ pub trait Strategy: Send + Sync {
     fn audit(&self, transcript: &Transcript, trace: &mut dyn Trace) -> Option<Transaction> {
         let answer = transcript.answer;
         Some(match trace.ends_in(transcript.root) {
-            true => Transaction::Pass { answer, children: trace.cache_children().into() },
+            true => transcript.pass(trace.cache_children()),
             false => Transaction::Challenge { answer, refunds: true },
         })
     }

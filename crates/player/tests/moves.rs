@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_model::{Engine, Model, Replay, Shape};
 use tollgate_player::{Trace, manifest, outline};
 use tollgate_protocol::{
-    Bisection, Cut, Fingerprint, GameParams, Lengths, MAX_TRANSACTION_BYTES, Move, NodeIndex,
+    Bisection, Cut, Fingerprint, GameParams, Lengths, MAX_TRANSACTION_BYTES, Move, NodeIndex, Salt,
     Sampling, Span, Task,
 };
 use tollgate_rules::Outlook;
@@ -55,6 +55,7 @@ fn true_fingerprints_lead_to_steps_that_the_true_proof_bears_out() {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens: 4,
+        salt: Salt::NONE,
     };
     let mut run = Replay::new(&engine, &task, &prompt, &[0; 4]).unwrap();
     let start_root = manifest.image.start_root(&task);

@@ -14,7 +14,7 @@ use tollgate_allocator as _;
 use tollgate_model::Engine;
 use tollgate_model_import::Catalog;
 use tollgate_protocol::{
-    AnswerId, Credits, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task,
+    AnswerId, Credits, LogTime, Order, PartyKey, Root, Salt, Sampling, Tariff, Task,
 };
 use tollgate_server::{Batcher, Job, Progress, Runner};
 
@@ -63,7 +63,15 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         nonce: [0; 16],
         server: PartyKey([0; 32]),
         model: Root::from([0; 32]),
-        task: Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens },
+        task: Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens,
+            salt: Salt::NONE,
+        },
         tariff: Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO },
         expires_at: LogTime(0),
         audit: false,

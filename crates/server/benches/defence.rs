@@ -13,7 +13,9 @@ use tollgate_model::{Engine, Replay, Run};
 use tollgate_model_import::Catalog;
 use tollgate_player::Trace;
 use tollgate_player_runtime::{Setup, Speeds};
-use tollgate_protocol::{Bisection, Interval, Lengths, NodeIndex, Sampling, Side, StepIndex, Task};
+use tollgate_protocol::{
+    Bisection, Interval, Lengths, NodeIndex, Salt, Sampling, Side, StepIndex, Task,
+};
 
 const LEAST_TIME: Duration = Duration::from_secs(1);
 
@@ -70,6 +72,7 @@ fn sell(engine: &Engine, lengths: Lengths) -> Run {
         sampling: Sampling { temperature_q16: 1 << 16, top_p_q16: 65_535, seed: 0 },
         stop: vec![],
         max_tokens: lengths.output,
+        salt: Salt::NONE,
     };
     let mut run = Run::new(engine.model(), task, prompt).unwrap();
     engine.finish(&mut run);

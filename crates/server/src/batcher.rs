@@ -246,6 +246,7 @@ impl Slot<'_> {
             let scores = run.take_scores();
             let mut trace = Box::new(Replay::of_run(engine, run));
             let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
+            let cache_children = trace.cache_children();
             // A defence shares no thread with sales.
             trace.move_to(defence);
             let _ = job.progress.send(Progress::Tokens(output[reported..].to_vec()));
@@ -253,7 +254,8 @@ impl Slot<'_> {
                 let _ =
                     job.progress.send(Progress::Logprobs(scores.iter().map(logprobs).collect()));
             }
-            let _ = job.progress.send(Progress::Finished(Finished { output, cache_root, trace }));
+            let finished = Finished { output, cache_root, cache_children, trace };
+            let _ = job.progress.send(Progress::Finished(finished));
         }
     }
 }

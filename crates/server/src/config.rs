@@ -27,7 +27,7 @@ pub struct Config {
     /// How much it takes on.
     pub limits: Limits,
     /// Hears how each claim fared. It must not block.
-    pub on_filing: Box<dyn Fn(Filing<'_>) + Send + Sync>,
+    pub on_filing: Box<dyn Fn(FilingReport<'_>) + Send + Sync>,
 }
 
 /// How much a server takes on.
@@ -71,7 +71,7 @@ impl Limits {
 
 /// The end of one claim's way to the judge.
 #[derive(Clone, Copy, Debug)]
-pub struct Filing<'a> {
+pub struct FilingReport<'a> {
     /// The answer.
     pub id: AnswerId,
     /// When its claim was ready to send.

@@ -121,7 +121,9 @@ impl EarlyEnd {
 #[cfg(test)]
 mod tests {
     use tollgate_model::spec::spellings::tabulate;
-    use tollgate_protocol::{ClusterId, Credits, Identity, LogTime, Root, Sampling, Tariff, Task};
+    use tollgate_protocol::{
+        ClusterId, Credits, Identity, LogTime, Root, Salt, Sampling, Tariff, Task,
+    };
 
     use super::*;
 
@@ -137,6 +139,7 @@ mod tests {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens,
+            salt: Salt::NONE,
         };
         let order = Order {
             nonce: [0; 16],

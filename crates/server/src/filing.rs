@@ -1,6 +1,7 @@
 //! Getting a finished run's claim to the judge, across a restart if need be.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,10 +9,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{
-    AnswerId, Claim, Order, PartyKey, Receipt, Refusal, Root, Signed, Token, encode,
+    AnswerId, Claim, Filing, OrderHeader, PartyKey, Payload, Receipt, Refusal, Root, Signed, encode,
 };
 
-use crate::config::{Config, Filing};
+use crate::config::{Config, FilingReport};
 use crate::outbox::Outbox;
 use crate::provider::OpenProvider;
 
@@ -20,29 +21,32 @@ use crate::provider::OpenProvider;
 const WRITTEN_AFTER: Duration = Duration::from_millis(100);
 
 /// A finished run that is still to be claimed. Its first byte, which names the variant, is the version of the format.
+///
+/// Version 0 held an order whose signature covers its task in the clear. The judge takes no such claim, so
+/// that record is set aside, and its buyer is not charged.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Record {
-    First { claim: Claim, prompt: Vec<Token>, output: Vec<Token> },
+    Second { claim: Claim, payload: Arc<Payload> } = 1,
 }
 
 /// Gets a claim to the judge, keeping it on disk if that takes a while.
 pub async fn file(
     config: &Config,
     provider: &OpenProvider,
-    id: AnswerId,
-    claim: Claim,
-    prompt: &[Token],
-    output: &[Token],
+    filing: &Filing,
 ) -> Result<Signed<Receipt>, Refusal> {
     let (ready_at, outbox) = (Instant::now(), &config.outbox);
-    let mut filing = pin!(provider.claim(&claim, prompt, output));
-    let result = match timeout(WRITTEN_AFTER, &mut filing).await {
+    let id = filing.claim.id();
+    let mut sent = pin!(provider.claim(filing));
+    let result = match timeout(WRITTEN_AFTER, &mut sent).await {
         Ok(result) => result,
         Err(_) => {
-            let (claim, prompt, output) = (claim.clone(), prompt.to_vec(), output.to_vec());
-            let written = outbox.put(id, encode(&Record::First { claim, prompt, output }));
+            let Filing { claim, payload } = filing.clone();
+            let written = outbox.put(id, encode(&Record::Second { claim, payload }));
             let (written, outbox) = (tokio::spawn(written), outbox.clone());
-            let result = filing.await;
+            let result = sent.await;
             // A slow disk must not hold up the receipt.
             tokio::spawn(async move {
                 let _ = written.await;
@@ -51,7 +55,7 @@ pub async fn file(
             result
         }
     };
-    (config.on_filing)(Filing { id, ready_at, result: &result });
+    (config.on_filing)(FilingReport { id, ready_at, result: &result });
     result
 }
 
@@ -62,7 +66,7 @@ async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
         match borsh::from_slice(&bytes) {
             Ok(record) => records.push((id, record)),
             Err(error) => {
-                let why = "it is damaged, or from a later release";
+                let why = "it is damaged, or from another release";
                 tracing::error!(%id, %error, "cannot read a claim in the outbox: {why}");
                 outbox.set_aside(id).await;
             }
@@ -75,14 +79,14 @@ async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
 ///
 /// A claim on another `model`, or of another key, is set aside: this process could not defend it.
 pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], model: Root) {
-    let refile = async |(id, Record::First { claim, prompt, output })| {
+    let refile = async |(id, Record::Second { claim, payload })| {
         let order = &claim.order.body;
         let party = parties.iter().find(|it| it.key() == order.server && order.model == model);
         let Some(party) = party else {
             tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
             return outbox.set_aside(id).await;
         };
-        match party.claim(&claim, &prompt, &output).await {
+        match party.claim(&Filing { claim, payload }).await {
             Ok(_) => tracing::info!(%id, "filed a claim from before the restart"),
             Err(refusal) => tracing::warn!(%id, %refusal, "a claim in the outbox was refused"),
         }
@@ -96,8 +100,8 @@ pub async fn last_on_another_model(
     outbox: &dyn Outbox,
     server: PartyKey,
     model: Root,
-) -> Option<Order> {
+) -> Option<OrderHeader> {
     let records = left_over(outbox).await.into_iter();
-    let orders = records.map(|(_, Record::First { claim, .. })| claim.order.body);
+    let orders = records.map(|(_, Record::Second { claim, .. })| claim.order.body);
     orders.filter(|it| it.server == server && it.model != model).max_by_key(|it| it.expires_at)
 }

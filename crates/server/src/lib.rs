@@ -29,7 +29,7 @@ pub mod standby;
 
 pub use batcher::Batcher;
 pub use capacity::Full;
-pub use config::{Config, Filing, Limits, OpenError};
+pub use config::{Config, FilingReport, Limits, OpenError};
 pub use early_end::{EarlyEnd, Next};
 pub use listing::Confinement;
 pub use outbox::{FileOutbox, Outbox};

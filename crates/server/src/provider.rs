@@ -7,9 +7,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
-use tollgate_protocol::{
-    Claim, Credits, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff, Token,
-};
+use tollgate_protocol::{Credits, Filing, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff};
 
 use crate::capacity::Capacity;
 use crate::config::{Config, OpenError};
@@ -45,17 +43,12 @@ pub(crate) struct OpenProvider {
 }
 
 impl OpenProvider {
-    /// Files `claim`. Its collateral was set aside when its order was accepted, but the stake may have been
+    /// Files a claim. Its collateral was set aside when its order was accepted, but the stake may have been
     /// withdrawn since, or the operator's terms raised. What it then lacks is staked from the balance,
     /// within the stake that it was started with.
-    pub async fn claim(
-        &self,
-        claim: &Claim,
-        prompt: &[Token],
-        output: &[Token],
-    ) -> Result<Signed<Receipt>, Refusal> {
+    pub async fn claim(&self, filing: &Filing) -> Result<Signed<Receipt>, Refusal> {
         loop {
-            let refusal = match self.party.claim(claim, prompt, output).await {
+            let refusal = match self.party.claim(filing).await {
                 Ok(receipt) => return Ok(receipt),
                 Err(refusal) => refusal,
             };

@@ -56,6 +56,8 @@ pub struct Finished {
     pub output: Vec<Token>,
     /// The root of the final KV cache.
     pub cache_root: Root,
+    /// Its two children, from which the claim's lock for auditors is made.
+    pub cache_children: [Root; 2],
     /// The run itself, which saves a replay if the answer is challenged while it is still cached.
     pub trace: Box<dyn Trace>,
 }

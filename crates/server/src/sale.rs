@@ -9,9 +9,8 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Claim, Decline, Delivery, Fund, LogTime, Order,
-    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
-    WantedLogprobs,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Decline, Delivery, Filing, Fund, LogTime, Order,
+    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript, WantedLogprobs,
 };
 
 use crate::early_end::{EarlyEnd, ShorterOrder};
@@ -167,22 +166,24 @@ impl Sale {
     async fn claim(
         &self,
         order: Signed<Order>,
-        Finished { output, cache_root, trace }: Finished,
+        Finished { output, cache_root, cache_children, trace }: Finished,
         running: &mut Running<'_>,
         credit: &mut Credit<'_>,
     ) -> Result<Signed<Receipt>, Decline> {
         let config = &self.shared.config;
-        let task = order.body.task.clone();
-        let claim = Claim::new(order, &config.manifest.image, &output, cache_root);
+        let cluster = config.client.cluster();
+        let filing =
+            Filing::new(cluster, &order, &config.manifest, &self.prompt, &output, cache_root)
+                .with_pass_lock(&cache_children);
         let made = output.len() as u32;
         let tokens = self.deal().tokens(made);
 
-        let result = file(config, self.provider(), self.id, claim, &self.prompt, &output).await;
+        let result = file(config, self.provider(), &filing).await;
         match &result {
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= running.started_at => {
                 credit.paid = self.deal().charge(made);
                 running.room.claim(receipt.output_len, true);
-                config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
+                config.player_runtime.keep(self.transcript(receipt, &filing, output).into(), trace);
             }
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) => {
@@ -315,11 +316,22 @@ impl Sale {
         }
     }
 
-    fn transcript(&self, receipt: &Receipt, task: Task, output: Vec<Token>) -> Transcript {
+    fn transcript(&self, receipt: &Receipt, filing: &Filing, output: Vec<Token>) -> Transcript {
         let Receipt { answer, id, root, window_closes_at, .. } = *receipt;
         let Order { server, model, .. } = self.order.body;
         let prompt = self.prompt.to_vec();
-        Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
+        Transcript {
+            answer,
+            id,
+            server,
+            model,
+            task: filing.payload.context.task.clone(),
+            prompt,
+            output,
+            root,
+            window_closes_at,
+            pass_lock: filing.claim.pass_lock,
+        }
     }
 
     fn deal(&self) -> Deal<'_> {

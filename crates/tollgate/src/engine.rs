@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::ValueEnum;
 use tollgate_model::{Engine, Kernels, Model, Revision, TaskError};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
-use tollgate_vm::{Sampling, Task, Token, tokens_root};
+use tollgate_vm::{Salt, Sampling, Task, Token, tokens_root};
 
 use crate::device::DeviceArg;
 
@@ -90,5 +90,6 @@ pub fn greedy_task(
         sampling: Sampling::GREEDY,
         stop: tokenizer.stop_tokens().to_vec(),
         max_tokens,
+        salt: Salt::NONE,
     })
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use tollgate_model::{Engine, Model};
-use tollgate_protocol::{AnswerId, Credits, LogTime, Order, PartyKey, Sampling, Tariff, Task};
+use tollgate_protocol::{
+    AnswerId, Credits, LogTime, Order, PartyKey, Salt, Sampling, Tariff, Task,
+};
 use tollgate_server::{Batcher, Job, Progress, Runner};
 use tollgate_vm::tokens_root;
 
@@ -23,6 +25,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         };
         let order = Order {
             nonce: [0; 16],

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tollgate_listener::Listener;
 use tollgate_protocol::{
-    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, PlacedOrder,
+    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, PlacedOrder, Salt,
     Sampling, Tariff, Task, Token,
 };
 use tollgate_vm::tokens_root;
@@ -53,6 +53,7 @@ fn order(user: &Identity) -> PlacedOrder {
             sampling,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),

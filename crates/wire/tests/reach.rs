@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use futures::{FutureExt, StreamExt};
 use tokio::net::{TcpListener, UnixListener};
 use tollgate_protocol::{
-    ClusterId, Credits, Economics, GameParams, LogTime, Order, Root, Sampling, Tariff, Task,
+    ClusterId, Credits, Economics, GameParams, LogTime, Order, Root, Salt, Sampling, Tariff, Task,
 };
 use tollgate_wire::market::{Connections, Reach, Sellers};
 use tollgate_wire::{Addresses, Cluster, REPLICAS, found, new_identity};
@@ -32,6 +32,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
             sampling,
             stop: vec![],
             max_tokens: 0,
+            salt: Salt::NONE,
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),

@@ -12,7 +12,7 @@ use tollgate_model_import::Catalog;
 use tollgate_player::{Honest, Strategy, Trace, manifest, respond};
 use tollgate_player_runtime::{check_fitness, thread_time};
 use tollgate_protocol::{
-    Bisection, Dissection, GameParams, Interval, Move, Sampling, Side, Task, Transaction,
+    Bisection, Dissection, GameParams, Interval, Move, Salt, Sampling, Side, Task, Transaction,
     Transcript,
 };
 use tollgate_vm::tokens_root;
@@ -46,8 +46,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     for _ in 0..games {
         let prompt: Vec<_> = (0..prompt_len).map(|_| rng.below(256)).collect();
         let (prompt_root, sampling) = (tokens_root(&prompt), Sampling::GREEDY);
-        let task =
-            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
+        let task = Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens,
+            salt: Salt::NONE,
+        };
         let order = arena.order(server.key(), &task);
         let answer =
             cheat.forge(order.id(arena.genesis.cluster), &task, &prompt).ok_or("no lie")?;

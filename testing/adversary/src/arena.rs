@@ -1,10 +1,11 @@
 //! The judge's real rules, in memory, behind the same checks that a replica makes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_player_runtime::thread_time;
 use tollgate_protocol::{
-    AnswerNo, Batch, Claim, ClusterId, Credits, Economics, Effect, GameHistory, GameParams,
+    AnswerNo, Batch, ClusterId, Credits, Economics, Effect, Filing, GameHistory, GameParams,
     Genesis, Identity, LogTime, Manifest, Order, PartyKey, PendingMove, Query, Refusal, Reply,
     Scope, Signed, SignedBatch, Tariff, Task, Token, Transaction, Transcript, encode, encoded_len,
 };
@@ -102,16 +103,21 @@ impl Arena {
         answer: &Forgery,
     ) -> Result<Transcript, Refusal> {
         let Forgery { ref output, cache_root, .. } = *answer;
-        let claim = Claim::new(order, &self.manifest.image, output, cache_root);
-        for piece in claim.pieces(prompt, output) {
-            if let Effect::Claimed(receipt) = self.transact(server, piece)?
-                && let Reply::Transcripts(mut page) =
-                    self.rules.query(&Query::Transcripts(Scope::Only(vec![receipt.answer])))
-            {
-                return Ok(page.items.remove(0));
-            }
+        let cluster = self.genesis.cluster;
+        self.file(server, Filing::new(cluster, &order, &self.manifest, prompt, output, cache_root))
+    }
+
+    /// Has `server` send a claim with its payload.
+    pub fn file(&mut self, server: &Identity, filing: Filing) -> Result<Transcript, Refusal> {
+        let Filing { claim, payload } = filing;
+        if payload.check(self.genesis.cluster)? != claim.payload_id() {
+            return Err(Refusal::WrongRoot);
         }
-        unreachable!("the last piece completes a claim")
+        let Effect::Claimed(receipt) = self.transact(server, claim.into())? else {
+            unreachable!("a claim that is taken gets a receipt")
+        };
+        let kept = self.rules.kept_claim(receipt.answer).expect("a new answer's tokens are kept");
+        Ok(kept.join(Arc::unwrap_or_clone(payload)))
     }
 
     /// Signs one transaction and submits it.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use tollgate_player::Trace;
 use tollgate_player_runtime::Workers;
 use tollgate_server::{Finished, Job, Progress, Runner};
 
@@ -56,9 +57,10 @@ fn next(queue: &Mutex<Queue>) -> Option<Job> {
 }
 
 fn forge(cheat: &Cheat, Job { id, order, prompt, progress, .. }: Job) {
-    let Forgery { streamed, output, cache_root, trace, .. } =
+    let Forgery { streamed, output, cache_root, mut trace, .. } =
         cheat.forge(id, &order.task, &prompt).expect("a plan does not change its mind");
     let _ = progress.send(Progress::Tokens(streamed));
-    let _ =
-        progress.send(Progress::Finished(Finished { output, cache_root, trace: Box::new(trace) }));
+    let cache_children = trace.cache_children();
+    let finished = Finished { output, cache_root, cache_children, trace: Box::new(trace) };
+    let _ = progress.send(Progress::Finished(finished));
 }

@@ -59,6 +59,6 @@ impl Strategy for Shirker {
             }
             Shirk::Accomplice => return self.cheat.honest.audit(transcript, trace),
         };
-        Some(Transaction::Pass { answer: transcript.answer, children: children.into() })
+        Some(transcript.pass(children))
     }
 }

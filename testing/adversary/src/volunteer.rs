@@ -36,7 +36,7 @@ impl Strategy for FalseVolunteer {
 
     /// A game tracker volunteers for an answer that it would pass.
     fn audit(&self, transcript: &Transcript, _: &mut dyn Trace) -> Option<Transaction> {
-        Some(Transaction::Pass { answer: transcript.answer, children: [Root::default(); 2].into() })
+        Some(transcript.pass([Root::default(); 2]))
     }
 
     fn respond(

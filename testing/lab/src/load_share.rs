@@ -12,7 +12,7 @@ use tollgate_load::{Replayed, Share, ShareOptions, Solo};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup};
 use tollgate_server::role::{self as server, Conduct, Hooks};
-use tollgate_server::{Filing, standby};
+use tollgate_server::{FilingReport, standby};
 use tollgate_service::Probes;
 use tollgate_watcher::{Config, role as watcher};
 use tollgate_wire::Directory;
@@ -96,7 +96,7 @@ impl Hooks for Hooked {
         Conduct { runner, setup, speeds, cheats: speeds.is_some() }
     }
 
-    fn handle_filing(&self, filing: Filing<'_>) {
+    fn handle_filing(&self, filing: FilingReport<'_>) {
         self.0.note_filing(filing);
     }
 }

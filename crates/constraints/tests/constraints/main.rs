@@ -19,7 +19,7 @@ use tollgate_constraints::{Constraint, Error, Preferences};
 use tollgate_model::spec::automaton::{Automaton, START};
 use tollgate_model::spec::steering::{BANNED, Context, Settings, Steering};
 use tollgate_model::{Engine, Model, Revision, Run, Shape, Weights, seeded_spelling};
-use tollgate_vm::{Sampling, Task, tokens_root};
+use tollgate_vm::{Salt, Sampling, Task, tokens_root};
 
 /// `tiny`, but with a counter.
 static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| {
@@ -56,6 +56,7 @@ fn answer(words: &[u32], seed: u64) -> Option<Vec<u8>> {
         sampling: Sampling { temperature_q16: 2 << 16, seed, ..Sampling::GREEDY },
         stop: vec![STOP],
         max_tokens: 400,
+        salt: Salt::NONE,
     };
     let mut run = Run::new(&TINY, task, input).unwrap();
     Engine::single_threaded(TINY.clone()).finish(&mut run);

@@ -112,7 +112,9 @@ impl Buyer {
                     }
                 }
                 Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
-                Err(Failure::Spent { by }) if by == self.id(&purchase) => {
+                Err(Failure::Spent { by })
+                    if [self.id(&purchase), self.unsalted_id(&purchase)].contains(&by) =>
+                {
                     let (lie, server) = self.pruned_lie(by).await?;
                     if matches!(lie, Failure::Challenged { .. }) {
                         has_servers = purchase.servers.shun(server);

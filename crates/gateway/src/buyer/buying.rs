@@ -8,9 +8,9 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, AnswerView, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund,
-    Lengths, LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
+    Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Receipt, Refusal, Salt, Side, Signed,
+    Task, Token,
 };
-use tollgate_vm::tokens_root;
 
 use super::cost::Cost;
 use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening};
@@ -66,13 +66,17 @@ enum Attempt {
 
 impl<'a, R: Route> Buying<'a, R> {
     pub fn new(buyer: &'a Buyer, purchase: &'a Purchase<R>) -> Result<Self, Failure> {
-        let task = purchase.task();
+        let task = purchase.task(buyer.client.cluster());
         let admitted =
             buyer.manifest.admits(&task).and(buyer.manifest.admits_tokens(&purchase.prompt));
         admitted.map_err(|refusal| Failure::Declined(refusal.into()))?;
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
-        let evidence =
-            Evidence { client, user, id: buyer.id(purchase), excerpts: Excerpts::default() };
+        let evidence = Evidence {
+            client,
+            user,
+            id: buyer.id_of(purchase, &task),
+            excerpts: Excerpts::default(),
+        };
         let (streamed, last_expiry) = (vec![], LogTime(0));
         Ok(Self {
             buyer,
@@ -110,6 +114,10 @@ impl<'a, R: Route> Buying<'a, R> {
             never = lookout.run() => match never {},
             result = self.go_round(is_awaited) => result,
         };
+        let result = match result {
+            Err(failure) => self.or_unsalted(failure, is_retry).await,
+            bought => bought,
+        };
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
@@ -125,6 +133,23 @@ impl<'a, R: Route> Buying<'a, R> {
             file.remove();
         }
         result
+    }
+
+    /// A purchase that was made before an upgrade to salts has another id, and the same nonce. So it cannot
+    /// be paid twice, and a server names it. A retry that reaches no server must look for it itself.
+    async fn or_unsalted(&mut self, failure: Failure, is_retry: bool) -> Result<Bought, Failure> {
+        let id = self.buyer.unsalted_id(self.purchase);
+        let has_ordered = self.last_expiry > LogTime(0);
+        if failure != (Failure::Spent { by: id }) && (has_ordered || !is_retry) {
+            return Err(failure);
+        }
+        self.task.salt = Salt::NONE;
+        self.evidence = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
+        self.ask_judge().await?.ok_or(failure)
+    }
+
+    fn output_key(&self) -> OutputKey {
+        OutputKey::of(self.task.salt)
     }
 
     async fn save(&mut self) {
@@ -264,6 +289,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     server,
                     output,
                     logprobs,
+                    output_key: self.output_key(),
                     receipt,
                     signed: Some(*signed),
                     countersigned,
@@ -361,7 +387,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let Some((view, output)) = self.patiently(self.evidence.examine()).await?? else {
             return Ok(None);
         };
-        if tokens_root(&output) != view.receipt.output_root {
+        if self.output_key().root(&output) != view.receipt.output_root {
             return Ok(None);
         }
         let wanted = self.wanted(&output, view.receipt.price).await?;
@@ -372,6 +398,7 @@ impl<'a, R: Route> Buying<'a, R> {
             server: view.server,
             output,
             logprobs: Vec::new(),
+            output_key: self.output_key(),
             receipt: view.receipt,
             signed,
             countersigned,

@@ -138,7 +138,7 @@ fn contradiction(
     let is_at_limit = output.len() == task.max_tokens as usize;
     let find = if is_at_limit { Equivocation::find_within } else { Equivocation::find };
     let mut own = excerpts.iter().filter(|excerpt| excerpt.signer == view.server);
-    own.find_map(|excerpt| find(view.receipt.answer, excerpt, output))
+    own.find_map(|excerpt| find(view.receipt.answer, excerpt, output, task.salt))
 }
 
 /// Looks for a claim beside a purchase, which servers could keep waiting until the window had closed.

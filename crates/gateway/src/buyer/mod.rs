@@ -24,8 +24,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AuditView, Decline, Identity, Logprob, Manifest, PartyKey, Receipt, Sampling, Signed,
-    Task, Token, WantedLogprobs,
+    AnswerId, AuditView, ClusterId, Decline, Identity, Logprob, Manifest, OutputKey, PartyKey,
+    Receipt, Salt, Sampling, Signed, Task, Token, WantedLogprobs,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
@@ -91,6 +91,8 @@ pub struct Bought {
     /// For each token that was wanted, its own and then its rivals'. They are only the server's word. It is empty
     /// if the server did not send them all, or the answer was read from the judge.
     pub logprobs: Vec<Vec<Logprob>>,
+    /// What ties the output to the receipt.
+    pub output_key: OutputKey,
     /// The judge's word for it.
     pub receipt: Receipt,
     /// The same under the judge's signature, unless the receipt had to be read from the judge and
@@ -158,7 +160,7 @@ impl<R> Purchase<R> {
         [&self.prompt[..], &self.steering].concat()
     }
 
-    fn task(&self) -> Task {
+    fn task(&self, cluster: ClusterId) -> Task {
         Task {
             prompt_len: self.prompt.len() as u32,
             steering_len: self.steering.len() as u32,
@@ -166,6 +168,7 @@ impl<R> Purchase<R> {
             sampling: self.sampling,
             stop: self.stop.clone(),
             max_tokens: self.max_tokens,
+            salt: self.user.salt(cluster, self.nonce),
         }
     }
 }
@@ -219,8 +222,17 @@ impl Buyer {
     /// # Panics
     /// If the prompt is longer than any model's context, as do the other methods.
     pub fn id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
-        let (user, model) = (purchase.user.key(), self.manifest.root());
-        AnswerId::of(self.client.cluster(), user, purchase.nonce, model, &purchase.task())
+        self.id_of(purchase, &purchase.task(self.client.cluster()))
+    }
+
+    /// The id that the answer has if it was bought under a release that had no salts.
+    fn unsalted_id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
+        self.id_of(purchase, &Task { salt: Salt::NONE, ..purchase.task(self.client.cluster()) })
+    }
+
+    fn id_of(&self, purchase: &Purchase<impl Route>, task: &Task) -> AnswerId {
+        let user = purchase.user.key();
+        AnswerId::of(self.client.cluster(), user, purchase.nonce, self.manifest.root(), task)
     }
 
     /// Whether two replicas say that `user` has bought anything with `nonce`.
@@ -256,6 +268,6 @@ impl Buyer {
             }
             None => async { Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await }.await,
         };
-        (id, result)
+        (result.as_ref().map_or(id, |bought| bought.receipt.id), result)
     }
 }

@@ -1,10 +1,9 @@
 //! Checking what one server sends for one order.
 
 use tollgate_protocol::{
-    AnswerId, Genesis, Logprob, Manifest, Order, Receipt, Signed, SignedTokens, Token,
+    AnswerId, Genesis, Logprob, Manifest, Order, OutputKey, Receipt, Signed, SignedTokens, Token,
     WantedLogprobs,
 };
-use tollgate_vm::tokens_root;
 
 /// The tokens that a server has signed so far, from the first on.
 pub struct Received<'a> {
@@ -78,7 +77,7 @@ impl<'a> Received<'a> {
         let receipt = &signed.body;
         receipt.id == self.id
             && receipt.output_len as usize == self.output.len()
-            && receipt.output_root == tokens_root(&self.output)
+            && receipt.output_root == OutputKey::of(self.order.task.salt).root(&self.output)
             && self.genesis.replica_that_signed(signed).is_some()
     }
 }

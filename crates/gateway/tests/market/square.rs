@@ -17,7 +17,7 @@ use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Credits, Economics, Funds, GameParams, Identity, Manifest,
-    Order, PlacedOrder, Refusal, Sampling, Status, Tariff, Task, Token, Transaction,
+    Order, PlacedOrder, Refusal, Salt, Sampling, Status, Tariff, Task, Token, Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -248,6 +248,7 @@ fn task() -> Task {
         sampling: Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed: 7 },
         stop: vec![],
         max_tokens: OUTPUT_LEN,
+        salt: Salt::NONE,
     }
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, LogNormal};
-use tollgate_protocol::{Identity, Receipt, Sampling, Task, Token};
+use tollgate_protocol::{Identity, Receipt, Salt, Sampling, Task, Token};
 use tollgate_vm::tokens_root;
 
 use crate::Market;
@@ -55,6 +55,7 @@ impl Goods {
             sampling: Sampling { seed: random.random(), ..Sampling::GREEDY },
             stop: vec![],
             max_tokens: output.len() as u32,
+            salt: Salt::NONE,
         };
         Sale { nonce, user: random.random_range(0..self.users.len()), task, prompt, output }
     }

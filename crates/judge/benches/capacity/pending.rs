@@ -19,7 +19,8 @@ use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
     AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Effect, LogTime, LoggedBatch, Manifest,
-    Order, PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token, Transaction,
+    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token,
+    Transaction,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
@@ -149,6 +150,7 @@ impl Shop {
             sampling: Sampling { seed: random.random(), ..Sampling::GREEDY },
             stop: vec![],
             max_tokens: output_len,
+            salt: Salt::NONE,
         };
         let cache_root = random.random::<[u8; 32]>().into();
         let root = self.manifest.image.final_root(&task, output_len, output_root, cache_root);

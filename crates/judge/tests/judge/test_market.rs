@@ -8,7 +8,7 @@ use tollgate_merkle::Tree;
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Cut, Dissection, Fingerprint,
     FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order,
-    PartyKey, Root, Sampling, StepIndex, Tariff, Task, Token, Transaction,
+    PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -78,6 +78,7 @@ impl TestMarket {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens,
+            salt: Salt::NONE,
         };
 
         let mut ram = Ram::default();

@@ -10,7 +10,7 @@
 
 use bytemuck::cast_slice;
 use tollgate_merkle::root_of;
-use tollgate_vm::{Sampling, Task, Token, tokens_root};
+use tollgate_vm::{Salt, Sampling, Task, Token, tokens_root};
 
 use super::{Boundary, Engine, Run};
 use crate::spec::graph::Node;
@@ -107,6 +107,7 @@ impl Engine {
                 sampling,
                 stop: Vec::new(),
                 max_tokens,
+                salt: Salt::NONE,
             },
             prompt,
         )

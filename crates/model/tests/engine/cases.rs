@@ -11,11 +11,19 @@ use tollgate_model::{
     Activation, Architecture, Blueprint, Revision, Shape, Source, Tensor, Weights, Windows,
 };
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
-use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
+use tollgate_vm::{NodeIndex, Salt, Sampling, Task, Token, tokens_root};
 
 pub fn task(prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Task {
     let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-    Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens }
+    Task {
+        prompt_len,
+        steering_len: 0,
+        prompt_root,
+        sampling,
+        stop: Vec::new(),
+        max_tokens,
+        salt: Salt::NONE,
+    }
 }
 
 /// A task with `steering`, and all that lies under its prompt root.

@@ -1,6 +1,6 @@
 use tollgate_protocol::{
-    AnswerId, AssertionNo, Interval, NodeIndex, PartyKey, Root, Sampling, Side, StepIndex, Task,
-    Turn,
+    AnswerId, AssertionNo, Interval, NodeIndex, PartyKey, PassLock, Root, Salt, Sampling, Side,
+    StepIndex, Task, Turn,
 };
 
 use super::pace::MOST_IN_PLAY;
@@ -87,11 +87,13 @@ fn transcript(answer: u64) -> Arc<Transcript> {
             sampling,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         },
         prompt: vec![0],
         output: vec![0],
         root,
         window_closes_at: LogTime(0),
+        pass_lock: PassLock::NONE,
     })
 }
 

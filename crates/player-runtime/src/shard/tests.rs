@@ -36,6 +36,7 @@ impl Standstill {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         };
         Transcript {
             answer,
@@ -47,6 +48,7 @@ impl Standstill {
             output: vec![0],
             root: model,
             window_closes_at: LogTime(0),
+            pass_lock: PassLock::NONE,
         }
     }
 }

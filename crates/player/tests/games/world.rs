@@ -12,8 +12,8 @@ use tollgate_player::{
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, Claim, ClusterId, Credits, Economics,
     Effect, Entropy, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey,
-    PendingMove, Query, Refusal, Reply, Root, Sampling, Scope, Status, Tariff, Task, Transaction,
-    Transcript, Turn,
+    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task,
+    Transaction, Transcript, Turn,
 };
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_vm::tokens_root;
@@ -133,6 +133,7 @@ impl World {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 3,
+            salt: Salt::NONE,
         };
         let mut run = Replay::new(&HONEST.0, &task, &prompt, &[0; 3]).unwrap();
         let output = run.output().to_vec();

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
     Bisection, Cut, Dissection, Fingerprint, FloorSpeed, Interval, Lengths, Manifest, Move,
-    NodeIndex, PendingMove, Root, Sampling, StepIndex, Task, Token, Transaction, Turn,
+    NodeIndex, PendingMove, Root, Salt, Sampling, StepIndex, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -35,6 +35,7 @@ pub fn task() -> Task {
         sampling: Sampling::GREEDY,
         stop: vec![9],
         max_tokens: 3,
+        salt: Salt::NONE,
     }
 }
 

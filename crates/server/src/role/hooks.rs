@@ -7,7 +7,7 @@ use tollgate_model::Engine;
 use tollgate_party::NoHooks;
 use tollgate_player_runtime::{Setup, Speeds};
 
-use crate::config::Filing;
+use crate::config::FilingReport;
 use crate::runner::Runner;
 
 /// How a server runs orders and plays its games.
@@ -30,7 +30,7 @@ pub trait Hooks: tollgate_party::Hooks {
     }
 
     /// Hears how each of a server's claims fared.
-    fn handle_filing(&self, _filing: Filing<'_>) {}
+    fn handle_filing(&self, _filing: FilingReport<'_>) {}
 }
 
 impl Hooks for NoHooks {}

@@ -30,7 +30,7 @@ use tollgate_wire::market;
 
 use super::endpoint::Reception;
 use super::hooks::Hooks;
-use crate::config::{Config, Filing, Limits};
+use crate::config::{Config, FilingReport, Limits};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
 use crate::provider::Provider;
@@ -276,10 +276,10 @@ impl Meters {
         meters
     }
 
-    fn on_filing(&self, hooks: Arc<dyn Hooks>) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
+    fn on_filing(&self, hooks: Arc<dyn Hooks>) -> Box<dyn Fn(FilingReport<'_>) + Send + Sync> {
         let seconds = self.receipt_seconds.clone();
         let refused = self.refused_claims.clone();
-        Box::new(move |filing @ Filing { id, ready_at, result }| {
+        Box::new(move |filing @ FilingReport { id, ready_at, result }| {
             hooks.handle_filing(filing);
             match result {
                 Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),

@@ -14,8 +14,8 @@ use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Claim, Credits, Dissection, Event,
-    Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Sampling,
-    Status, Tariff, Task, Token, Topics, Transaction,
+    Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Salt,
+    Sampling, Status, Tariff, Task, Token, Topics, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
@@ -173,6 +173,7 @@ impl Parties {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: OUTPUT.len() as u32,
+            salt: Salt::NONE,
         };
         let order = Order {
             nonce: random(),

@@ -11,7 +11,7 @@ use tollgate_model_import::Catalog;
 use tollgate_player::{Trace, respond};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Dissection, Order, PendingMove,
-    Receipt, Refusal, Root, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
+    Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
@@ -116,6 +116,7 @@ fn task(max_tokens: usize) -> Task {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens: max_tokens as u32,
+        salt: Salt::NONE,
     }
 }
 

@@ -7,8 +7,8 @@ use tokio::runtime::Runtime;
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Ports};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff,
-    Task, Transaction, encode,
+    AnswerId, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Salt, Sampling,
+    Tariff, Task, Transaction, encode,
 };
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
@@ -43,6 +43,7 @@ fn claim_on(dir: &Path, client: &Client, image: &Image) -> Claim {
             sampling,
             stop: vec![],
             max_tokens: 2,
+            salt: Salt::NONE,
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: client.now().after(600_000),

@@ -3,7 +3,7 @@
 use tollgate_merkle::{LEAF_BYTES, Root, empty};
 use tollgate_vm::{
     BadProof, Depths, Image, MAX_PROOF_BYTES, Machine, NodeIndex, Op, Program, Prover, Register,
-    Sampling, Segment, Task, Timeline, entry_root, halted_root, tokens_root,
+    Salt, Sampling, Segment, Task, Timeline, entry_root, halted_root, tokens_root,
 };
 
 use crate::rig::{Rig, prover, word};
@@ -23,7 +23,15 @@ fn moves(rig: &Rig, prover: &mut Prover) -> bool {
 
 fn task() -> Task {
     let (prompt_root, sampling) = (tokens_root(&[5]), Sampling::GREEDY);
-    Task { prompt_len: 1, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens: 4 }
+    Task {
+        prompt_len: 1,
+        steering_len: 0,
+        prompt_root,
+        sampling,
+        stop: Vec::new(),
+        max_tokens: 4,
+        salt: Salt::NONE,
+    }
 }
 
 fn memory_root(rig: &Rig, prover: &Prover) -> Root {

@@ -14,7 +14,7 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player_runtime::{Notice, Setup, Workers};
 use tollgate_protocol::{
-    By, Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root,
+    By, Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt,
     Sampling, Tariff, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
@@ -58,6 +58,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(2) },
         expires_at: client.now().after(600_000),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_game_tree::{Allowance, Frontier};
-use tollgate_protocol::{AnswerId, By, ReportView, Root, Sampling, Task};
+use tollgate_protocol::{AnswerId, By, PassLock, ReportView, Root, Salt, Sampling, Task};
 
 use super::*;
 use crate::reports::ReportPlanner;
@@ -152,11 +152,13 @@ fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
             sampling,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         },
         prompt: vec![0],
         output: vec![0],
         root,
         window_closes_at: LogTime(now.0 + WINDOW_S * 1000),
+        pass_lock: PassLock::NONE,
     }
 }
 

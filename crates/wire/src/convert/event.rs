@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{AssertionView, Event, Sampling, Task, Topics, Transcript};
+use tollgate_protocol::{AssertionView, ClaimSummary, Event, Sampling, Task, Topics, Transcript};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
@@ -11,9 +11,12 @@ use crate::{Heartbeat, History, Position, proto};
 messages! {
     Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
     Transcript => Transcript {
-        answer, id, server, model, task, prompt, output, root, window_closes_at
+        answer, id, server, model, task, prompt, output, root, pass_lock, window_closes_at
     }
-    Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens }
+    ClaimSummary => ClaimSummary {
+        answer, id, server, model, lengths, start_root, output_root, root, pass_lock, window_closes_at
+    }
+    Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens, salt }
     AssertionView => Assertion { no, parent, segment, side, interval, dissection }
     History => History { applied, before_term, before_epoch }
     Position => LogPosition { term, index }
@@ -47,7 +50,7 @@ macro_rules! events {
         impl Convert<proto::Event> for Event {
             fn to_proto(&self) -> proto::Event {
                 let kind = match self {
-                    Self::Claimed(transcript) => Kind::Claimed(Transcript::to_proto(transcript)),
+                    Self::Claimed(claim) => Kind::Claimed(ClaimSummary::to_proto(claim)),
                     $(Self::$case { $($field),* } => {
                         Kind::$case(proto::$case { $($field: $field.to_proto()),* })
                     })*
@@ -57,7 +60,7 @@ macro_rules! events {
 
             fn from_proto(event: proto::Event) -> Converted<Self> {
                 Ok(match event.kind.ok_or(UNKNOWN_CASE)? {
-                    Kind::Claimed(transcript) => Self::Claimed(Arc::new(get(transcript)?)),
+                    Kind::Claimed(claim) => Self::Claimed(Arc::new(get(claim)?)),
                     $(Kind::$case(event) => Self::$case { $($field: get(event.$field)?),* },)*
                 })
             }

@@ -50,7 +50,6 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
                     return FOLLOWING + 2 * u64::from(*ahead);
                 }
                 Ok(Effect::Each(parts)) => detail::Kind::Each(parts.to_proto()),
-                Ok(Effect::Partial) => detail::Kind::Partial(Nothing {}),
                 Ok(Effect::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
                 Err(refusal) => detail::Kind::Refused(refusal.to_proto()),
             };
@@ -89,7 +88,6 @@ fn backing<R: Clone>(code: u64, assertion: Option<u32>) -> Converted<Effect<R>> 
 
 fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {
     Ok(match detail.ok_or(UNKNOWN_CASE)? {
-        detail::Kind::Partial(_) => Ok(Effect::Partial),
         detail::Kind::Each(parts) => Ok(Effect::Each(get(parts)?)),
         detail::Kind::Receipt(bytes) => Ok(Effect::Claimed(
             borsh::from_slice(&bytes).map_err(|_| BadMessage("a receipt does not decode"))?,
@@ -113,6 +111,7 @@ macro_rules! refusals {
                     Self::Underpriced { least } => Kind::Underpriced(least.to_proto()),
                     Self::OverCap { needed } => Kind::OverCap(needed.to_proto()),
                     Self::SpeedInUse { declared } => Kind::SpeedInUse(declared.to_proto()),
+                    Self::BadPayload(flaw) => Kind::BadPayload(flaw.to_proto()),
                     Self::Settled(status) => Kind::Settled(status.to_proto()),
                     Self::Unfunded { fund, needed, available } => Kind::Unfunded(proto::Unfunded {
                         fund: fund.to_proto(),
@@ -134,6 +133,7 @@ macro_rules! refusals {
                     Kind::Underpriced(least) => Self::Underpriced { least: get(least)? },
                     Kind::OverCap(needed) => Self::OverCap { needed: get(needed)? },
                     Kind::SpeedInUse(declared) => Self::SpeedInUse { declared: get(declared)? },
+                    Kind::BadPayload(flaw) => Self::BadPayload(get(flaw)?),
                     Kind::Settled(status) => Self::Settled(get(status)?),
                     Kind::Unfunded(proto::Unfunded { fund, needed, available }) => Self::Unfunded {
                         fund: get(fund)?,

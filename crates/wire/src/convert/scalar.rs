@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, AuditStatus, By, Credits, Fingerprint, Fund, Interval,
-    LogTime, NodeIndex, PartyKey, Root, SequenceNo, Side, Speed, Status, StepIndex, Work,
+    AnswerId, AnswerNo, AssertionNo, AuditStatus, BadPayload, By, Credits, Fingerprint, Fund,
+    Interval, LogTime, NodeIndex, PartyKey, PassLock, Root, Salt, SequenceNo, Side, Speed, Status,
+    StepIndex, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -54,6 +55,12 @@ scalars! {
     Fingerprint => Bytes:
         |fingerprint| Bytes::copy_from_slice(&fingerprint.0),
         |bytes| bytes[..].try_into().map(Self).map_err(|_| BAD_FINGERPRINT);
+    Salt => Bytes:
+        |salt| Bytes::copy_from_slice(&salt.0),
+        |bytes| bytes[..].try_into().map(Self).map_err(|_| BadMessage("a salt is not 16 bytes long"));
+    PassLock => Bytes:
+        |lock| Bytes::copy_from_slice(&lock.0),
+        |bytes| bytes[..].try_into().map(Self).map_err(|_| BadMessage("a lock is not 16 bytes long"));
     [u8; 64] => Bytes:
         |signature| Bytes::copy_from_slice(signature),
         |bytes| bytes[..].try_into().map_err(|_| BadMessage("a signature is not 64 bytes long"));
@@ -92,6 +99,12 @@ enumerations! {
         Passed => Passed,
         Failed => Failed,
         Unaudited => Unaudited
+    }
+    BadPayload {
+        OverLimit => OverLimit,
+        WrongPrompt => WrongPrompt,
+        OutsideVocabulary => OutsideVocabulary,
+        StopRule => StopRule
     }
     Fund { Balance => Balance, Stake => Stake }
     Side { Server => Server, Challenger => Challenger }

@@ -45,7 +45,7 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
         Ok(Effect::Accepted),
         Ok(Effect::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
         Err(Refusal::Busy { retry_after_ms: 0 }),
-        Ok(Effect::Partial),
+        Err(tollgate_protocol::BadPayload::StopRule.into()),
         Err(Refusal::TimedOut { next_serial: 0 }),
         Err(Refusal::Settled(Status::Overturned(By::Timeout))),
         Ok(Effect::Backed { assertion: AssertionNo(0), ahead: 0 }),

@@ -6,7 +6,7 @@ use tollgate_adversary::{Edit, EditedReplay, Word};
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Replay, Run};
 use tollgate_player::Trace;
-use tollgate_protocol::{Interval, NodeIndex, Root, Sampling, StepIndex, Task, Token};
+use tollgate_protocol::{Interval, NodeIndex, Root, Salt, Sampling, StepIndex, Task, Token};
 use tollgate_vm::{halted_root, tokens_root};
 
 use crate::table::TINY;
@@ -24,8 +24,15 @@ fn samplings() -> impl Strategy<Value = Sampling> {
 
 fn finished(prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Run {
     let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-    let task =
-        Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens };
+    let task = Task {
+        prompt_len,
+        steering_len: 0,
+        prompt_root,
+        sampling,
+        stop: Vec::new(),
+        max_tokens,
+        salt: Salt::NONE,
+    };
     let mut run = Run::new(&TINY, task, prompt.to_vec()).unwrap();
     engine().finish(&mut run);
     run

@@ -10,7 +10,7 @@ use tollgate_player::outline;
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Dissection, Economics, Event,
     Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move,
-    NodeIndex, Order, Refusal, Root, Sampling, Side, Speed, Tariff, Task, Transaction,
+    NodeIndex, Order, Refusal, Root, Salt, Sampling, Side, Speed, Tariff, Task, Transaction,
 };
 use tollgate_rules::{MemoryStore, Outlook, Rules};
 use tollgate_vm::tokens_root;
@@ -72,6 +72,7 @@ impl Storm {
             sampling: Sampling::GREEDY,
             stop: vec![],
             max_tokens: LENGTHS.output,
+            salt: Salt::NONE,
         };
         let mut speed = Speed::FLOOR;
         for nonce in 0..u128::from(ANSWERS) {

@@ -6,8 +6,8 @@ use tollgate_adversary::{Arena, Assignment, Cheat, Chronicle, Duellist, Forgery,
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy, Trace, manifest};
 use tollgate_protocol::{
-    Bisection, By, GameParams, Interval, MAX_TRANSACTION_BYTES, NodeIndex, Refusal, Root, Sampling,
-    Side, StepIndex, Task, Token, Transcript, Verdict,
+    Bisection, By, GameParams, Interval, MAX_TRANSACTION_BYTES, NodeIndex, Refusal, Root, Salt,
+    Sampling, Side, StepIndex, Task, Token, Transcript, Verdict,
 };
 use tollgate_vm::tokens_root;
 
@@ -57,8 +57,15 @@ impl Table {
     ) -> Self {
         let settings = GameParams { arity, allowance_ms: 0, ..GameParams::default() };
         let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-        let task =
-            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
+        let task = Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens,
+            salt: Salt::NONE,
+        };
         Self {
             arena: Arena::new(manifest(engine.model(), "tiny"), settings),
             task,

@@ -12,8 +12,9 @@ use tollgate_player::{GameTracker, Honest, Line, Role, manifest};
 use tollgate_player_runtime::{Defender, PartyNo, PlayerRuntime, Setup};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, Bisection, By, Credits, Economics, Effect, Event, Fund,
-    GameParams, LogTime, Order, PartyKey, PendingMove, PlacedOrder, Refusal, Sampling, Scope,
-    SequenceNo, Side, Speed, Status, Tariff, Task, Token, Transaction, Transcript, Turn,
+    GameParams, LogTime, Order, PartyKey, PassLock, PendingMove, PlacedOrder, Refusal, Salt,
+    Sampling, Scope, SequenceNo, Side, Speed, Status, Tariff, Task, Token, Transaction, Transcript,
+    Turn,
 };
 use tollgate_server::{FileOutbox, Full, Job, Limits, Provider, Runner, Server};
 use tollgate_vm::{MAX_STEERING, tokens_root};
@@ -32,6 +33,7 @@ fn task(prompt_len: u32, input: &[Token], max_tokens: u32) -> Task {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens,
+        salt: Salt::NONE,
     }
 }
 
@@ -76,6 +78,7 @@ impl Pauper {
             output: vec![7],
             root: [9; 32].into(),
             window_closes_at: LogTime(3_600_000),
+            pass_lock: PassLock::NONE,
         }
     }
 

@@ -12,7 +12,7 @@ use tollgate_client::{Client, Listener, Party};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Courier, Defender, PartyNo, PlayerRuntime, Setup, Threads};
 use tollgate_protocol::{
-    AnswerNo, Claim, Credits, Effect, GameParams, LogTime, Order, Sampling, Tariff, Task,
+    AnswerNo, Claim, Credits, Effect, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task,
     Transaction,
 };
 use tollgate_vm::tokens_root;
@@ -73,6 +73,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens: 1,
+        salt: Salt::NONE,
     };
     let run = Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }.truth();
     let claim = async |number: usize| {

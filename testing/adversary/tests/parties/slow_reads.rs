@@ -14,8 +14,8 @@ use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_player_runtime::PlayerRuntime;
 use tollgate_protocol::{
-    AnswerNo, Claim, Credits, GameParams, LogTime, Order, Query, Reply, Sampling, Tariff, Task,
-    Topics, Transaction,
+    AnswerNo, Claim, Credits, GameParams, LogTime, Order, Query, Reply, Salt, Sampling, Tariff,
+    Task, Topics, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{
@@ -36,6 +36,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
         sampling: Sampling { temperature_q16: 2 << 16, top_p_q16: 65_535, seed: 1 },
         stop: vec![],
         max_tokens: 1,
+        salt: Salt::NONE,
     };
     let engine = &Engine::single_threaded(TINY.clone());
     let run = Assignment { engine, task: &task, prompt: &input }.truth();

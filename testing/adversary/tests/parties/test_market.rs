@@ -12,7 +12,7 @@ use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, Defender, PartyNo, PlayerRuntime, Setup, Threads};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, Claim, Credits, Economics, GameParams, LogTime, Order,
+    AnswerNo, AnswerRef, AnswerView, Claim, Credits, Economics, GameParams, LogTime, Order, Salt,
     Sampling, Tariff, Task, Transcript,
 };
 use tollgate_vm::tokens_root;
@@ -70,6 +70,7 @@ impl TestMarket {
             sampling: Sampling { seed: number, ..Sampling::GREEDY },
             stop: vec![],
             max_tokens: 3,
+            salt: Salt::NONE,
         };
         let order = Order {
             nonce: u128::from(number).to_le_bytes(),

@@ -8,8 +8,8 @@ use tollgate_model::{Engine, Model};
 use tollgate_player::{GameTracker, PartyNo, Request, Role, Strategy, Trace, manifest};
 use tollgate_protocol::{
     Addressed, AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, Dissection, Event,
-    GameParams, Identity, LogTime, Query, Refusal, Reply, Sampling, Task, Transaction, Transcript,
-    Turn,
+    GameParams, Identity, LogTime, Query, Refusal, Reply, Salt, Sampling, Task, Transaction,
+    Transcript, Turn,
 };
 use tollgate_vm::tokens_root;
 
@@ -90,6 +90,7 @@ impl World {
                 sampling,
                 stop: vec![],
                 max_tokens: 2,
+                salt: Salt::NONE,
             };
             let order = arena.order(server.key(), task);
             let answer = (cheat.forge(order.id(arena.genesis.cluster), task, prompt))

@@ -6,7 +6,9 @@ use rand::{Rng, RngExt};
 use rand_distr::{Gamma, LogNormal, Zipf};
 use serde::{Deserialize, Serialize};
 use tollgate_gateway::openai::keyed_nonce;
-use tollgate_protocol::{Identity, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task, Token};
+use tollgate_protocol::{
+    Identity, LogTime, Order, PartyKey, Root, Salt, Sampling, Tariff, Task, Token,
+};
 use tollgate_vm::tokens_root;
 
 use super::Plan;
@@ -133,8 +135,15 @@ impl Plan {
         // What an OpenAI client gets if it sets nothing.
         let sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed };
         let prompt_root = tokens_root(&prompt);
-        let task =
-            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
+        let task = Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens,
+            salt: Salt::NONE,
+        };
         Wish { ticket, user, server, prompt, task }
     }
 

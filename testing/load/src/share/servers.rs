@@ -11,7 +11,9 @@ use tollgate_listener::Listener;
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::{PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{Credits, Side, Speed};
-use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
+use tollgate_server::{
+    Batcher, Config, FileOutbox, FilingReport, Limits, Provider, Runner, Server,
+};
 
 use super::hold_back::HoldBack;
 use super::{PartyGroup, ShareOptions, Stage};
@@ -90,7 +92,7 @@ pub fn join_storm(stage: &Stage, storm: u32, setup: &mut Setup, runner: &mut Arc
 pub fn note_filing(
     recorder: &Recorder,
     clock: &Clock,
-    Filing { id, ready_at, result }: Filing<'_>,
+    FilingReport { id, ready_at, result }: FilingReport<'_>,
 ) {
     let stub = result.as_ref().ok().map(|receipt| Stub::of(&receipt.body));
     recorder.note(Note::Filed(Filed {

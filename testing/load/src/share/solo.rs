@@ -14,7 +14,7 @@ use tollgate_client::Client;
 use tollgate_devnet::{Node, Role};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Challenger, PlayerRuntime, Setup, Speeds};
-use tollgate_server::{Filing, Runner};
+use tollgate_server::{FilingReport, Runner};
 use tollgate_watcher::Config;
 use tollgate_wire::Directory;
 
@@ -118,7 +118,7 @@ impl Solo {
     }
 
     /// Tells the driver how a claim fared.
-    pub fn note_filing(&self, filing: Filing<'_>) {
+    pub fn note_filing(&self, filing: FilingReport<'_>) {
         servers::note_filing(&self.link.recorder, &self.link.clock, filing);
     }
 

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Claim, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root,
+    AnswerNo, AnswerRef, Claim, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root, Salt,
     Sampling, Scope, Status, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
@@ -111,6 +111,7 @@ impl Schemer {
             sampling: Sampling { temperature_q16: 0, top_p_q16: 60_000, seed: 0 },
             stop: vec![],
             max_tokens: lengths.output,
+            salt: Salt::NONE,
         };
         let order = Order {
             nonce: self.rng.bytes(),

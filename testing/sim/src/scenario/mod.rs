@@ -16,7 +16,7 @@ use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Engine, Model, Shape, Weights};
 use tollgate_protocol::{
     AnswerId, Bisection, ClusterId, Credits, Economics, GameParams, Genesis, Identity, Lengths,
-    Manifest, REPLICAS, Sampling, Side, Speed, Tariff, Task, Token,
+    Manifest, REPLICAS, Salt, Sampling, Side, Speed, Tariff, Task, Token,
 };
 use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
@@ -214,6 +214,7 @@ impl Scenario {
             sampling: purchase.sampling,
             stop: purchase.stop.clone(),
             max_tokens: purchase.max_tokens,
+            salt: Salt::NONE,
         };
         let (cluster, user) = (self.genesis.cluster, purchase.user.key());
         let id = |nonce| AnswerId::of(cluster, user, nonce, self.manifest.root(), &task);

@@ -67,7 +67,8 @@ impl Ending {
 
     /// `body` with the server's name, the receipt and any audit.
     pub fn with_receipt(&self, mut body: Value) -> Value {
-        let Bought { receipt, signed, countersigned, server, output, audit, .. } = &self.bought;
+        let Bought { receipt, signed, countersigned, server, output, output_key, audit, .. } =
+            &self.bought;
         let signatures = Vec::from_iter(signed.iter().chain(countersigned).flat_map(encode));
         body["provider"] = self.provider.as_str().into();
         if let Some(audit) = audit {
@@ -80,6 +81,7 @@ impl Ending {
         body["receipt"] = json!({
             "server": server,
             "tokens": output,
+            "output_key": hex::encode(output_key.0),
             "root": receipt.root.to_string(),
             "price": receipt.price,
             "claimed_at_ms": receipt.claimed_at,

@@ -5,7 +5,7 @@ use std::future::ready;
 use futures::executor::block_on;
 use tollgate_adversary::Arena;
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{Claim, Credits, Effect, GameParams, LogTime, Root, Sampling, Task};
+use tollgate_protocol::{Claim, Credits, Effect, GameParams, LogTime, Root, Salt, Sampling, Task};
 use tollgate_vm::tokens_root;
 
 use super::*;
@@ -37,7 +37,15 @@ fn backlog() -> (Arena, Vec<Fingerprint>) {
 fn claim(arena: &mut Arena) -> Receipt {
     let (server, tokens) = (arena.enlist("server"), [1]);
     let (prompt_root, sampling, stop) = (tokens_root(&tokens), Sampling::GREEDY, vec![]);
-    let task = Task { prompt_len: 1, steering_len: 0, prompt_root, sampling, stop, max_tokens: 1 };
+    let task = Task {
+        prompt_len: 1,
+        steering_len: 0,
+        prompt_root,
+        sampling,
+        stop,
+        max_tokens: 1,
+        salt: Salt::NONE,
+    };
     let order = arena.order(server.key(), &task);
     let claim = Claim::new(order, &arena.manifest.image, &tokens, Root::from([0; 32]));
     match arena.transact(&server, claim.pieces(&tokens, &tokens).remove(0)) {
