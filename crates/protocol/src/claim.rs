@@ -126,6 +126,12 @@ impl Filing {
         Self { claim, payload: payload.into() }
     }
 
+    /// Checks the payload, and that it is the one which the claim names.
+    pub fn check(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        let is_named = self.payload.check(cluster)? == self.claim.payload_id();
+        if is_named { Ok(()) } else { Err(Refusal::WrongRoot) }
+    }
+
     /// Adds the lock that follows from the two `children` of the cache's root.
     pub fn with_pass_lock(mut self, children: &[Root; 2]) -> Self {
         self.claim.pass_lock = PassLock::new(self.payload.context.task.salt, children);

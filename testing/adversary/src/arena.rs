@@ -109,10 +109,8 @@ impl Arena {
 
     /// Has `server` send a claim with its payload.
     pub fn file(&mut self, server: &Identity, filing: Filing) -> Result<Transcript, Refusal> {
+        filing.check(self.genesis.cluster)?;
         let Filing { claim, payload } = filing;
-        if payload.check(self.genesis.cluster)? != claim.payload_id() {
-            return Err(Refusal::WrongRoot);
-        }
         let Effect::Claimed(receipt) = self.transact(server, claim.into())? else {
             unreachable!("a claim that is taken gets a receipt")
         };

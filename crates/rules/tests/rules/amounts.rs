@@ -6,7 +6,7 @@ use crate::deadlines::{
     CHALLENGER_MS, FLOOR, FRAMING_BYTES, SERVER_MS, SLOW, STEP_MS, most_steps, room_at,
 };
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, task};
+use crate::toy::{OUTPUT, Run, task};
 
 /// At arity 4: two for five positions, one for four nodes, and three for the steps.
 const ROUNDS: u64 = 2 + 1 + 3;
@@ -83,9 +83,8 @@ fn a_challenge_needs_its_bond_and_its_reserve_and_then_needs_nothing_more() {
 #[test]
 fn a_claim_needs_its_collateral() {
     let (mut room, Amounts { collateral, .. }) = priced();
-    let piece =
-        claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
-    assert_eq!(assert_needs(&mut room, SERVER, collateral, piece), a_credit_short(collateral));
+    let claim = claim(room.order(task()), &OUTPUT, &Run::honest());
+    assert_eq!(assert_needs(&mut room, SERVER, collateral, claim), a_credit_short(collateral));
     assert_eq!(room.account(SERVER).funds.locked.0, collateral);
     assert_eq!(room.account(USER).funds.escrowed, PRICE);
 }
@@ -95,9 +94,8 @@ fn a_cheap_claim_needs_enough_to_burn_what_a_challenge_locks() {
     let (mut room, Amounts { reserve, bond, .. }) = priced();
     room.amend(|terms| terms.collateral_multiple = 17);
     let collateral = (100 * (bond + reserve)).div_ceil(30);
-    let piece =
-        claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
-    assert_eq!(assert_needs(&mut room, SERVER, collateral, piece), a_credit_short(collateral));
+    let claim = claim(room.order(task()), &OUTPUT, &Run::honest());
+    assert_eq!(assert_needs(&mut room, SERVER, collateral, claim), a_credit_short(collateral));
 }
 
 #[test]

@@ -2,13 +2,13 @@
 //! three tempting designs that are broken.
 
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, By, Credits, Effect, Event, GameParams, LONGEST_AUDIT_WAIT_MS, Refusal,
-    Root, Speed, Status, Transaction,
+    AnswerNo, AuditStatus, By, Credits, Effect, Event, GameParams, LONGEST_AUDIT_WAIT_MS, PassLock,
+    Refusal, Root, Speed, Status, Transaction,
 };
 
 use crate::auditing::*;
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{OUTPUT, Run, SALT, TOY, pass_under, task};
 
 /// Gives the only seat so many audits that it is far past its cap.
 fn swamp(room: &mut Harness) -> Vec<AnswerNo> {
@@ -28,15 +28,14 @@ const SHORT_HORIZON: GameParams = GameParams { horizon_ms: 400, ..SETTINGS };
 fn a_claim_is_taken_however_busy_its_auditor_and_filing_it_again_draws_nothing() {
     let mut room = audited_with(SHORT_HORIZON, &[WATCHER]);
     swamp(&mut room);
-    let piece =
-        claim(room.order(task()), &OUTPUT, &Run::lying(7, 2)).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Effect::Claimed(receipt) = room.must(SERVER, piece.clone()) else { panic!("no receipt") };
+    let claim = claim(room.order(task()), &OUTPUT, &Run::lying(7, 2));
+    let Effect::Claimed(receipt) = room.must(SERVER, claim.clone()) else { panic!("no receipt") };
     room.draw();
     let audit = room.audit(receipt.answer);
     assert_eq!(audit.auditor, Some(WATCHER.key()));
 
     room.sit(RIVAL);
-    assert_eq!(room.must(SERVER, piece), Effect::Claimed(receipt.clone()));
+    assert_eq!(room.must(SERVER, claim), Effect::Claimed(receipt.clone()));
     assert_eq!((room.rules.awaits_draw(), room.audit(receipt.answer)), (None, audit));
 }
 
@@ -81,14 +80,16 @@ fn a_lazy_auditor_cannot_pass_with_anything_that_the_claim_shows() {
     let run = Run::honest();
     let answer = room.sell_and_draw(&run);
     let receipt = room.answer(answer).receipt;
-    let [left, right] = *run.cache_children();
+    let [left, right] = run.cache_children();
     let shown = [receipt.root, receipt.output_root, run.cache_root(), Root::from([0; 32]), right];
     let guesses = shown.into_iter().flat_map(|one| shown.map(|other| [one, other]));
-    for children in guesses.chain([[right, left]]).map(Box::new) {
-        assert_eq!(
-            room.refusal(WATCHER, &Transaction::Pass { answer, children }),
-            Refusal::BadPass
-        );
+    for children in guesses.chain([[right, left]]) {
+        for lock in [PassLock::NONE, PassLock::new(SALT, &children)] {
+            assert_eq!(
+                room.refusal(WATCHER, &pass_under(lock, answer, children)),
+                Refusal::BadPass
+            );
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use tollgate_protocol::{
 use tollgate_rules::{Store, audit_price, seat_bond};
 
 use crate::harness::*;
-use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{LENGTHS, OUTPUT, Run, TOY, task};
 
 pub const THIRD: Party = Party(5);
 /// Long enough for a week to pass in a few thousand ticks.
@@ -30,7 +30,7 @@ pub fn entropy(seed: u64) -> Entropy {
 }
 
 pub fn pass(answer: AnswerNo, run: &Run) -> Transaction {
-    Transaction::Pass { answer, children: run.cache_children() }
+    run.pass(answer)
 }
 
 pub fn permit(party: Party, version: u64, is_granted: bool) -> Transaction {
@@ -73,7 +73,7 @@ impl<S: Store> Harness<S> {
 
     pub fn audited_claim(&mut self, run: &Run) -> Transaction {
         let order = Order { audit: true, ..self.order(task()) };
-        claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0)
+        claim(order, &OUTPUT, run)
     }
 
     pub fn sell_with_audit_ordered(&mut self, run: &Run) -> AnswerNo {

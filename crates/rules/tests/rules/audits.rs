@@ -2,12 +2,12 @@
 
 use tollgate_protocol::{
     AnswerNo, AuditStatus, By, Credits, Effect, Equivocation, Event, Fund, GameParams,
-    LONGEST_AUDIT_WAIT_MS, Refusal, SignedTokens, Speed, Status, Transaction, Turn,
+    LONGEST_AUDIT_WAIT_MS, PassLock, Refusal, SignedTokens, Speed, Status, Transaction, Turn,
 };
 
 use crate::auditing::*;
 use crate::harness::*;
-use crate::toy::{OUTPUT, Run};
+use crate::toy::{OUTPUT, PROMPT, Run, SALT, TOY, task};
 
 const PRICE_PAID: i64 = PRICE.0 as i64;
 /// Windows close before any deadline.
@@ -15,7 +15,8 @@ const SHORT_WINDOW: GameParams = GameParams { challenge_window_ms: 1000, ..SETTI
 
 fn contradiction(room: &Harness, answer: AnswerNo) -> Transaction {
     let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
-    let evidence = Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+    let evidence =
+        Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
     Transaction::Contradict(Box::new(evidence.unwrap()))
 }
 
@@ -164,10 +165,7 @@ fn finality_waits_for_the_pass_and_the_tokens_are_kept_for_it() {
     room.restart();
     assert_eq!((room.status(answer), room.gain(SERVER)), (Status::Pending, 0));
     let scope = tollgate_protocol::Scope::From(answer);
-    let transcripts = room.rules.query(&tollgate_protocol::Query::Transcripts(scope));
-    assert!(
-        matches!(transcripts, tollgate_protocol::Reply::Transcripts(page) if page.items.len() == 1)
-    );
+    assert_eq!(room.rules.kept_claims(&scope).items.len(), 1);
     room.must(WATCHER, pass(answer, &Run::honest()));
     assert_eq!((room.status(answer), room.account(SERVER).record.paid), (Status::Final, 1));
     assert_eq!(room.account(WATCHER).allowance_ms, 0);
@@ -454,4 +452,19 @@ fn a_lost_seats_audits_are_all_drawn_again_though_the_judge_restarts_before_ever
         room.rules.tick(0);
     }
     assert_eq!(room.staffing().waiting, 200);
+}
+
+#[test]
+fn a_false_lock_cannot_keep_an_auditor_from_passing_a_right_answer() {
+    let mut room = audited(&[WATCHER]);
+    let run = Run::honest();
+    let mut filing = filing(&TOY.manifest, room.order(task()), &PROMPT, &OUTPUT, &run);
+    filing.claim.pass_lock = PassLock([1; 16]);
+    room.must(SERVER, admitted(filing.clone()).unwrap());
+    room.draw();
+    let answer = AnswerNo(0);
+    assert_eq!(room.refusal(WATCHER, &run.pass(answer)), Refusal::BadPass);
+    let transcript = room.rules.kept_claim(answer).unwrap().join((*filing.payload).clone());
+    room.must(WATCHER, transcript.pass(run.cache_children()));
+    assert_eq!(room.audit_status(answer), AuditStatus::Passed);
 }

@@ -11,7 +11,7 @@ use tollgate_rules::MemoryStore;
 
 use crate::auditing::*;
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{OUTPUT, Run, TOY, task};
 
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
@@ -152,7 +152,7 @@ fn the_audit_of_an_answer_that_was_sold_for_nothing_stops_counting_as_stake() {
     room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake });
     let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
     let order = Order { tariff, ..room.order(task()) };
-    room.must(SERVER, claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0));
+    room.must(SERVER, claim(order, &OUTPUT, &truth));
     room.draw();
     room.must(WATCHER, pass(AnswerNo(0), &truth));
     room.close_windows();
@@ -389,8 +389,8 @@ fn no_audit_waits_for_a_former_auditor_that_sells() {
     room.leave(WATCHER);
     overturn(&mut room, flood);
     let order = Order { server: WATCHER.key(), ..room.order(task()) };
-    let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Effect::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    let claim = claim(order, &OUTPUT, &truth);
+    let Effect::Claimed(receipt) = room.must(WATCHER, claim) else { panic!("no receipt") };
     room.draw();
     room.wait(room.genesis.settings.challenge_window_ms);
     assert_eq!(room.audit_status(receipt.answer), AuditStatus::Unaudited);
@@ -406,7 +406,7 @@ fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
     let mut lost = Credits::ZERO;
     for decoy in (0..).map(AnswerNo) {
         let order = Order { tariff, ..room.order(task()) };
-        room.must(SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0));
+        room.must(SERVER, claim(order, &OUTPUT, &lie));
         if room.transact(WATCHER, &Transaction::challenge(decoy)).is_err() {
             break;
         }
@@ -424,7 +424,7 @@ fn a_decoy_burns_what_a_challenge_of_it_locks_whatever_the_terms() {
         room.amend(|terms| (terms.burn_percent, terms.bond) = (burn_percent, Credits(bond)));
         let tariff = Tariff { prompt_token: free, output_token: free };
         let order = Order { tariff, ..room.order(task()) };
-        room.must(SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0));
+        room.must(SERVER, claim(order, &OUTPUT, &lie));
         room.challenge(RIVAL, AnswerNo(0));
         room.challenge(WATCHER, AnswerNo(0));
         let tied = STAKE - room.account(WATCHER).funds.stake;
@@ -442,8 +442,8 @@ fn a_servers_deadline_covers_the_picks_that_it_owes_as_a_challenger() {
     let lies = Vec::from_iter((0..40).map(|_| room.sell(&lie)));
     // WATCHER is honest, and sells too.
     let order = Order { server: WATCHER.key(), ..room.order(task()) };
-    let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
-    let Effect::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    let claim = claim(order, &OUTPUT, &truth);
+    let Effect::Claimed(receipt) = room.must(WATCHER, claim) else { panic!("no receipt") };
     for &answer in &lies {
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &lie);

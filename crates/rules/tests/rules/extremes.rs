@@ -10,7 +10,7 @@ use tollgate_protocol::{
 
 use crate::deadlines::room_at;
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, task};
+use crate::toy::{OUTPUT, Run, task};
 
 fn extreme() -> impl Strategy<Value = u64> {
     let large = vec![u32::MAX.into(), 1 << 40, 1 << 58, 1 << 62, 1 << 63, u64::MAX - 1, u64::MAX];
@@ -42,7 +42,7 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         1 | 2 => {
             let tariff = Tariff { prompt_token: Credits(a), output_token: Credits(b) };
             let order = Order { tariff, ..room.order(task()) };
-            (SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0))
+            (SERVER, claim(order, &OUTPUT, &lie))
         }
         3 | 4 => (party, Transaction::challenge(answer)),
         5 => (party, Transaction::Stake { total: STAKE + Credits(a) }),
@@ -71,10 +71,10 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         }
     };
     _ = room.transact(signer, &transaction);
+    room.rules.kept_claims(&Scope::From(answer));
     for query in [
         Query::Offers { from: a },
         Query::Answer { answer: AnswerRef::No(answer), games_from: b },
-        Query::Transcripts(Scope::From(answer)),
         Query::Overturned(answer),
         Query::LateServers(answer),
         Query::PendingMoves { party: party.key(), scope: Scope::From(answer) },

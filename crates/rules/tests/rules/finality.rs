@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use tollgate_protocol::{
-    AnswerNo, By, Effect, LogTime, Manifest, Order, Query, Refusal, Reply, ReportView, Root, Scope,
-    Status, Transaction,
+    AnswerNo, By, Effect, LogTime, Manifest, Order, Refusal, ReportView, Root, Scope, Status,
+    Transaction,
 };
 use tollgate_vm::Image;
 
@@ -55,11 +55,16 @@ impl Harness {
     }
 
     fn listed_answers(&self) -> Vec<AnswerNo> {
-        ask!(self, Transcripts(Scope::From(AnswerNo(0)))).items.iter().map(|it| it.answer).collect()
+        self.rules
+            .kept_claims(&Scope::From(AnswerNo(0)))
+            .items
+            .iter()
+            .map(|it| it.summary.answer)
+            .collect()
     }
 
     fn keeps_tokens_of(&self, answer: AnswerNo) -> bool {
-        !ask!(self, Transcripts(Scope::Only(vec![answer]))).items.is_empty()
+        !self.rules.kept_claims(&Scope::Only(vec![answer])).items.is_empty()
     }
 }
 
@@ -252,10 +257,9 @@ fn one_models_absent_seat_delays_no_payment_for_another_model() {
     let mut room = watched_by(&[WATCHER]);
     room.must(OPERATOR, Transaction::Register(other.clone().into()));
     let mut sell_both = || {
-        let mut claim = claim(Order { model: other.root(), ..room.order(task()) }, &OUTPUT, &TRUTH);
-        claim.root = image.final_root(&task(), 3, claim.output_root, claim.cache_root);
-        let piece = claim.pieces(&PROMPT, &OUTPUT).remove(0);
-        let Effect::Claimed(receipt) = room.must(SERVER, piece) else { panic!("no receipt") };
+        let order = Order { model: other.root(), ..room.order(task()) };
+        let claim = admitted(filing(&other, order, &PROMPT, &OUTPUT, &TRUTH)).unwrap();
+        let Effect::Claimed(receipt) = room.must(SERVER, claim) else { panic!("no receipt") };
         room.wait(10);
         (receipt.answer, room.sell(&TRUTH))
     };

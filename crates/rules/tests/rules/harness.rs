@@ -1,13 +1,12 @@
 //! A judge with funded parties, which checks the standing promises after everything it is asked.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Bisection, Claim, ClusterId, Credits, Economics,
-    Effect, GameParams, Genesis, Identity, LogTime, Manifest, Order, Overview, PartyKey,
+    AccountView, AnswerNo, AnswerRef, AnswerView, Bisection, ClusterId, Credits, Economics, Effect,
+    Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, Overview, PartyKey,
     PendingMove, Query, Refusal, Reply, Root, Scope, Status, Tariff, Task, Token, Transaction,
     Turn, Verdict,
 };
 use tollgate_rules::{MemoryStore, Quote, Rules, Store};
-use tollgate_vm::tokens_root;
 
 use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
 
@@ -209,8 +208,8 @@ impl<S: Store> Harness<S> {
     }
 
     pub fn sell(&mut self, run: &Run) -> AnswerNo {
-        let piece = claim(self.order(task()), &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0);
-        let Effect::Claimed(receipt) = self.must(SERVER, piece) else { panic!("no receipt") };
+        let claim = claim(self.order(task()), &OUTPUT, run);
+        let Effect::Claimed(receipt) = self.must(SERVER, claim) else { panic!("no receipt") };
         receipt.answer
     }
 
@@ -335,10 +334,24 @@ impl<S: Store> Harness<S> {
     }
 }
 
-/// The claim that `order` made `output` and left the cache as `run` does.
-pub fn claim(order: Order, output: &[Token], run: &Run) -> Claim {
-    let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-    let cache_root = run.cache_root();
-    let root = TOY.manifest.image.final_root(&order.task, output_len, output_root, cache_root);
-    Claim { order: USER.identity().sign(CLUSTER, order), output_len, output_root, cache_root, root }
+/// The claim that `order` made `output` and left the cache as `run` does. Its payload must be sound.
+pub fn claim(order: Order, output: &[Token], run: &Run) -> Transaction {
+    admitted(filing(&TOY.manifest, order, &PROMPT, output, run)).unwrap()
+}
+
+pub fn filing(
+    manifest: &Manifest,
+    order: Order,
+    prompt: &[Token],
+    output: &[Token],
+    run: &Run,
+) -> Filing {
+    let order = USER.identity().sign(CLUSTER, order);
+    Filing::new(CLUSTER, &order, manifest, prompt, output, run.cache_root())
+        .with_pass_lock(&run.cache_children())
+}
+
+/// What a replica gives the rules, once it has checked the payload.
+pub fn admitted(filing: Filing) -> Result<Transaction, Refusal> {
+    filing.check(CLUSTER).map(|()| filing.claim.into())
 }

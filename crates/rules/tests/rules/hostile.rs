@@ -18,7 +18,7 @@ use tollgate_rules::Store;
 use crate::counting::{Counting, Inspector, MOST_ROWS, reads};
 use crate::harness::*;
 use crate::reference::{Day, Reference};
-use crate::toy::{NODES, OUTPUT, Run, TOY};
+use crate::toy::{NODES, OUTPUT, Run, SALT, TOY};
 
 /// The outcome of `transaction`, and what each of its checks cost.
 fn inspect<S: Store>(
@@ -175,7 +175,8 @@ impl Riot {
     fn contradict(&mut self, no: AnswerNo) {
         let excerpt =
             SignedTokens { id: self.steady.answer(no).receipt.id, start: 0, tokens: vec![1] };
-        let evidence = Equivocation::find(no, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+        let evidence =
+            Equivocation::find(no, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
         if !self.cases[no.0 as usize].is_right {
             self.transact(USER, &Transaction::Contradict(Box::new(evidence.unwrap())));
         }

@@ -1,12 +1,9 @@
 //! Each boundary in time, from the millisecond on either side of it.
 
-use tollgate_protocol::{
-    AnswerNo, Chunk, ClaimPart, Effect, GameParams, LogTime, Refusal, Side, Status, Stream,
-    Transaction,
-};
+use tollgate_protocol::{AnswerNo, GameParams, LogTime, Refusal, Side, Status, Transaction};
 
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, task};
+use crate::toy::{OUTPUT, Run, task};
 
 fn just_before(time: LogTime) -> LogTime {
     LogTime(time.0 - 1)
@@ -17,28 +14,11 @@ fn an_order_can_be_claimed_until_the_instant_at_which_it_expires() {
     let mut room = Harness::new();
     let [first, second] = [(); 2].map(|()| room.order(task()));
     let expires_at = first.expires_at;
-    let piece = |order| claim(order, &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
+    let claim_of = |order| claim(order, &OUTPUT, &Run::honest());
     room.wait_until(just_before(expires_at));
-    room.must(SERVER, piece(first));
+    room.must(SERVER, claim_of(first));
     room.wait(1);
-    assert_eq!(room.refusal(SERVER, &piece(second)), Refusal::Expired);
-}
-
-#[test]
-fn an_unfinished_claim_is_kept_for_a_minute_from_its_first_piece() {
-    for (wait_ms, is_kept) in [(59_999, true), (60_000, false)] {
-        let mut room = Harness::new();
-        let claim = claim(room.order(task()), &OUTPUT, &Run::honest());
-        let piece = |stream, tokens| {
-            Transaction::Claim(Box::new(ClaimPart {
-                claim: claim.clone(),
-                chunks: Chunk::cut(stream, tokens),
-            }))
-        };
-        room.must(SERVER, piece(Stream::Prompt, &PROMPT));
-        room.wait(wait_ms);
-        assert_eq!(room.must(SERVER, piece(Stream::Output, &OUTPUT)) != Effect::Partial, is_kept);
-    }
+    assert_eq!(room.refusal(SERVER, &claim_of(second)), Refusal::Expired);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tollgate_protocol::{
 };
 
 use crate::harness::*;
-use crate::toy::{OUTPUT, Run};
+use crate::toy::{OUTPUT, Run, SALT};
 
 /// A harness in which `party` has the least stake.
 pub fn with_least_stake(party: Party, parties: u32) -> Harness {
@@ -19,7 +19,8 @@ pub fn with_least_stake(party: Party, parties: u32) -> Harness {
 /// The server signs a token that its claim lacks, and hands that in itself.
 pub fn contradict(room: &mut Harness, answer: AnswerNo) {
     let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
-    let evidence = Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+    let evidence =
+        Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
     room.must(SERVER, Transaction::Contradict(Box::new(evidence.unwrap())));
     room.wait(0);
 }

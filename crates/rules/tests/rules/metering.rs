@@ -29,15 +29,17 @@ fn a_manifest_pays_for_each_of_its_stages() {
 }
 
 #[test]
-fn a_claim_pays_for_three_passes_over_its_tokens_and_for_copying_them_packed() {
-    let [short, long] = [10, 110].map(|prompt_len| {
+fn a_claim_costs_the_rules_the_same_however_long_it_is() {
+    let [short, long] = [10, 4000].map(|prompt_len| {
         let mut room = Harness::new();
         let prompt = vec![1; prompt_len as usize];
         let order = room.order(Task { prompt_len, prompt_root: tokens_root(&prompt), ..task() });
-        let pieces = claim(order, &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT);
-        cost_ns(&mut room, SERVER, &pieces[0])
+        let claim = admitted(filing(&TOY.manifest, order, &prompt, &OUTPUT, &Run::honest()));
+        let cost_ns = cost_ns(&mut room, SERVER, &claim.unwrap());
+        assert_eq!(room.overview().counts.claimed, 1);
+        cost_ns
     });
-    assert_eq!(long - short, 3 * 400 * BYTE_NS + 100 / 2);
+    assert_eq!(long, short);
 }
 
 #[test]
@@ -52,25 +54,4 @@ fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in
     assert_eq!(refused(&mut room) - one_game, 800 * BYTE_NS + 800 / 2);
     // Two assertions, two players, three stances and a deposit are under a kilobyte.
     assert!((700 * BYTE_NS..1000 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
-}
-
-#[test]
-fn a_draft_that_lapses_pays_for_freeing_each_of_its_chunks() {
-    let [(few, few_ns), (more, more_ns)] = [1, 3].map(|sent| {
-        let mut room = Harness::new();
-        let prompt = vec![1; 4000];
-        let task = Task { prompt_len: 4000, prompt_root: tokens_root(&prompt), ..task() };
-        let pieces = claim(room.order(task), &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT);
-        let mut chunks = 0;
-        for transaction in &pieces[..sent] {
-            let Transaction::Claim(piece) = transaction else { panic!("a piece is a claim") };
-            chunks += piece.chunks.len() as u64;
-            room.must(SERVER, transaction.clone());
-        }
-        room.wait(60_000 - 1);
-        let mut inspector = Inspector::start();
-        room.rules.tick_observed(1, &mut inspector);
-        (chunks, inspector.costs_ns.iter().sum::<u64>())
-    });
-    assert_eq!(more_ns - few_ns, (more - few) * 48 * BYTE_NS);
 }

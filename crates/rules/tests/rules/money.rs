@@ -1,7 +1,7 @@
 use tollgate_protocol::{Credits, Economics, Fund, Refusal, Transaction};
 
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, task};
+use crate::toy::{OUTPUT, Run, task};
 
 #[test]
 fn overturning_refunds_the_user_and_pays_the_watcher_more_than_it_spent() {
@@ -186,9 +186,9 @@ fn a_balance_that_is_in_escrow_buys_nothing_more() {
     let mut room = Harness::new();
     room.must(USER, Transaction::Stake { total: STAKE - PRICE });
     room.sell(&Run::honest());
-    let second = claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT);
+    let second = claim(room.order(task()), &OUTPUT, &Run::honest());
     let unfunded = Refusal::Unfunded { fund: Fund::Balance, needed: PRICE, available: Credits(0) };
-    assert_eq!(room.refusal(SERVER, &second[0]), unfunded);
+    assert_eq!(room.refusal(SERVER, &second), unfunded);
 }
 
 #[test]

@@ -40,24 +40,15 @@ fn an_answer_is_an_obligation_until_it_is_settled_and_a_game_until_it_is_over() 
 fn obligations_are_counted_apart_for_each_model() {
     let (mut room, run) = (Harness::new(), Run::honest());
     let image = Image { root: tollgate_vm::tokens_root(&[1]), ..TOY.manifest.image };
-    room.must(
-        OPERATOR,
-        Transaction::Register(Box::new(Manifest {
-            name: "other".into(),
-            image,
-            ..TOY.manifest.clone()
-        })),
-    );
+    let other = Manifest { name: "other".into(), image, ..TOY.manifest.clone() };
+    room.must(OPERATOR, Transaction::Register(other.clone().into()));
     room.sell(&run);
     room.wait(1000);
     room.sell(&run);
     room.wait(1000);
-    let mut claim = claim(Order { model: image.root, ..room.order(task()) }, &OUTPUT, &run);
-    claim.root = image.final_root(&task(), claim.output_len, claim.output_root, claim.cache_root);
-    let Effect::Claimed(receipt) = room.must(SERVER, claim.pieces(&PROMPT, &OUTPUT).remove(0))
-    else {
-        panic!("no receipt")
-    };
+    let order = Order { model: image.root, ..room.order(task()) };
+    let claim = admitted(filing(&other, order, &PROMPT, &OUTPUT, &run)).unwrap();
+    let Effect::Claimed(receipt) = room.must(SERVER, claim) else { panic!("no receipt") };
 
     let other = Obligation {
         model: image.root,

@@ -5,7 +5,7 @@ use tollgate_vm::tokens_root;
 
 use crate::counting::Inspector;
 use crate::harness::*;
-use crate::toy::{OUTPUT, Run, task};
+use crate::toy::{OUTPUT, Run, TOY, task};
 
 const PAGE_UNITS: u64 = 2048;
 const CROWD: u32 = 700;
@@ -30,8 +30,11 @@ fn a_transcript_takes_four_units_of_a_page_and_one_for_every_32_tokens() {
     let mut room = Harness::new();
     let prompt = [1; 62];
     let order = room.order(Task { prompt_len: 62, prompt_root: tokens_root(&prompt), ..task() });
-    room.must(SERVER, claim(order, &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT).remove(0));
-    let page = ask!(room, Transcripts(again_and_again(AnswerNo(0))));
+    room.must(
+        SERVER,
+        admitted(filing(&TOY.manifest, order, &prompt, &OUTPUT, &Run::honest())).unwrap(),
+    );
+    let page = room.rules.kept_claims(&again_and_again(AnswerNo(0)));
     assert_eq!(page.next, Some(PAGE_UNITS.div_ceil(4 + 2)));
 }
 
@@ -60,7 +63,7 @@ fn a_tick_pays_for_32_answers_and_prunes_32() {
     assert_eq!(room.overview().counts.paid, 32);
     room.wait(SETTINGS.retention_ms - 1);
     room.rules.tick(1);
-    assert_eq!(ask!(room, Transcripts(Scope::From(AnswerNo(0)))).items.len(), 100 - 32);
+    assert_eq!(room.rules.kept_claims(&Scope::From(AnswerNo(0))).items.len(), 100 - 32);
 }
 
 #[test]

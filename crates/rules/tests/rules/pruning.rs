@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerNo, AnswerView, By, GameParams, Page, Query, Refusal, Reply, Scope, Status, Transaction,
+    AnswerNo, AnswerView, By, GameParams, OutputKey, Page, Query, Refusal, Reply, Scope, Status,
+    Transaction,
 };
 use tollgate_rules::{FIRST_GAMES, MemoryStore, Rules, Store, Table};
 
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, task};
+use crate::toy::{OUTPUT, Run, SALT, task};
 
 const CAUGHT: AnswerNo = AnswerNo(0);
 const UPHELD: AnswerNo = AnswerNo(1);
@@ -44,9 +45,9 @@ fn settled() -> (Harness, Vec<(Party, Transaction)>) {
     room.must(OPERATOR, Transaction::Issue { to: WATCHER.key(), total: STAKE.times(2) });
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     for (answer, server, challenger) in [(CAUGHT, &lie, &honest), (UPHELD, &honest, &lie)] {
-        let piece = claim(room.order(task()), &OUTPUT, server).pieces(&PROMPT, &OUTPUT).remove(0);
+        let claim = claim(room.order(task()), &OUTPUT, server);
         let mut next =
-            vec![(WATCHER, Transaction::Challenge { answer, refunds: true }), (SERVER, piece)];
+            vec![(WATCHER, Transaction::Challenge { answer, refunds: true }), (SERVER, claim)];
         while let Some((party, transaction)) = next.pop() {
             room.must(party, transaction.clone());
             transactions.push((party, transaction));
@@ -136,9 +137,11 @@ fn answers_of_a_week_ago_can_be_replayed_defended_and_overturned() {
     room.restart();
     [right, wrong].into_iter().for_each(|answer| room.challenge(WATCHER, answer));
     room.wait(1);
-    let transcripts = ask!(room, Transcripts(Scope::Only(vec![right, wrong]))).items;
+    let transcripts = room.rules.kept_claims(&Scope::Only(vec![right, wrong])).items;
     assert_eq!(transcripts.len(), 2);
-    assert!(transcripts.iter().all(|it| it.prompt == PROMPT && it.output == OUTPUT));
+    assert!(
+        transcripts.iter().all(|it| it.summary.output_root == OutputKey::of(SALT).root(&OUTPUT))
+    );
     room.play_out(right, &[(SERVER, &truth), (WATCHER, &lie)]);
     room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &truth)]);
     room.wait(0);

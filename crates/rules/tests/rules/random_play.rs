@@ -1,6 +1,6 @@
 //! Every kind of transaction, from anybody, with any numbers, in any order, on two models.
 //!
-//! Audits, seats, backups, standbys, volunteers, refunds, speeds, drafts and pruning all meet here. Nothing may
+//! Audits, seats, backups, standbys, volunteers, refunds, speeds and pruning all meet here. Nothing may
 //! panic, no status may go back, credits are conserved, and in the end nothing is locked or owed. The
 //! honest move only at the last moment, and never lose. A second judge keeps forgetting and restarting,
 //! and must say the same.
@@ -19,7 +19,7 @@ use tollgate_vm::{Depths, Image, Stage, StepBound, tokens_root};
 
 use crate::counting::{Counting, Inspector};
 use crate::harness::CLUSTER;
-use crate::toy::{NODES, OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{NODES, OUTPUT, PROMPT, Run, SALT, TOY, pass_under, task};
 
 const OPERATOR: u32 = 0;
 const USER: u32 = 1;
@@ -85,6 +85,8 @@ struct RandomPlay {
     models: [Manifest; 2],
     parties: u32,
     sold: Vec<Sold>,
+    /// The output and the run of each claim that has been sent.
+    payloads: BTreeMap<PayloadId, (Vec<Token>, usize)>,
     /// Pieces that are held back, and transactions that may be sent again.
     dispute_cache: Vec<(u32, Transaction)>,
     nonce: u128,
@@ -199,6 +201,7 @@ impl RandomPlay {
             genesis,
             models: [TOY.manifest.clone(), other],
             sold: vec![],
+            payloads: BTreeMap::new(),
             dispute_cache: vec![],
             nonce: 0,
             is_server_lost: false,
@@ -250,10 +253,10 @@ impl RandomPlay {
         }
         let said = outcome.as_ref().map_or_else(name, name);
         self.count(format!("{}: {said}", name(&transaction)));
-        if let (Transaction::Claim(piece), Ok(Effect::Claimed(receipt))) = (&transaction, &outcome)
+        if let (Transaction::Claim(claim), Ok(Effect::Claimed(receipt))) = (&transaction, &outcome)
             && receipt.answer.0 == self.sold.len() as u64
         {
-            self.note(party, &piece.claim, receipt.answer);
+            self.note(party, claim, receipt.answer);
         }
         let started = match (&transaction, &outcome) {
             (
@@ -277,13 +280,13 @@ impl RandomPlay {
 
     fn note(&mut self, server: u32, claim: &Claim, no: AnswerNo) {
         let order = &claim.order.body;
-        let output = ask!(self, Transcripts(Scope::Only(vec![no]))).items.remove(0).output;
+        let (output, run) = self.payloads[&self.steady.kept_claim(no).unwrap().payload_id].clone();
         let manifest = self.models.iter().find(|it| it.root() == order.model).unwrap();
         let is_toy = order.model == TOY.manifest.root();
-        let run = RUNS.iter().position(|run| run.cache_root() == claim.cache_root);
+        let run = RUNS.iter().position(|it| it.cache_root() == RUNS[run].cache_root());
         self.sold.push(Sold {
             server,
-            id: claim.order.id(CLUSTER),
+            id: claim.id(),
             is_right: is_toy && run == Some(0) && output == OUTPUT,
             output,
             run: is_toy.then_some(run.unwrap_or(1)),
@@ -313,10 +316,6 @@ impl RandomPlay {
         let mut store = self.forgetful.store().clone();
         for no in 0..ask!(self, Overview).pruned_before.0 {
             store.delete(Table::Stories, &no.to_be_bytes());
-        }
-        let first = store.get(Table::Singles, tollgate_rules::FIRST_TOKENS).unwrap();
-        for no in 0..u64::from_be_bytes(*first.as_array().unwrap()) {
-            store.delete(Table::Tokens, &no.to_be_bytes());
         }
         self.forgetful = Rules::open(store, &self.genesis).unwrap();
     }
@@ -484,14 +483,16 @@ impl RandomPlay {
             shortened_by: 0,
         };
         let user = *[USER, USER, server, self.rogue()].choose(&mut self.rng).unwrap();
-        let claim =
-            Claim::new(signed(user, order), &manifest.image, &output, RUNS[run].cache_root());
-        for piece in claim.pieces(&input, &output).into_iter().rev() {
-            if is_honest || self.rng.random_ratio(9, 10) {
-                _ = self.transact(server, piece);
-            } else {
-                self.dispute_cache.push((server, piece));
-            }
+        let order = signed(user, order);
+        let filing =
+            Filing::new(CLUSTER, &order, &manifest, &input, &output, RUNS[run].cache_root())
+                .with_pass_lock(&RUNS[run].cache_children());
+        self.payloads.insert(filing.claim.payload_id(), (output, run));
+        // Its payload is not checked, so the rules meet every header.
+        if is_honest || self.rng.random_ratio(9, 10) {
+            _ = self.transact(server, filing.claim.into());
+        } else {
+            self.dispute_cache.push((server, filing.claim.into()));
         }
     }
 
@@ -523,9 +524,7 @@ impl RandomPlay {
             (Turn::Audit, _) if run == Some(0) && !self.sold[answer.0 as usize].is_right => {
                 Transaction::Challenge { answer, refunds: true }
             }
-            (Turn::Audit, _) => {
-                Transaction::Pass { answer, children: RUNS[claimed.unwrap_or(0)].cache_children() }
-            }
+            (Turn::Audit, _) => RUNS[claimed.unwrap_or(0)].pass(answer),
         })
     }
 
@@ -601,12 +600,7 @@ impl RandomPlay {
             let run = self.sold[no.0 as usize].run.unwrap_or(0);
             match self.rng.random_range(0..6) {
                 _ if party < ROGUES => {}
-                0 => {
-                    _ = self.transact(
-                        party,
-                        Transaction::Pass { answer: no, children: RUNS[run].cache_children() },
-                    )
-                }
+                0 => _ = self.transact(party, RUNS[run].pass(no)),
                 1 | 2 => {
                     _ = self
                         .transact(party, Transaction::Challenge { answer: no, refunds: run > 2 })
@@ -704,7 +698,7 @@ impl RandomPlay {
                 assertion,
                 proof: vec![c as u8; c as usize % 4000].into(),
             },
-            _ => Transaction::Pass { answer, children: Box::new([junk; 2]) },
+            _ => pass_under(PassLock::NONE, answer, [junk; 2]),
         };
         _ = self.transact(party, transaction);
     }
@@ -794,7 +788,7 @@ impl RandomPlay {
         let Some(sold) = self.sold.get(no.0 as usize) else { return };
         let signer = if sold.server == SERVER { rogue } else { sold.server };
         let excerpt = signed(signer, SignedTokens { id: sold.id, start, tokens: vec![7] });
-        if let Some(evidence) = Equivocation::find(no, &excerpt, &sold.output) {
+        if let Some(evidence) = Equivocation::find(no, &excerpt, &sold.output, SALT) {
             _ = self.transact(rogue, Transaction::Contradict(Box::new(evidence)));
         }
     }
@@ -812,13 +806,16 @@ impl RandomPlay {
             Query::Answer { answer: AnswerRef::Id(id), games_from: 0 },
             Query::Purchase { user: party, id },
             Query::GameHistory { answer, challenger: party },
-            Query::Transcripts(Scope::From(AnswerNo(from))),
-            Query::Transcripts(Scope::Only(vec![answer, AnswerNo(from)])),
             Query::PendingMoves { party, scope: Scope::From(AnswerNo(from)) },
         ] {
             self.forget();
             assert_eq!(self.steady.query(&query), self.forgetful.query(&query), "{query:?}");
         }
+        for scope in [Scope::From(AnswerNo(from)), Scope::Only(vec![answer, AnswerNo(from)])] {
+            self.forget();
+            assert_eq!(self.steady.kept_claims(&scope), self.forgetful.kept_claims(&scope));
+        }
+        assert_eq!(self.steady.live_answers(), self.forgetful.live_answers());
     }
 
     fn draw(&mut self) {
@@ -892,7 +889,7 @@ impl RandomPlay {
             }
             let due_at = sold.pending_at.after(self.genesis.settings.retention_ms);
             if is_thorough && (view.status == Status::Pending || view.now < due_at) {
-                let found = ask!(self, Transcripts(Scope::Only(vec![no]))).items;
+                let found = self.steady.kept_claims(&Scope::Only(vec![no])).items;
                 assert_eq!(found.len(), 1, "{no} has lost its tokens too soon");
             }
         }

@@ -1,11 +1,11 @@
 //! W45. An answer's tokens are kept for the retention after it is settled, however late that is.
 
-use tollgate_protocol::{AnswerNo, AuditStatus, By, GameParams, Query, Reply, Scope, Status};
+use tollgate_protocol::{AnswerNo, AuditStatus, By, GameParams, OutputKey, Scope, Status};
 use tollgate_rules::{Store, Table};
 
 use crate::auditing::{LONG_TICKS, audited, audited_with, pass};
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run};
+use crate::toy::{OUTPUT, Run, SALT};
 
 const WINDOW_MS: u64 = SETTINGS.challenge_window_ms;
 const RETENTION_MS: u64 = SETTINGS.retention_ms;
@@ -13,8 +13,8 @@ const RETENTION_MS: u64 = SETTINGS.retention_ms;
 const DELAYS_MS: [u64; 5] = [0, 1, RETENTION_MS - 1, RETENTION_MS, RETENTION_MS + 1];
 
 fn has_tokens(room: &Harness, answer: AnswerNo) -> bool {
-    let found = ask!(room, Transcripts(Scope::Only(vec![answer]))).items;
-    found.iter().any(|it| it.prompt == PROMPT && it.output == OUTPUT)
+    let found = room.rules.kept_claims(&Scope::Only(vec![answer])).items;
+    found.iter().any(|it| it.summary.output_root == OutputKey::of(SALT).root(&OUTPUT))
 }
 
 fn spared_rows(room: &Harness) -> usize {

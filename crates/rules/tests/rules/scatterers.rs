@@ -2,15 +2,14 @@
 
 use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Claim, GameParams, Lengths, Manifest, Root, Status, Task, Transaction,
-    Work,
+    AnswerNo, Bisection, GameParams, Lengths, Manifest, Status, Task, Transaction, Work,
 };
 use tollgate_rules::{MemoryStore, Observer, Store};
 use tollgate_vm::{Stage, StepBound, tokens_root};
 
 use crate::harness::*;
 use crate::made_up::{Charade, Place};
-use crate::toy::{TOY, task};
+use crate::toy::{Run, TOY, task};
 
 pub struct Dearest(pub Meter, pub u64);
 
@@ -36,11 +35,11 @@ pub fn sell_a_long_answer(room: &mut Harness<impl Store>) -> Task {
     let (prompt, output) = ([5; 1020], [0; 129]);
     let prompt_root = tokens_root(&prompt);
     let task = Task { prompt_len: 1020, prompt_root, max_tokens: 129, ..task() };
-    let order = USER.identity().sign(CLUSTER, room.order(task.clone()));
-    let claim = Claim::new(order, &TOY.manifest.image, &output, Root::from([1; 32]));
-    for piece in claim.pieces(&prompt, &output) {
-        room.must(SERVER, piece);
-    }
+    let order = room.order(task.clone());
+    room.must(
+        SERVER,
+        admitted(filing(&TOY.manifest, order, &prompt, &output, &Run::honest())).unwrap(),
+    );
     task
 }
 

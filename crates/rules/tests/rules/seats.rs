@@ -8,7 +8,7 @@ use tollgate_vm::{Depths, Image};
 
 use crate::auditing::*;
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{OUTPUT, Run, TOY, task};
 
 fn offer(room: &Harness, version: u64) -> Transaction {
     let model = TOY.manifest.root();
@@ -72,9 +72,8 @@ fn no_key_both_sells_and_holds_a_seat() {
 
     room.close_windows();
     room.sit(SERVER);
-    let piece =
-        claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
-    assert_eq!(room.refusal(SERVER, &piece), Refusal::SellerAndAuditor);
+    let claim = claim(room.order(task()), &OUTPUT, &Run::honest());
+    assert_eq!(room.refusal(SERVER, &claim), Refusal::SellerAndAuditor);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tollgate_rules::{MemoryStore, Outlook};
 
 use crate::deadlines::*;
 use crate::harness::*;
-use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{LENGTHS, OUTPUT, Run, TOY, task};
 
 fn declaration(version: u64, floors: u64) -> Transaction {
     Transaction::Declare { version, speed: Speed::new(floors) }
@@ -33,7 +33,7 @@ fn manifest() -> Manifest {
 }
 
 fn next_claim(room: &mut Harness) -> Transaction {
-    claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0)
+    claim(room.order(task()), &OUTPUT, &Run::honest())
 }
 
 /// A server of this speed, with five answers that are all challenged at once.

@@ -7,7 +7,7 @@ use tollgate_rules::default_tariff;
 
 use crate::deadlines::FLOOR;
 use crate::harness::*;
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{OUTPUT, Run, TOY, task};
 
 fn tariff(prompt_token: u64, output_token: u64) -> Tariff {
     Tariff { prompt_token: Credits(prompt_token), output_token: Credits(output_token) }
@@ -76,7 +76,7 @@ fn a_server_that_has_confined_itself_has_no_claim_taken_but_on_its_model_or_one_
     assert!(!is_listed(&room));
     // An offer of the last process's, which was on its way.
     assert_eq!(room.refusal(SERVER, &offer(3)), Refusal::Repeated);
-    let late = claim(room.order(task()), &OUTPUT, &run).pieces(&PROMPT, &OUTPUT).remove(0);
+    let late = claim(room.order(task()), &OUTPUT, &run);
     assert!(matches!(room.refusal(SERVER, &late), Refusal::Malformed(_)));
     room.must(SERVER, offer(4));
     assert_eq!(room.refusal(SERVER, &confine(3, None)), Refusal::Repeated);

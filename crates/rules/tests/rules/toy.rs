@@ -4,8 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
-    Bisection, Cut, Dissection, Fingerprint, FloorSpeed, Interval, Lengths, Manifest, Move,
-    NodeIndex, PendingMove, Root, Salt, Sampling, StepIndex, Task, Token, Transaction, Turn,
+    AnswerNo, Bisection, Cut, Dissection, Fingerprint, FloorSpeed, Interval, Lengths, Manifest,
+    Move, NodeIndex, PassLock, PassProof, PendingMove, Root, Salt, Sampling, StepIndex, Task,
+    Token, Transaction, Turn,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -15,6 +16,7 @@ use tollgate_vm::{
 pub const PROMPT: [Token; 3] = [5, 6, 7];
 pub const OUTPUT: [Token; 3] = [0; 3];
 pub const LENGTHS: Lengths = Lengths::plain(3, 3);
+pub const SALT: Salt = Salt([8; 16]);
 pub const NODES: u32 = 5 * 4;
 
 pub static TOY: LazyLock<Toy> = LazyLock::new(Toy::new);
@@ -35,8 +37,12 @@ pub fn task() -> Task {
         sampling: Sampling::GREEDY,
         stop: vec![9],
         max_tokens: 3,
-        salt: Salt::NONE,
+        salt: SALT,
     }
+}
+
+pub fn pass_under(lock: PassLock, answer: AnswerNo, children: [Root; 2]) -> Transaction {
+    Transaction::Pass { answer, proof: PassProof::new(lock, &task(), &OUTPUT, children).into() }
 }
 
 impl Toy {
@@ -135,9 +141,14 @@ impl Run {
         root_of(self.memories[NODES as usize].get(Segment::Cache), 1)
     }
 
-    /// What a pass shows.
-    pub fn cache_children(&self) -> Box<[Root; 2]> {
-        Box::new([root_of(self.memories[NODES as usize].get(Segment::Cache), 0), empty(0)])
+    pub fn cache_children(&self) -> [Root; 2] {
+        [root_of(self.memories[NODES as usize].get(Segment::Cache), 0), empty(0)]
+    }
+
+    /// The pass of an auditor that has made this run, if the claim's lock is honest.
+    pub fn pass(&self, answer: AnswerNo) -> Transaction {
+        let children = self.cache_children();
+        pass_under(PassLock::new(SALT, &children), answer, children)
     }
 
     fn memory_root(&self, node: u32) -> Root {

@@ -9,7 +9,7 @@ use tollgate_rules::{Quote, Store, Table, audit_price};
 
 use crate::counting::{Counting, Inspector};
 use crate::harness::*;
-use crate::toy::{LENGTHS, OUTPUT, Run, TOY};
+use crate::toy::{LENGTHS, OUTPUT, Run, SALT, TOY};
 
 pub const VOLUNTEER: Party = Party(5);
 pub const OTHER: Party = Party(6);
@@ -186,7 +186,7 @@ fn a_volunteer_is_excused_if_the_server_throws_its_game_or_signs_other_tokens() 
             let id = room.answer(answer).receipt.id;
             let signed =
                 SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1] });
-            let evidence = Equivocation::find(answer, &signed, &OUTPUT).unwrap();
+            let evidence = Equivocation::find(answer, &signed, &OUTPUT, SALT).unwrap();
             room.must(USER, Transaction::Contradict(Box::new(evidence)));
         }
         assert_eq!(room.status(answer), Status::Overturned(by));

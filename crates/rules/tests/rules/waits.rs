@@ -58,11 +58,8 @@ fn slow_market() -> Harness {
 impl Harness {
     fn sell_on(&mut self, model: usize, run: &Run) -> AnswerNo {
         let order = Order { model: MODELS[model].root(), ..self.order(task()) };
-        let mut claim = claim(order, &OUTPUT, run);
-        let image = MODELS[model].image;
-        claim.root = image.final_root(&task(), 3, claim.output_root, claim.cache_root);
-        let piece = claim.pieces(&PROMPT, &OUTPUT).remove(0);
-        let Effect::Claimed(receipt) = self.must(SERVER, piece) else { panic!("no receipt") };
+        let claim = admitted(filing(&MODELS[model], order, &PROMPT, &OUTPUT, run)).unwrap();
+        let Effect::Claimed(receipt) = self.must(SERVER, claim) else { panic!("no receipt") };
         self.draw();
         receipt.answer
     }

@@ -3,24 +3,27 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, Batch, Bisection, Claim, Credits, Dissection, Economics, Effect,
-    Entropy, Equivocation, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, Permit, Root,
-    SignedTokens, Status, Task, Transaction, encoded_len,
+    AnswerNo, AssertionNo, Batch, Bisection, Credits, Dissection, Economics, Effect, Entropy,
+    Equivocation, Filing, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, PassLock, Permit,
+    Root, SignedTokens, Status, Task, Transaction, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
 
 use crate::counting::{Counting, Inspector};
-use crate::harness::{CLUSTER, Harness, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER};
+use crate::harness::{
+    CLUSTER, Harness, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER, filing,
+};
 use crate::made_up::{Charade, Place};
-use crate::toy::{OUTPUT, Run, TOY, task};
+use crate::toy::{OUTPUT, PROMPT, Run, SALT, TOY, pass_under, task};
 
 /// Makes a transaction or a tick of the named kind, once, and measures its checks.
 pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut(&mut Inspector));
 
 /// The most that a replica puts in one entry, and so does before it takes the events.
 const ENTRY_BYTES: usize = 384 << 10;
-const DRAFT_LIFE_MS: u64 = 60_000;
+/// Long enough for the answers that games have kept pending to be pruned too.
+const OVERTIME_MS: u64 = 60_000;
 const WATCHERS: Range<u32> = 3..53;
 
 struct WorstCases<'a> {
@@ -112,13 +115,13 @@ impl WorstCases<'_> {
     }
 
     /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,
-    /// answers are paid for and pruned, and the draft of a long claim lapses.
+    /// and answers are paid for and pruned.
     fn time_passes(&mut self) {
         self.sell(100, &Run::honest());
         self.restart();
         let GameParams { challenge_window_ms, retention_ms, .. } = self.room.genesis.settings;
         let rules = &mut self.room.rules;
-        let end = rules.now().after(challenge_window_ms + retention_ms + DRAFT_LIFE_MS);
+        let end = rules.now().after(challenge_window_ms + retention_ms + OVERTIME_MS);
         while rules.now() < end || rules.has_deferred() {
             let step_ms = if rules.has_deferred() { 0 } else { u64::MAX };
             (self.meter)("tick", &mut |inspector| rules.tick_observed(step_ms, inspector));
@@ -160,10 +163,10 @@ impl WorstCases<'_> {
     /// The rules never look at the order's signature, so one serves for all.
     fn sell(&mut self, answers: u32, run: &Run) -> Range<u64> {
         let first = self.room.overview().counts.claimed;
-        let mut claim = crate::harness::claim(self.room.order(task()), &OUTPUT, run);
+        let mut claim = filing(&TOY.manifest, self.room.order(task()), &PROMPT, &OUTPUT, run).claim;
         for _ in 0..answers {
-            claim.order.body = self.room.order(task());
-            self.transact("claim", SERVER, claim.pieces(&crate::toy::PROMPT, &OUTPUT).remove(0));
+            claim.order.body = self.room.order(task()).header(CLUSTER, USER.key());
+            self.transact("claim", SERVER, claim.clone().into());
         }
         first..first + u64::from(answers)
     }
@@ -234,11 +237,7 @@ impl WorstCases<'_> {
         let drawn = Vec::from_iter(answers.filter(is_drawn).take(20));
         self.restart();
         for &answer in &drawn[1..] {
-            self.transact(
-                "pass",
-                WATCHER,
-                Transaction::Pass { answer, children: honest.cache_children() },
-            );
+            self.transact("pass", WATCHER, honest.pass(answer));
         }
         self.transact("auditor's challenge", WATCHER, Transaction::challenge(drawn[0]));
         let seated = Vec::from_iter(self.mob.clone().take(MOST_SEATS as usize - 1).map(Party));
@@ -300,7 +299,7 @@ impl WorstCases<'_> {
         self.draw();
         self.restart();
         let children = Run::honest().cache_children();
-        self.transact("forced audit's pass", WATCHER, Transaction::Pass { answer, children });
+        self.transact("forced audit's pass", WATCHER, pass_under(PassLock::NONE, answer, children));
     }
 
     fn draw(&mut self) {
@@ -318,13 +317,13 @@ impl WorstCases<'_> {
         let id = self.room.answer(answer).receipt.id;
         let excerpt =
             SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1; 256] });
-        let evidence = Equivocation::find(answer, &excerpt, &OUTPUT).unwrap();
+        let evidence = Equivocation::find(answer, &excerpt, &OUTPUT, SALT).unwrap();
         self.restart();
         self.precheck_and_transact("contradiction", USER, Transaction::Contradict(evidence.into()));
         assert_ne!(self.room.status(answer), Status::Pending);
     }
 
-    /// As many tokens as any model may have, in the worst order, on the largest graph.
+    /// As many tokens as any model may have, on the largest graph.
     fn longest_claim(&mut self) -> (AnswerNo, Manifest) {
         let mut manifest = TOY.manifest.clone();
         manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
@@ -343,26 +342,13 @@ impl WorstCases<'_> {
             (tokens.len() as u32, tokens_root(&tokens), vec![9; MAX_STOP_TOKENS]);
         let task =
             Task { prompt_len: len, prompt_root: tokens_root, stop, max_tokens: len, ..task() };
-        let cache_root = Run::honest().cache_root();
-        let root = manifest.image.final_root(&task, len, tokens_root, cache_root);
-        let order = USER
-            .identity()
-            .sign(CLUSTER, Order { model: manifest.root(), ..self.room.order(task) });
-        let claim = Claim { order, output_len: len, output_root: tokens_root, cache_root, root };
-        let mut pieces = claim.pieces(&tokens, &tokens);
-        let (last, answer) = (pieces.remove(0), AnswerNo(self.room.overview().counts.claimed));
-        pieces
-            .into_iter()
-            .rev()
-            .for_each(|piece| self.precheck_and_transact("piece", SERVER, piece));
-        self.precheck_and_transact("last piece", SERVER, last);
-
-        let task = claim.order.body.task.clone();
         let order = Order { model: manifest.root(), ..self.room.order(task) };
-        let unfinished = Claim { order: USER.identity().sign(CLUSTER, order), ..claim };
-        for piece in unfinished.pieces(&tokens, &tokens).into_iter().skip(1) {
-            self.transact("piece", SERVER, piece);
-        }
+        let Filing { claim, payload } = filing(&manifest, order, &tokens, &tokens, &Run::honest());
+        (self.meter)("step of a payload", &mut |inspector| {
+            payload.check_in_steps(CLUSTER, || inspector.checked()).unwrap();
+        });
+        let answer = AnswerNo(self.room.overview().counts.claimed);
+        self.precheck_and_transact("longest claim", SERVER, claim.into());
         (answer, manifest)
     }
 
