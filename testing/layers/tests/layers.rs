@@ -13,6 +13,7 @@ const ROLES: &str = "server watcher gateway";
 const CRATES: &[(&str, &[&str])] = &[
     ("meter merkle vm protocol rules", &[NETWORK, "model rayon openraft fjall"]),
     ("kernels model cuda model-import constraints", &[NETWORK, "protocol rules"]),
+    ("segments", &[NETWORK, "protocol rules"]),
     ("judge-state mirror", &["judge openraft"]),
     ("judge-state judge mirror archive", &["model player client party adversary", ROLES]),
     ("archive evidence player", &[NETWORK]),

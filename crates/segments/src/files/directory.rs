@@ -1,0 +1,102 @@
+//! Real files.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use hashlink::LruCache;
+use parking_lot::Mutex;
+
+use super::Files;
+
+const MAX_OPEN_FILES: usize = 32;
+
+/// A directory of the operating system's. Its files hold prompts, so only their owner can read them.
+pub struct Directory {
+    path: PathBuf,
+    open: Mutex<LruCache<String, Arc<File>>>,
+    /// How many files have been created. It starts at one, for those of an earlier process.
+    created: AtomicU64,
+    /// How many of those have durable names.
+    named: AtomicU64,
+}
+
+impl Directory {
+    /// Opens the directory, and durably creates it if it is missing. Its parent must exist.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        match fs::create_dir(path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            created => created?,
+        }
+        File::open(path.join(".."))?.sync_all()?;
+        let open = Mutex::new(LruCache::new(MAX_OPEN_FILES));
+        Ok(Self { path: path.to_owned(), open, created: 1.into(), named: 0.into() })
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open.lock().get(name) {
+            return Ok(file.clone());
+        }
+        let mut options = File::options();
+        options.read(true).write(true).create(create).mode(0o600);
+        let file = Arc::new(options.open(self.path.join(name))?);
+        self.created.fetch_add(create.into(), SeqCst);
+        self.open.lock().insert(name.to_owned(), file.clone());
+        Ok(file)
+    }
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Files for Directory {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let describe = |entry: fs::DirEntry| {
+            Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+        };
+        fs::read_dir(&self.path)?.map(|entry| describe(entry?)).collect()
+    }
+
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = if_found(self.file(name, false))?;
+        let mut filled = 0;
+        while let Some(file) = file.as_ref().filter(|_| filled < buffer.len()) {
+            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.raw_os_error() == Some(libc::EIO) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        buffer[filled..].fill(0);
+        Ok(())
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(name, true)?.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.file(name, false)?.sync_data()?;
+        let created = self.created.load(SeqCst);
+        if self.named.load(SeqCst) < created {
+            File::open(&self.path)?.sync_all()?;
+            self.named.fetch_max(created, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.open.lock().remove(name);
+        if_found(fs::remove_file(self.path.join(name))).map(drop)
+    }
+}

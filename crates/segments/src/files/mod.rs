@@ -1,0 +1,54 @@
+//! What the store needs from a disk.
+
+pub mod directory;
+pub mod memory;
+
+use std::io;
+
+/// A flat folder. Every method may block.
+///
+/// A power cut may keep or lose each sector that was written since its file's last sync. It may also
+/// bring back a file that was removed.
+pub trait Files: Send + Sync + 'static {
+    /// Each file's name and length.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Fills `buffer`. What is missing, unreadable or past the end reads as zeros, which no checksum accepts.
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes `bytes`, and creates or extends the file if need be.
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the file's name and content survive a power cut.
+    fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Removes the file, if it exists.
+    fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// Serves small reads of one file from larger ones.
+pub struct ReadAhead<'a> {
+    files: &'a dyn Files,
+    name: String,
+    file_len: usize,
+    step: usize,
+    start: usize,
+    buffer: Vec<u8>,
+}
+
+impl<'a> ReadAhead<'a> {
+    /// Reads `step` bytes at a time, or more if more are asked for.
+    pub fn new(files: &'a dyn Files, name: String, file_len: usize, step: usize) -> Self {
+        Self { files, name, file_len, step, start: 0, buffer: vec![] }
+    }
+
+    /// The `len` bytes at `offset`, which must be within the file.
+    pub fn read(&mut self, offset: usize, len: usize) -> io::Result<&[u8]> {
+        if offset < self.start || offset + len > self.start + self.buffer.len() {
+            self.start = offset;
+            self.buffer.resize(self.step.min(self.file_len - offset).max(len), 0);
+            self.files.read(&self.name, offset as u64, &mut self.buffer)?;
+        }
+        Ok(&self.buffer[offset - self.start..][..len])
+    }
+}

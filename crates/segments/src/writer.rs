@@ -1,0 +1,120 @@
+//! Appends records to an open segment, and leaves out the chunks that their owner already has in it.
+//!
+//! A fast hash only suggests an earlier chunk. Its bytes are read back and compared. So a collision
+//! cannot change a prompt, and a new payload never depends on a chunk that is already damaged.
+
+use std::collections::HashMap;
+use std::io;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::files::{Files, ReadAhead};
+use crate::packed::{Owner, Packed};
+use crate::record::{HEAD_BYTES, Id, Location, SegmentName, SharedRun};
+
+/// These bound the tables at about 17 and 5 MB. A segment that reaches either is full.
+const MAX_CHUNKS: usize = 800_000;
+const MAX_OWNERS: usize = 100_000;
+
+/// A segment that is being written. No process appends to an earlier one's, whose end may be torn.
+pub struct Writer {
+    pub name: SegmentName,
+    len: usize,
+    max_len: usize,
+    /// A short number for each owner.
+    owners: HashMap<Owner, u32>,
+    /// The offset of a chunk, by its owner's number and its hash.
+    chunks: HashMap<(u32, u32), u32>,
+}
+
+impl Writer {
+    pub fn new(name: SegmentName, max_len: usize) -> Self {
+        Self { name, len: 0, max_len, owners: HashMap::new(), chunks: HashMap::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len >= self.max_len
+            || self.chunks.len() >= MAX_CHUNKS
+            || self.owners.len() >= MAX_OWNERS
+    }
+
+    /// Takes payloads until the segment is full, and appends them with one write.
+    pub fn append<'a>(
+        &mut self,
+        files: &dyn Files,
+        payloads: impl Iterator<Item = (&'a Id, &'a Packed)> + Clone,
+    ) -> io::Result<Vec<Location>> {
+        let written = self.len;
+        let mut earlier = ReadAhead::new(files, self.name.file(), written, 16 << 10);
+        let most = payloads.clone().map(|(_, payload)| HEAD_BYTES + payload.bytes().len()).sum();
+        let mut buffer = Vec::with_capacity(most);
+        let mut locations = vec![];
+        for (id, payload) in payloads {
+            if payload.bytes().len() > Packed::MAX_BYTES {
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, "a payload is too long"));
+            }
+            let start = buffer.len();
+            buffer.resize(start + HEAD_BYTES, 0);
+            let runs = self.push_literals(payload, &mut earlier, written, &mut buffer)?;
+            let record = (&mut buffer, start);
+            locations.push(self.name.finish_record(self.len, record, (id, payload), runs)?);
+            self.len = written + buffer.len();
+            if self.is_full() {
+                break;
+            }
+        }
+        files.write(&self.name.file(), written as u64, &buffer)?;
+        Ok(locations)
+    }
+
+    /// Adds to `buffer` those bytes of `payload` that the segment lacks, and returns where the rest are.
+    /// The segment is `written` bytes in its file, and then `buffer`.
+    fn push_literals(
+        &mut self,
+        payload: &Packed,
+        earlier: &mut ReadAhead,
+        written: usize,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Vec<SharedRun>> {
+        let bytes = payload.bytes();
+        let mut runs = Vec::<SharedRun>::new();
+        let mut owner = None;
+        let mut handled = 0;
+        let mut last_run_end = 0;
+        for range in payload.whole_chunks() {
+            let owner = *owner.get_or_insert_with(|| {
+                let next = self.owners.len() as u32;
+                *self.owners.entry(*payload.owner()).or_insert(next)
+            });
+            buffer.extend_from_slice(&bytes[handled..range.start]);
+            handled = range.end;
+            let chunk = &bytes[range.clone()];
+            let here = (written + buffer.len()) as u32;
+            let hash = xxh3_64_with_seed(chunk, self.name.salt) as u32;
+            let offset = self.chunks.entry((owner, hash)).or_insert(here);
+            let start = *offset as usize;
+            let is_stored = match start.checked_sub(written) {
+                Some(start) => buffer[start..].starts_with(chunk),
+                None => {
+                    start + chunk.len() <= written && earlier.read(start, chunk.len())? == chunk
+                }
+            };
+            if !is_stored {
+                *offset = here;
+                buffer.extend_from_slice(chunk);
+                continue;
+            }
+            let literals_before = (range.start - last_run_end) as u32;
+            let len = chunk.len() as u32;
+            match runs.last_mut() {
+                Some(run) if literals_before == 0 && run.offset + run.len == *offset => {
+                    run.len += len
+                }
+                _ => runs.push(SharedRun { literals_before, offset: *offset, len }),
+            }
+            last_run_end = range.end;
+        }
+        buffer.extend_from_slice(&bytes[handled..]);
+        Ok(runs)
+    }
+}

@@ -1,0 +1,106 @@
+//! Damage is never served, is reported by answer, and can be repaired.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_segments::{Files, Lookup, MemoryFiles, Presence, Store};
+
+use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore};
+
+const ANSWERS: u64 = 20;
+
+fn filled() -> Arc<MemoryFiles> {
+    let files = Arc::new(MemoryFiles::default());
+    let store = open(&files, 0);
+    claim(&store, 0..ANSWERS);
+    store.sync().unwrap();
+    store.collect(&live(0..ANSWERS), ANSWERS, Duration::ZERO).unwrap();
+    store.sync().unwrap();
+    files
+}
+
+fn flip(files: &MemoryFiles, name: &str, offset: u64) {
+    let mut byte = [0];
+    files.read(name, offset, &mut byte).unwrap();
+    files.write(name, offset, &[byte[0] ^ 1 << (offset % 8)]).unwrap();
+    files.sync(name).unwrap();
+}
+
+/// Scrubs in small steps, restores what is reported, and returns how many that was.
+fn repair(store: &Store) -> usize {
+    let live = live(0..ANSWERS);
+    store.collect(&live, ANSWERS, Duration::ZERO).unwrap();
+    let absent = store.missing(&live, 0, usize::MAX).unwrap();
+    let mut damaged = vec![];
+    let mut next = Some(0);
+    while let Some(first) = next {
+        let step = store.scrub(&live, first, 3000).unwrap();
+        let visited = first..step.next.unwrap_or(ANSWERS);
+        assert!(visited.filter(|answer| !absent.contains(answer)).count() <= 5, "it read too much");
+        damaged.extend(step.damaged);
+        next = step.next;
+    }
+    assert_eq!(store.missing(&live, 0, usize::MAX).unwrap(), damaged);
+    damaged.iter().for_each(|&answer| restore(store, answer).unwrap());
+    store.sync().unwrap();
+    damaged.len()
+}
+
+#[test]
+fn a_flip_in_any_byte_is_found_and_repaired() {
+    let whole = filled();
+    for (name, len) in whole.list().unwrap() {
+        for offset in 0..len {
+            let files = Arc::new(whole.fork());
+            flip(&files, &name, offset);
+            let repaired = repair(&open(&files, ANSWERS));
+            assert_eq!(repaired == 0, name.starts_with("summary"), "{name} at {offset}");
+            files.crash(offset);
+            assert_whole(&open(&files, ANSWERS), &live(0..ANSWERS));
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_any_two_files_is_repaired() {
+    let whole = filled();
+    let listing = whole.list().unwrap();
+    for (first, _) in &listing {
+        for (second, _) in &listing {
+            let files = Arc::new(whole.fork());
+            files.remove(first).unwrap();
+            files.remove(second).unwrap();
+            let store = open(&files, ANSWERS);
+            let only_summaries = first.starts_with("summary") && second.starts_with("summary");
+            assert_eq!(repair(&store) == 0, only_summaries);
+            for hours in 1..4 {
+                store.collect(&live(0..ANSWERS), ANSWERS, Duration::from_hours(hours)).unwrap();
+            }
+            assert_whole(&store, &live(0..ANSWERS));
+        }
+    }
+}
+
+#[test]
+fn a_new_payload_does_not_share_a_damaged_chunk_and_an_append_replaces_a_damaged_record() {
+    let files = Arc::new(MemoryFiles::default());
+    let store = open(&files, 0);
+    store.append(&[payload(0)]).unwrap();
+    flip(&files, &files.list().unwrap()[0].0, 300);
+    store.append(&[payload(2)]).unwrap();
+    assert_eq!(store.get(&id(2), None).unwrap(), Lookup::Found(payload(2).1));
+    assert_eq!(store.get(&id(0), None).unwrap(), Lookup::Damaged);
+    assert_eq!(store.presence(&id(0)), Presence::Absent);
+    store.append(&[payload(0)]).unwrap();
+    assert_eq!(store.get(&id(0), None).unwrap(), Lookup::Found(payload(0).1));
+}
+
+#[test]
+fn a_damaged_head_does_not_hide_the_unbound_records_after_it() {
+    let files = Arc::new(MemoryFiles::default());
+    open(&files, 0).append(&[payload(0), payload(1), payload(2)]).unwrap();
+    flip(&files, &files.list().unwrap()[0].0, 41);
+    let store = open(&files, 3);
+    let found = [0, 1, 2].map(|number| store.presence(&id(number)));
+    assert_eq!(found, [Presence::Absent, Presence::Flushed, Presence::Flushed]);
+}
