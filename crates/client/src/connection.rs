@@ -5,8 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::channel::mpsc;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tollgate_protocol::{LogTime, TrafficClass};
@@ -14,6 +12,7 @@ use tollgate_wire::{Ack, Judge, ReplicaId, Response, Submission};
 
 use crate::credit::{Credit, Slot, Spent};
 use crate::lock;
+use crate::outbox::{EncodedBatch, Outbox};
 
 /// A connection is flowing while this much arrives in each [`FLOW_SPAN`]. Heartbeats alone come to far
 /// less.
@@ -23,8 +22,7 @@ const FLOW_SPAN: Duration = Duration::from_millis(600);
 pub(crate) struct Connection {
     pub(crate) replica: ReplicaId,
     pub(crate) judge: Arc<dyn Judge>,
-    /// Unbounded, because credit bounds what is in flight.
-    submissions: mpsc::UnboundedSender<Submission>,
+    submissions: Outbox,
     credits: [Arc<Credit>; TrafficClass::ALL.len()],
     unanswered: Mutex<Unanswered>,
     /// How many batches and queries wait for it.
@@ -99,11 +97,7 @@ impl PartialEq for Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(
-        replica: ReplicaId,
-        judge: Arc<dyn Judge>,
-        submissions: mpsc::UnboundedSender<Submission>,
-    ) -> Self {
+    pub(crate) fn new(replica: ReplicaId, judge: Arc<dyn Judge>, submissions: Outbox) -> Self {
         Self {
             replica,
             flow: (judge.received_bytes(), None).into(),
@@ -178,7 +172,7 @@ impl Connection {
 
     /// Ends its stream of submissions.
     pub(crate) fn close(&self) {
-        self.submissions.close_channel();
+        self.submissions.close();
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -195,8 +189,7 @@ impl Connection {
     pub(crate) fn submit(
         &self,
         slot: Slot,
-        batch: Bytes,
-        cost: u64,
+        EncodedBatch { batch, payloads, cost }: EncodedBatch,
         term: u64,
         now: LogTime,
     ) -> impl Future<Output = Option<Response>> + use<> {
@@ -204,8 +197,7 @@ impl Connection {
         let mut unanswered = lock(&self.unanswered);
         let id = unanswered.next_id;
         unanswered.next_id += 1;
-        // If this fails the connection is lost, and the router is about to say so.
-        let _ = self.submissions.unbounded_send(Submission::new(id, Some(term), batch));
+        self.submissions.send(Submission::new(id, Some(term), batch).with_payloads(payloads));
         unanswered.by_id.insert(id, Sent { at: now, spent: slot.spend(cost), response });
         async { responded.await.ok() }
     }

@@ -28,6 +28,7 @@ mod feed;
 mod health;
 mod hedging;
 mod listening;
+mod outbox;
 mod party;
 mod patience;
 mod pool;
@@ -56,6 +57,7 @@ use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Resp
 use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
 pub use crate::health::Standing;
+use crate::outbox::EncodedBatch;
 pub use crate::party::{Listener, Party, Unraised};
 use crate::patience::ReadProgress;
 use crate::priority_reads::ReadScheduler;
@@ -229,14 +231,15 @@ impl Client {
     /// Hands in `bytes` as they are, whether or not they are a signed batch, until a replica
     /// responds, even if only to say that it is busy.
     pub async fn submit(&self, bytes: impl Into<Bytes>) -> Result<Vec<Outcome>, Refusal> {
-        let bytes = bytes.into();
-        let (class, cost) = match Batch::decode(&bytes) {
+        let batch = bytes.into();
+        let (class, cost) = match Batch::decode(&batch) {
             Ok(batch) => (batch.body.lane(), batch.body.cost()),
             Err(_) => (TrafficClass::Other, Batch::SIGNATURE_COST),
         };
+        let encoded = EncodedBatch { batch, payloads: <_>::default(), cost };
         loop {
             let (route, slot) = self.wait_for_credit(class).await;
-            if let Some(response) = self.attempt(route, slot, class, bytes.clone(), cost).await {
+            if let Some(response) = self.attempt(route, slot, class, encoded.clone()).await {
                 return response;
             }
         }
@@ -260,11 +263,10 @@ impl Client {
         route: Route,
         slot: Slot,
         class: TrafficClass,
-        batch: Bytes,
-        cost: u64,
+        batch: EncodedBatch,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         // The replica would hang up, on every identity that shares the connection.
-        if batch.len() > MAX_REQUEST_BYTES / 2 {
+        if 2 * batch.batch.len() + batch.payloads.0.len() > MAX_REQUEST_BYTES {
             return Some(Err(Refusal::Oversized));
         }
         let router = &self.0.router;
@@ -272,7 +274,7 @@ impl Client {
         let grace = Duration::from_millis(self.genesis().settings.tolerated_lag_ms());
         let (batch, has_spares) = (&batch, &has_spares);
         let send = move |route: Route, slot| async move {
-            let response = self.send(&route, slot, batch.clone(), cost).await;
+            let response = self.send(&route, slot, batch.clone()).await;
             // If another copy has got there first, its outcomes say more.
             if has_spares.load(Ordering::Relaxed)
                 && matches!(&response, Some(Ok(it)) if may_be_outrun(it))
@@ -295,11 +297,10 @@ impl Client {
         &self,
         route: &Route,
         slot: Slot,
-        batch: Bytes,
-        cost: u64,
+        batch: EncodedBatch,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         self.0.counters.count_batch();
-        let response = route.connection.submit(slot, batch, cost, route.term, self.now());
+        let response = route.connection.submit(slot, batch, route.term, self.now());
         match self.0.router.while_good(route, response).await.flatten() {
             Some(Response::Outcomes(outcomes)) => return Some(Ok(outcomes)),
             Some(Response::Refused(refusal)) => return Some(Err(refusal)),

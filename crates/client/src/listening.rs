@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep_until};
@@ -21,6 +20,7 @@ use tollgate_wire::{Backoff, Heartbeat, Judge, Pace, ReplicaId, Response};
 
 use crate::connection::{Connection, Distance};
 use crate::health::{DOUBTFUL_BEATS, beat};
+use crate::outbox::Outbox;
 use crate::rollback_check::Landmark;
 use crate::routes::Router;
 
@@ -63,8 +63,8 @@ pub(crate) async fn listen(
     router: &Router,
     settings: &GameParams,
 ) -> Ending {
-    let (submissions, outgoing) = mpsc::unbounded();
-    let mut acks = judge.submit(outgoing.boxed());
+    let (submissions, outgoing) = Outbox::new();
+    let mut acks = judge.submit(outgoing);
     let Open { connection, .. } =
         &Open { connection: Connection::new(replica, judge, submissions).into(), router };
     let mut watchdog = Watchdog::new(connection, settings);

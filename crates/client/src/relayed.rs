@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{AnswerNo, Event, Overview, Root, Token, Topics, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimSummary, Event, Overview, Root, Topics};
 use tollgate_wire::{Dial, EventBatch, Pace};
 
 use crate::{Client, Feed, Landmark, News};
@@ -27,8 +27,8 @@ const PATIENCES_PER_WINDOW: u64 = 16;
 const MOST_PATIENCE: Duration = Duration::from_secs(30);
 /// A mirror that has been left is tried again after twice the patience, then four times, and so on.
 const MOST_DOUBLINGS: u32 = 7;
-/// The memory for claims that are not yet confirmed.
-const ROOM_BYTES: usize = 128 << 20;
+/// So many claims may wait to be confirmed, in about 128 MiB.
+const ROOM: usize = 1 << 19;
 
 /// A mirror that claims are taken from, and how that has gone.
 pub struct Relay {
@@ -147,7 +147,7 @@ impl Follower {
                 tokio::select! {
                     biased;
                     overview = &mut asking => break overview,
-                    read = waiting.read(), if waiting.bytes < ROOM_BYTES / 2 => read?,
+                    read = waiting.read(), if waiting.claims.len() < ROOM / 2 => read?,
                 }
             };
             let events = timeout(self.patience, waiting.confirm(&overview)).await;
@@ -172,8 +172,7 @@ fn claims() -> Topics {
 struct Unconfirmed {
     event_batches: BoxStream<'static, EventBatch>,
     /// In order, from the first answer that is not confirmed.
-    claims: VecDeque<Arc<Transcript>>,
-    bytes: usize,
+    claims: VecDeque<Arc<ClaimSummary>>,
     confirmed: u64,
     /// That of the confirmed claims.
     hash: Root,
@@ -182,7 +181,7 @@ struct Unconfirmed {
 impl Unconfirmed {
     fn new(event_batches: BoxStream<'static, EventBatch>, start: &Overview) -> Self {
         let (confirmed, hash) = (start.counts.claimed, start.claims_hash);
-        Self { event_batches, claims: VecDeque::new(), bytes: 0, confirmed, hash }
+        Self { event_batches, claims: VecDeque::new(), confirmed, hash }
     }
 
     fn next(&self) -> AnswerNo {
@@ -198,11 +197,10 @@ impl Unconfirmed {
             if claim.answer > self.next() {
                 return Err(Fault::Omission);
             } else if claim.answer == self.next() {
-                self.bytes += size(&claim);
                 self.claims.push_back(claim);
             }
         }
-        if self.bytes > ROOM_BYTES { Err(Fault::Excess) } else { Ok(()) }
+        if self.claims.len() > ROOM { Err(Fault::Excess) } else { Ok(()) }
     }
 
     /// Waits for all the claims that `overview` counts, and gives them up if they have its hash.
@@ -213,16 +211,10 @@ impl Unconfirmed {
         let count = overview.counts.claimed.saturating_sub(self.confirmed);
         let mut events = vec![];
         for claim in self.claims.drain(..count as usize) {
-            self.hash = claim.summary().ok_or(Fault::Forgery)?.hash_after(self.hash);
-            self.bytes -= size(&claim);
+            self.hash = claim.hash_after(self.hash);
             events.push(Event::Claimed(claim));
         }
         self.confirmed += count;
         if self.hash == overview.claims_hash { Ok(events) } else { Err(Fault::Forgery) }
     }
-}
-
-fn size(claim: &Transcript) -> usize {
-    let tokens = claim.prompt.len() + claim.output.len() + claim.task.stop.len();
-    size_of::<Transcript>() + size_of::<Token>() * tokens
 }

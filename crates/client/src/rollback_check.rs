@@ -17,8 +17,8 @@ use futures::StreamExt;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Effect, Event, LogTime, Query, Receipt, Reply, Root, Topics,
-    Transcript,
+    AnswerId, AnswerNo, AnswerRef, ClaimSummary, Effect, Event, LogTime, Query, Receipt, Reply,
+    Root, Topics, Transcript,
 };
 use tollgate_wire::{Backoff, Cursor, ReplicaId, Response};
 
@@ -52,7 +52,10 @@ impl Landmark {
 
     pub(crate) fn in_events(events: &[Event]) -> Option<Self> {
         events.iter().rev().find_map(|event| match event {
-            Event::Claimed(transcript) => Some(Self::of_transcript(transcript)),
+            Event::Claimed(claim) => {
+                let ClaimSummary { answer, window_closes_at, id, root, .. } = **claim;
+                Some(Self { answer, window_closes_at, id, root })
+            }
             _ => None,
         })
     }

@@ -9,6 +9,7 @@ pub mod halt;
 pub mod host;
 mod log_replayer;
 pub mod metrics;
+pub mod payloads;
 pub mod position;
 mod reserve;
 pub mod state;

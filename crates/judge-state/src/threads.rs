@@ -26,22 +26,14 @@ pub struct Threads {
     waiting: Vec<Receiver<Job>>,
 }
 
+/// One for each [`Pool`], in order.
 #[derive(Clone)]
-pub struct Queues {
-    signatures: Sender<Job>,
-    entries: Sender<Job>,
-    rules: Sender<Job>,
-    disk: Sender<Job>,
-    log: Sender<Job>,
-}
+pub struct Queues(Vec<Sender<Job>>);
 
 impl Threads {
     /// Starts the threads of every pool.
     pub fn start() -> io::Result<Self> {
         let (running, stopped) = unbounded();
-        let (senders, waiting): (Vec<_>, Vec<_>) = (0..5).map(|_| unbounded()).unzip();
-        let [signatures, entries, rules, disk, log] = senders.try_into().expect("there are five");
-        let queues = Queues { signatures, entries, rules, disk, log };
         let pools = [
             ("signatures", cores(), Some(Reserve::SMALL)),
             ("entries", cores(), Some(Reserve::SMALL)),
@@ -49,7 +41,13 @@ impl Threads {
             // Two, so that sending a snapshot never holds up a checkpoint.
             ("disk", 2, None),
             ("log", 1, None),
+            ("payloads", cores(), Some(Reserve::SMALL)),
+            ("flush", 1, None),
+            // Two for parties' reads, and one each for upkeep, a refill and peers.
+            ("segments", 5, None),
         ];
+        let (senders, waiting): (Vec<_>, Vec<_>) = pools.iter().map(|_| unbounded()).unzip();
+        let queues = Queues(senders);
         let mut threads = vec![];
         for ((name, size, reserve), jobs) in pools.into_iter().zip(&waiting) {
             for _ in 0..size {
@@ -101,15 +99,8 @@ impl Drop for Threads {
 
 impl Cpu for Queues {
     fn spawn(&self, pool: Pool, job: Job) {
-        let queue = match pool {
-            Pool::Signatures => &self.signatures,
-            Pool::Entries => &self.entries,
-            Pool::Rules => &self.rules,
-            Pool::Disk => &self.disk,
-            Pool::Log => &self.log,
-        };
         // Once the threads have stopped the job is dropped, which tells whoever waits for it.
-        let _ = queue.send(job);
+        let _ = self.0[pool as usize].send(job);
     }
 
     fn prepare_for_checks(&self) {

@@ -15,7 +15,7 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 use crate::admission::connections::{PARTIES_MEMORY_BYTES, PartyPort};
 use crate::host::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_presence,
-    report_footprint, serve_peers, touch_program,
+    payload_files, report_footprint, serve_peers, touch_program,
 };
 use crate::recovery::backup::refuse_unfinished_restore;
 use crate::{Boot, Config, Host, Replica, Stopped, api::http};
@@ -219,6 +219,7 @@ fn run(
     let host = Host {
         state: Arc::new(FileState::open(&state).map_err(unusable)?),
         log: Arc::new(FileLog::open(&log).map_err(unusable)?),
+        payloads: Arc::new(payload_files(&data).map_err(unusable)?),
         network: Arc::new(GrpcNetwork::new(book.clone(), Some(secrets.replica))),
         cpu: Arc::new(threads.cpu()),
         consensus: consensus.handle().clone(),

@@ -7,6 +7,7 @@
 //! | `clock` | Whether log time may advance, and by how much | Tokio, sockets, Raft |
 //! | `clock_driver` | Nothing: it gathers the clock's signals, and shows why it pauses | |
 //! | `admission` | Whose transactions reach the log, and in which order | How the clock decides |
+//! | `payloads` | How prompts and outputs reach every replica, and whether this one has them all | Parties |
 //! | `recovery` | What a replica may do after it boots, and which process counts as it | Parties |
 //! | `state_sync` | Whether this state, or a snapshot, is the quorum's | Parties |
 //! | `api` | Nothing: it serves parties, peers and operators | |
@@ -26,6 +27,7 @@ mod daemon;
 pub mod host;
 mod leadership;
 mod local;
+mod payloads;
 #[doc(hidden)]
 pub mod proto;
 mod recovery;

@@ -29,6 +29,7 @@ use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
 use crate::leadership::{LeaderTransfer, Monitor};
+use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
 use crate::recovery::stall_guard::StallGuard;
@@ -59,6 +60,8 @@ pub struct Status {
     pub role: Role,
     /// Why it is still rejoining.
     pub waiting_because: Option<String>,
+    /// Whether it may lack payloads that its peers have. It serves, but its disk cannot stand in for theirs.
+    pub is_refilling: bool,
     /// Raft's term.
     pub term: u64,
     /// Who leads in it.
@@ -96,6 +99,7 @@ pub struct Parts {
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
+    pub(crate) payloads: Arc<Payloads>,
     pub(crate) undone_entries: UndoneEntries,
     pub(crate) term_limit: Arc<TermLimit>,
     pub(crate) roster: Arc<Roster>,
@@ -139,11 +143,12 @@ impl Replica {
         let transfers = raft::Transfers::default();
         let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
         let monitor = Monitor::new(id, machine.clone(), votes);
+        let payloads = Payloads::start(id, &host, machine.clone(), &halt);
         let raft =
-            raft::start(id, &host, machine.clone(), transfers.clone(), monitor.clone(), &halt)
+            raft::start(id, &host, payloads.clone(), transfers.clone(), monitor.clone(), &halt)
                 .await?;
 
-        let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
+        let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), &payloads, &halt);
         let rejoin = Arc::new(rejoin);
         let in_flight_ms = most_in_flight_ms(config.genesis.settings.max_tick_ms);
         let undone_entries =
@@ -152,7 +157,7 @@ impl Replica {
         let admission = Arc::new(Admission::new(
             &config,
             &host,
-            machine.clone(),
+            payloads.clone(),
             rejoin.clone(),
             leadership.clone(),
             clock.clone(),
@@ -165,7 +170,7 @@ impl Replica {
             raft.clone(),
             peers.clone(),
             rejoin.clone(),
-            machine.clone(),
+            payloads.clone(),
             leadership.clone(),
         );
         halt.spawn(reading);
@@ -207,6 +212,7 @@ impl Replica {
             halt,
             raft,
             machine,
+            payloads,
             undone_entries,
             term_limit,
             roster,
@@ -274,7 +280,7 @@ impl Replica {
         loop {
             transfers.hash_wanted.notified().await;
             self.admin_rate_limit.wait_to_hash(&self.machine).await;
-            let commands = raft::Commands(encode(&Command::HashState).into());
+            let commands = raft::Commands::new(encode(&Command::HashState).into());
             let _ = self.raft.client_write(commands).await;
         }
     }
@@ -347,6 +353,7 @@ impl Replica {
         Status {
             role,
             waiting_because,
+            is_refilling: !self.payloads.repair.is_whole(),
             term,
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),

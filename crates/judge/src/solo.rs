@@ -3,24 +3,28 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
-use tollgate_protocol::{Query, Reply, encode};
+use tollgate_judge_state::payloads::{pack, read_transcript};
+use tollgate_protocol::{Page, Payload, Query, Reply, encode};
 use tollgate_rules::Entry;
 use tollgate_wire::{Cluster, ReplicaSecrets};
 
 use crate::halt::Halt;
 use crate::host::LogEntry;
-use crate::host::os::{AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory};
-use crate::state::{Command, Effects, Machine};
+use crate::host::os::{
+    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, payload_files,
+};
+use crate::state::{Bindings, Command, Effects, Machine, RulesReply};
 use crate::{Boot, Config, Host, Position};
 
 /// How much of the log is applied at once after a restart.
 const REPLAYED_AT_ONCE_BYTES: usize = 256 << 10;
 
 /// The files, threads and checkpoints of a real replica. Whatever it is given counts as committed,
-/// and as having had its signatures checked.
+/// and as having had its signatures and payloads checked.
 pub struct Solo {
     machine: Arc<Machine>,
     host: Host,
@@ -42,6 +46,7 @@ impl Solo {
         let host = Host {
             state: Arc::new(FileState::open(&data.join("state"))?),
             log: Arc::new(FileLog::open(&data.join("log"))?),
+            payloads: Arc::new(payload_files(data)?),
             network: Arc::new(GrpcNetwork::new(Arc::new(book), None)),
             cpu: Arc::new(threads.cpu()),
             consensus: Handle::current(),
@@ -67,10 +72,21 @@ impl Solo {
         Ok(solo)
     }
 
-    /// Makes `commands` one durable entry, and gives the outcomes of their transactions.
-    pub async fn commit(&mut self, commands: Vec<Entry>) -> io::Result<Effects> {
-        let commands = Vec::from_iter(commands.into_iter().map(|it| encode(&Command::Rules(it))));
+    /// Makes `commands` one durable entry, and gives the outcomes of their transactions. `payloads` are
+    /// those of their claims, in order.
+    pub async fn commit(
+        &mut self,
+        commands: Vec<Entry>,
+        payloads: &[Arc<Payload>],
+    ) -> io::Result<Effects> {
+        let commands = Vec::from_iter(commands.into_iter().map(Command::Rules));
         let position = Position { term: 1, index: self.machine.applied().index + 1 };
+        let ids = commands.iter().flat_map(Command::payload_ids);
+        let payloads = Vec::from_iter(ids.zip(payloads.iter().map(|it| pack(it))));
+        let store = &self.bindings().store;
+        store.append(&payloads).and_then(|()| store.flush())?;
+        payloads.iter().for_each(|(id, _)| _ = store.hold(id, position.index));
+        let commands = Vec::from_iter(commands.iter().map(encode));
         let entry = LogEntry { position, commands: commands.concat().into() };
         let log = self.host.log.clone();
         log.append(entry.clone())?;
@@ -80,7 +96,20 @@ impl Solo {
 
     /// Answers from the state as it is.
     pub async fn query(&self, query: Query) -> io::Result<Reply> {
-        self.machine.query(query, || ()).await
+        let Page { items, next } = match self.machine.query(query, || ()).await? {
+            RulesReply::Whole(reply) => return Ok(reply),
+            RulesReply::Headers(page) => page,
+        };
+        let read = |claim| {
+            let transcript = read_transcript(&self.bindings().store, claim)?;
+            transcript.ok_or_else(|| io::Error::other("a payload is missing"))
+        };
+        let items = items.iter().map(read).collect::<io::Result<_>>()?;
+        Ok(Reply::Transcripts(Page { items, next }))
+    }
+
+    fn bindings(&self) -> &Bindings {
+        self.machine.bindings().expect("a replica's machine has payloads")
     }
 
     async fn apply(&mut self, entries: Vec<LogEntry>) -> io::Result<Effects> {
@@ -89,6 +118,9 @@ impl Solo {
             if let Some(writing) = self.writing.take() {
                 writing.await??;
                 self.host.log.purge(*self.machine.checkpoints().borrow())?;
+                let (index, live) = self.bindings().durable();
+                let now = Duration::from_millis(self.machine.now().0);
+                self.bindings().store.collect(&live, index, now)?;
             }
             self.writing = Some(tokio::spawn(self.machine.clone().write(checkpoint)));
         }

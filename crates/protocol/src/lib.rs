@@ -83,7 +83,7 @@ pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
 pub use tariff::Tariff;
 pub use tollgate_merkle::Root;
-pub use tollgate_vm::{NodeIndex, Salt, Sampling, StepIndex, Task, Token};
+pub use tollgate_vm::{MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};
 pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};
 pub use transcript::{KeptClaim, Transcript};
 pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};

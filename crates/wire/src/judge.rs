@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tollgate_protocol::{Event, GameParams, LogTime, Outcome, Query, Refusal, Reply, Topics};
 
-use crate::{LogPart, LogRequest};
+use crate::{LogPart, LogRequest, PayloadList};
 
 /// A replica's place in the cluster file, from 0.
 pub type ReplicaId = u64;
@@ -16,7 +16,7 @@ pub type ReplicaId = u64;
 /// The credit that a stream of submissions starts with in each lane, and never falls below.
 ///
 /// A batch may be sent while the [cost](tollgate_protocol::Batch::cost) of the unanswered ones in
-/// its lane is less than the credit. An overloaded judge lets two ticks pass in a round trip, so with less
+/// its lane, with [their payloads'](PayloadList::cost), is less than the credit. An overloaded judge lets two ticks pass in a round trip, so with less
 /// than two ticks' guaranteed cost in flight a party would fall behind its deadlines.
 pub const MIN_CREDIT: u64 = 2 * tollgate_protocol::Batch::GUARANTEED_COST;
 /// The most credit that is granted: about 40 ms of a replica's work.
@@ -118,6 +118,8 @@ pub struct Submission {
     pub term: Option<u64>,
     /// What should be a signed batch, in Borsh.
     pub batch: Bytes,
+    /// The payloads of the batch's claims.
+    pub payloads: PayloadList,
     /// The version of the rules that the sender plays by. Releases before version 37 state none, which is 0.
     pub rules_version: u32,
 }
@@ -125,7 +127,13 @@ pub struct Submission {
 impl Submission {
     /// One from this release.
     pub fn new(id: u64, term: Option<u64>, batch: Bytes) -> Self {
-        Self { id, term, batch, rules_version: tollgate_protocol::RULES_VERSION }
+        let rules_version = tollgate_protocol::RULES_VERSION;
+        Self { id, term, batch, payloads: PayloadList::default(), rules_version }
+    }
+
+    /// The same, with the payloads of its claims.
+    pub fn with_payloads(self, payloads: PayloadList) -> Self {
+        Self { payloads, ..self }
     }
 }
 

@@ -21,6 +21,7 @@ mod log;
 pub mod market;
 mod mirror;
 mod padding;
+mod payload_list;
 mod relocation;
 mod remote;
 mod secrets;
@@ -45,6 +46,7 @@ pub use judge::{
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
 pub use padding::{Echo, End, PADDED_HTTP2, Padded, Sign};
+pub use payload_list::PayloadList;
 pub use relocation::{Addresses, Relocation};
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};

@@ -20,9 +20,9 @@ use crate::{Cursor, Directory, Encodings, Heartbeat, Judge, Pace, STREAM_WINDOW_
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
-/// Room for a feed request that names 30,000 servers. A batch that is merely oversized is well
-/// under it, and so gets a typed refusal.
-pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// Room for the longest payload, or a feed request that names 30,000 servers. A batch that is merely
+/// oversized is well under it, and so gets a typed refusal.
+pub const MAX_REQUEST_BYTES: usize = 1152 << 10;
 
 /// What a listener must know of the requests to a [`service`].
 pub const REQUESTS: Requests = Requests {

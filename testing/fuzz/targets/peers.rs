@@ -130,6 +130,7 @@ impl Cluster {
         let (is_mute, delays) = Default::default();
         let cable = Cable { switch: self.switch.clone(), id, is_mute, delays };
         let host = Host {
+            payloads: Arc::new(tollgate_judge::host::MemoryFiles::default()),
             draw_secret: [7; 32],
             log: Arc::new(Log::default()),
             state: Arc::new(State::default()),

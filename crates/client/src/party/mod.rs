@@ -5,7 +5,7 @@ mod sender;
 
 use std::sync::{Arc, Mutex};
 
-use tollgate_protocol::{Batch, Identity, Outcome, PartyKey, Transaction};
+use tollgate_protocol::{Batch, Filing, Identity, Outcome, PartyKey, Transaction, encode};
 
 pub use self::requests::Unraised;
 use crate::queues::{Queued, Queues};
@@ -36,10 +36,19 @@ pub struct Party(Arc<Shared>);
 struct Shared {
     client: Client,
     identity: Identity,
-    queues: Mutex<Queues<Letter>>,
+    queues: Mutex<Queues<Pending>>,
 }
 
-type Letter = (Transaction, Arc<dyn Listener>);
+/// A transaction that has no outcome yet.
+struct Pending {
+    transaction: Transaction,
+    /// In Borsh. Only a claim has one.
+    payload: Option<Arc<[u8]>>,
+    listener: Arc<dyn Listener>,
+}
+
+/// So many bytes of payloads take one of a batch's room. A long payload thus has a batch to itself.
+const PAYLOAD_BYTES_PER_ROOM: usize = 8;
 
 impl Client {
     /// A party that signs as `identity`.
@@ -71,18 +80,34 @@ impl Party {
         transactions: impl IntoIterator<Item = Transaction>,
         listener: &Arc<dyn Listener>,
     ) {
+        let pending =
+            |transaction| Pending { transaction, payload: None, listener: listener.clone() };
+        self.enqueue(transactions.into_iter().map(pending));
+    }
+
+    /// The same for claims, which the judge refuses without their payloads.
+    pub fn send_claims(
+        &self,
+        filings: impl IntoIterator<Item = Filing>,
+        listener: &Arc<dyn Listener>,
+    ) {
+        self.enqueue(filings.into_iter().map(|Filing { claim, payload }| Pending {
+            transaction: claim.into(),
+            payload: Some(encode(&*payload).into()),
+            listener: listener.clone(),
+        }));
+    }
+
+    fn enqueue(&self, pending: impl Iterator<Item = Pending>) {
         // The caller's iterator may be slow, or take locks of its own.
-        let letters: Vec<_> = transactions
-            .into_iter()
-            .map(|transaction| queued((transaction, listener.clone())))
-            .collect();
+        let pending = Vec::from_iter(pending.map(queued));
         self.update(|queues| {
-            letters.into_iter().for_each(|letter| queues.push(letter.item.0.lane(), letter));
+            pending.into_iter().for_each(|it| queues.push(it.item.transaction.lane(), it));
         });
     }
 
     /// Changes the queues, and starts whatever batches that allows.
-    fn update<T>(&self, change: impl FnOnce(&mut Queues<Letter>) -> T) -> T {
+    fn update<T>(&self, change: impl FnOnce(&mut Queues<Pending>) -> T) -> T {
         let mut queues = lock(&self.0.queues);
         let changed = change(&mut queues);
         let classes: Vec<_> = std::iter::from_fn(|| queues.start()).collect();
@@ -94,6 +119,7 @@ impl Party {
     }
 }
 
-fn queued(letter: Letter) -> Queued<Letter> {
-    Queued { room: Batch::room_of(&letter.0), item: letter }
+fn queued(item: Pending) -> Queued<Pending> {
+    let for_payload = item.payload.as_ref().map_or(0, |it| it.len() / PAYLOAD_BYTES_PER_ROOM);
+    Queued { room: Batch::room_of(&item.transaction).max(for_payload), item }
 }

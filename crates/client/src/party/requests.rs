@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
-    Refusal, Root, SeatView, Signed, Speed, Token, Total, Transaction,
+    Claim, Credits, Economics, Effect, Filing, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
+    Refusal, Root, SeatView, Signed, Speed, Total, Transaction,
 };
 
 use tollgate_wire::random;
@@ -29,6 +29,17 @@ impl Listener for Caller {
     }
 }
 
+/// Waits for the outcome of the one transaction that `send` sends.
+async fn outcome_of(send: impl FnOnce(&Arc<dyn Listener>)) -> Outcome {
+    let (sender, mut outcome) = mpsc::channel(1);
+    send(&(Arc::new(Caller(sender)) as _));
+    match outcome.recv().await {
+        Some(outcome) => outcome,
+        // Only a runtime that is shutting down drops a wanted transaction, and this task goes next.
+        None => std::future::pending().await,
+    }
+}
+
 /// Why a [raise](Party::raise) is not confirmed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Unraised {
@@ -43,14 +54,7 @@ impl Party {
     /// Sends `transaction` until it has an outcome other than [`Refusal::Busy`]. Dropping the
     /// future withdraws the transaction, unless it is already on its way.
     pub async fn transact(&self, transaction: Transaction) -> Outcome {
-        let (sender, mut outcome) = mpsc::channel(1);
-        self.send([transaction], &(Arc::new(Caller(sender)) as _));
-        match outcome.recv().await {
-            Some(outcome) => outcome,
-            // Only a runtime that is shutting down drops a wanted transaction, and this task goes
-            // next.
-            None => std::future::pending().await,
-        }
+        outcome_of(|caller| self.send([transaction], caller)).await
     }
 
     /// [`transact`](Self::transact) for each of `transactions`, all at once.
@@ -58,27 +62,16 @@ impl Party {
         join_all(transactions.into_iter().map(|transaction| self.transact(transaction))).await
     }
 
-    /// Files all the pieces of `claim`, and checks that the receipt is the judge's and is for it.
-    pub async fn claim(
-        &self,
-        claim: &Claim,
-        prompt: &[Token],
-        output: &[Token],
-    ) -> Result<Signed<Receipt>, Refusal> {
-        // Every piece is answered `Partial` if an outage made some lapse before the rest arrived.
-        loop {
-            let mut refusal = None;
-            for outcome in self.transact_all(claim.pieces(prompt, output)).await {
-                match outcome {
-                    Ok(Effect::Claimed(receipt)) => return self.check_receipt(claim, *receipt),
-                    Ok(_) | Err(Refusal::Repeated) => {}
-                    Err(other) => refusal = Some(other),
-                }
-            }
-            if let Some(refusal) = refusal {
-                return Err(refusal);
-            }
-            tokio::time::sleep(crate::RETRY_PAUSE).await;
+    /// As [`transact`](Self::transact), for a claim and its payload.
+    pub async fn file(&self, filing: Filing) -> Outcome {
+        outcome_of(|caller| self.send_claims([filing], caller)).await
+    }
+
+    /// Files a claim, and checks that the receipt is the judge's and is for it.
+    pub async fn claim(&self, filing: &Filing) -> Result<Signed<Receipt>, Refusal> {
+        match self.file(filing.clone()).await? {
+            Effect::Claimed(receipt) => self.check_receipt(&filing.claim, *receipt),
+            _ => Err(Refusal::malformed("the replica accepted a claim, and gave no receipt")),
         }
     }
 
@@ -90,7 +83,7 @@ impl Party {
         let genesis = self.client().genesis();
         genesis.replica_that_signed(&receipt).ok_or(Refusal::BadSignature)?;
         let Receipt { id, root, output_len, output_root, .. } = receipt.body;
-        let is_for_claim = id == claim.order.id(genesis.cluster)
+        let is_for_claim = id == claim.id()
             && (root, output_len, output_root) == (claim.root, claim.output_len, claim.output_root);
         if is_for_claim { Ok(receipt) } else { Err(Refusal::Superseded { by: id }) }
     }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_protocol::{Batch, Outcome, Refusal, TrafficClass, encode};
-use tollgate_wire::Pace;
+use tollgate_wire::{Pace, PayloadList};
 
-use super::{Letter, Listener, Party, queued};
+use super::{Listener, Party, Pending, queued};
 use crate::credit::Slot;
+use crate::outbox::EncodedBatch;
 use crate::queues::Queued;
 use crate::routes::Route;
 
@@ -41,26 +42,33 @@ impl Party {
     }
 
     /// Returns the transactions that have no outcome.
-    async fn deliver(&self, class: TrafficClass, route: Route, slot: Slot) -> Vec<Queued<Letter>> {
+    async fn deliver(&self, class: TrafficClass, route: Route, slot: Slot) -> Vec<Queued<Pending>> {
         let client = self.client();
         let load = self.update(|queues| queues.load(class));
-        let letters = load.into_iter().map(|queued| queued.item);
-        let (transactions, listeners): (Vec<_>, Vec<_>) =
-            letters.filter(|(transaction, listener)| listener.wants(transaction)).unzip();
+        let pending = load.into_iter().map(|queued| queued.item);
+        let wanted = pending.filter(|it| it.listener.wants(&it.transaction));
+        let (transactions, beside): (Vec<_>, Vec<_>) =
+            wanted.map(|it| (it.transaction, (it.payload, it.listener))).unzip();
         let mut unanswered = vec![];
         if !transactions.is_empty() {
             let batch = self.identity().sign_batch(client.cluster(), Batch { transactions });
-            let response =
-                client.attempt(route, slot, class, encode(&batch).into(), batch.body.cost()).await;
-            let letters = batch.body.transactions.into_iter().zip(listeners);
-            let outcomes = response.map(|response| {
-                response.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()])
+            let payloads = PayloadList::new(beside.iter().flat_map(|(payload, _)| payload));
+            let cost = batch.body.cost() + payloads.cost();
+            let encoded = EncodedBatch { batch: encode(&batch).into(), payloads, cost };
+            let response = client.attempt(route, slot, class, encoded).await;
+            let sent = batch.body.transactions.into_iter().zip(beside);
+            let sent = sent.map(|(transaction, (payload, listener))| Pending {
+                transaction,
+                payload,
+                listener,
             });
+            let outcomes = response
+                .map(|response| response.unwrap_or_else(|refusal| vec![Err(refusal); sent.len()]));
             unanswered = match outcomes {
-                Some(outcomes) if outcomes.len() == letters.len() => {
-                    self.settle(class, letters.zip(outcomes)).await
+                Some(outcomes) if outcomes.len() == sent.len() => {
+                    self.settle(class, sent.zip(outcomes)).await
                 }
-                _ => letters.collect(),
+                _ => sent.collect(),
             };
         }
         unanswered.into_iter().map(queued).collect()
@@ -70,8 +78,8 @@ impl Party {
     async fn settle(
         &self,
         class: TrafficClass,
-        outcomes: impl ExactSizeIterator<Item = (Letter, Outcome)>,
-    ) -> Vec<Letter> {
+        outcomes: impl ExactSizeIterator<Item = (Pending, Outcome)>,
+    ) -> Vec<Pending> {
         let (busy, wait_ms) = tell(outcomes);
         if !busy.is_empty() {
             self.client().0.counters.count_busy(class, busy.len());
@@ -82,22 +90,22 @@ impl Party {
 }
 
 /// Hands each listener its run of outcomes, and keeps back the busy ones with their longest wait.
-fn tell(mut outcomes: impl ExactSizeIterator<Item = (Letter, Outcome)>) -> (Vec<Letter>, u32) {
+fn tell(mut outcomes: impl ExactSizeIterator<Item = (Pending, Outcome)>) -> (Vec<Pending>, u32) {
     let (mut busy, mut wait_ms) = (vec![], 0);
     let mut runs: Vec<(Arc<dyn Listener>, Vec<_>)> = vec![];
-    while let Some(((transaction, listener), outcome)) = outcomes.next() {
+    while let Some((pending, outcome)) = outcomes.next() {
         if let Err(Refusal::Busy { retry_after_ms }) = outcome {
             wait_ms = wait_ms.max(retry_after_ms);
-            busy.push((transaction, listener));
+            busy.push(pending);
         } else if let Some((last, run)) = runs.last_mut()
-            && Arc::ptr_eq(last, &listener)
+            && Arc::ptr_eq(last, &pending.listener)
         {
-            run.push((transaction, outcome));
+            run.push((pending.transaction, outcome));
         } else {
             // Nearly every batch is one run.
             let mut run = Vec::with_capacity(1 + if runs.is_empty() { outcomes.len() } else { 0 });
-            run.push((transaction, outcome));
-            runs.push((listener, run));
+            run.push((pending.transaction, outcome));
+            runs.push((pending.listener, run));
         }
     }
     runs.into_iter().for_each(|(listener, run)| listener.hear(run));

@@ -22,6 +22,12 @@ pub enum Pool {
     Disk,
     /// Reads old entries.
     Log,
+    /// Checks the payloads that peers send, on every core. No entry's check waits behind them.
+    Payloads,
+    /// Writes and flushes payloads. Its jobs should run one at a time, so that many share a flush.
+    Flush,
+    /// Reads, repairs and deletes payloads.
+    Segments,
 }
 
 /// Runs jobs.

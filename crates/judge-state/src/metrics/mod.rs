@@ -87,6 +87,11 @@ meters! {
     log_bytes, true, "Bytes of log applied";
     checkpoints, true, "Checkpoints written";
     snapshots_installed, true, "Snapshots taken over from a leader";
+    payload_flushes, true, "Flushes of new payloads";
+    payloads_fetched, true, "Payloads that this replica has had to ask a peer for";
+    payloads_refilled, true, "Answers whose missing or damaged payloads it has replaced";
+    payloads_lost, false, "Live answers whose payloads no replica has";
+    payload_disk_bytes, false, "Disk taken by payloads";
     connections, true, "Connections accepted at the parties' port";
     handshakes, true, "TLS handshakes finished there";
     strangers_refused, true, "Connections without a stake that found the line for a handshake full, or lost their place in it";

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tollgate_protocol::Head;
 use tollgate_rules::Rules;
+use tollgate_segments::Live;
 
+use super::bindings::live_answers;
 use super::chain::Chain;
 use super::schedule::{Applied, Memory};
 use super::{Buffer, Machine, Progress, open_rules};
@@ -22,6 +24,8 @@ pub struct Checkpoint {
     hash: Option<Head>,
     /// Whether every replica makes one there.
     is_common: bool,
+    /// The answers whose payloads it needs.
+    live: Live,
 }
 
 impl Machine {
@@ -57,7 +61,8 @@ impl Machine {
         if hash.is_some() {
             self.record_snapshot(entry.position.index, None);
         }
-        Some(Checkpoint { changes: self.freeze(rules), position: entry.position, hash, is_common })
+        let (changes, live) = (self.freeze(rules), live_answers(rules));
+        Some(Checkpoint { changes, position: entry.position, hash, is_common, live })
     }
 
     /// The writes that leave the rows equal to the state as it is.
@@ -90,7 +95,8 @@ impl Machine {
                 Ok((rules.store().frozen_bytes() == 0).then(|| {
                     machine.schedule.lock().handle_checkpoint();
                     let changes = machine.freeze(&mut rules);
-                    Checkpoint { changes, position, hash: None, is_common: false }
+                    let live = live_answers(&rules);
+                    Checkpoint { changes, position, hash: None, is_common: false, live }
                 }))
             };
             if let Some(checkpoint) = self.host.cpu.run(Pool::Rules, freeze).await?? {
@@ -111,9 +117,14 @@ impl Machine {
     async fn write_in_turn(self: &Arc<Self>, checkpoint: Checkpoint) -> io::Result<()> {
         let machine = self.clone();
         let write = move || {
-            let Checkpoint { changes, position, hash, is_common } = checkpoint;
+            let Checkpoint { changes, position, hash, is_common, live } = checkpoint;
             machine.halt.check()?;
+            // No restart will apply these entries again, and bind their claims to their payloads.
+            machine.bindings.iter().try_for_each(|it| it.store.sync())?;
             machine.host.state.checkpoint(&changes, position)?;
+            if let Some(bindings) = &machine.bindings {
+                bindings.handle_durable(position.index, live);
+            }
             machine.rules().store_mut().release();
             if is_common {
                 machine.add_candidate()?;
@@ -147,6 +158,8 @@ impl Machine {
             let Self { host, halt, .. } = &*machine;
             // Held throughout: the old rules must not read the new rows.
             let mut rules = machine.rules();
+            let next_answer = rules.next_answer();
+            let skipped = host.log.state().last.index.saturating_sub(machine.applied().index);
             halt.disk(staged.install(position))?;
             if machine.anchoring.borrow().anchor.is_some() {
                 halt.disk(machine.anchor_here())?;
@@ -158,6 +171,10 @@ impl Machine {
             let chain = Chain::open(rules.store(), &machine.genesis);
             let heads = chain.heads(rules.store());
             halt.check()?;
+            if let Some(bindings) = &machine.bindings {
+                halt.disk(bindings.handle_snapshot(&rules, next_answer, skipped))?;
+                bindings.handle_durable(position.index, live_answers(&rules));
+            }
             machine.heads.send_replace(heads);
             machine.feed.recall(chain.milestones());
             *machine.chain.lock() = chain;

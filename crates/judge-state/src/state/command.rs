@@ -1,7 +1,7 @@
 //! What an entry holds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Batch, Refusal};
+use tollgate_protocol::{Batch, Refusal, Transaction};
 use tollgate_rules::Entry;
 
 /// One of the things that an entry says.
@@ -25,6 +25,16 @@ impl Command {
     /// More than a full batch and a place for each of its transactions. Decoding stops there, since
     /// a command can take many times its length in memory.
     const MAX_BYTES: usize = 2 * Batch::MAX_SIGNED_BYTES;
+
+    /// The ids of the payloads that a replica needs before it stores this.
+    pub fn payload_ids(&self) -> Vec<[u8; 32]> {
+        let Self::Rules(Entry::Transactions { batch, skipped }) = self else { return vec![] };
+        let claims = batch.body.without(skipped).flatten().filter_map(|it| match it {
+            Transaction::Claim(claim) => Some(claim.payload_id().0),
+            _ => None,
+        });
+        claims.collect()
+    }
 
     /// The commands in `bytes`, up to the first that is none.
     pub fn all_in(mut bytes: &[u8]) -> impl Iterator<Item = Result<Self, Refusal>> {

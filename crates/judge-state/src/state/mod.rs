@@ -5,6 +5,7 @@
 //! checkpoint and applies the rest again.
 
 mod anchoring;
+mod bindings;
 mod buffer;
 mod chain;
 mod checkpoint;
@@ -24,15 +25,17 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    AnswerNo, Effect, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, Total,
-    Transaction, encoded_len,
+    AnswerNo, Effect, Event, Genesis, Head, KeptClaim, LogTime, Page, PartyKey, Query, Refusal,
+    Reply, Total, Transaction, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 use self::anchoring::Anchoring;
+pub use self::bindings::{Bindings, live_answers};
 pub use self::buffer::Buffer;
 pub use self::chain::{CHAIN_ROW, STRETCH_BYTES};
 pub use self::origin::{ChainStart, ORIGIN_ROW};
+use tollgate_segments::Store;
 use tollgate_wire::History;
 
 use self::chain::{Chain, Heads};
@@ -60,6 +63,15 @@ pub const TABLES: usize = Table::ALL.len();
 
 /// What became of each transaction in a command.
 pub type Effects = Vec<Result<Effect, Refusal>>;
+
+/// What the rules say to a query.
+#[expect(clippy::large_enum_variant, reason = "it is taken apart at once")]
+pub enum RulesReply {
+    /// The reply.
+    Whole(Reply),
+    /// A page of transcripts, less their payloads.
+    Headers(Page<KeptClaim>),
+}
 
 /// How far the state has come.
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +115,8 @@ pub struct Machine {
     pub genesis: Genesis,
     /// The replica's metrics.
     pub meters: Arc<Metrics>,
+    /// A machine that only replays the log has no payloads.
+    bindings: Option<Arc<Bindings>>,
     host: LocalHost,
     halt: Halt,
 }
@@ -166,9 +180,22 @@ impl Machine {
             feed,
             genesis: genesis.clone(),
             meters: Arc::default(),
+            bindings: None,
             host,
             halt,
         })
+    }
+
+    /// Has a machine that has just been opened keep `store` in step with its rules.
+    pub fn with_payloads(self, store: Store) -> Self {
+        let bindings = Bindings::new(store);
+        bindings.handle_durable(self.applied().index, live_answers(&self.rules()));
+        Self { bindings: Some(bindings.into()), ..self }
+    }
+
+    /// Its payloads, if it has been [given](Self::with_payloads) any.
+    pub fn bindings(&self) -> Option<&Arc<Bindings>> {
+        self.bindings.as_ref()
     }
 
     /// What a heartbeat tells parties of the log so far.
@@ -250,14 +277,25 @@ impl Machine {
         self: &Arc<Self>,
         query: Query,
         mut begin: impl FnMut() + Send + 'static,
-    ) -> io::Result<Reply> {
-        let machine = self.clone();
-        let answer = move || {
+    ) -> io::Result<RulesReply> {
+        let answering = self.with_rules(move |rules| {
             begin();
-            machine.rules().query(&query)
-        };
-        let reply = self.host.cpu.run(Pool::Rules, answer).await?;
-        self.halt.check().map(|()| reply)
+            match query {
+                Query::Transcripts(scope) => RulesReply::Headers(rules.kept_claims(&scope)),
+                query => RulesReply::Whole(rules.query(&query)),
+            }
+        });
+        answering.await
+    }
+
+    /// Reads the rules on their thread, between two entries.
+    pub async fn with_rules<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Rules<Buffer>) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let machine = self.clone();
+        let found = self.host.cpu.run(Pool::Rules, move || read(&machine.rules())).await?;
+        self.halt.check().map(|()| found)
     }
 
     /// Applies entries. Returns the effects of each one's commands, and the checkpoints now due.
@@ -388,7 +426,15 @@ impl Machine {
                     rules.prefetch(transactions);
                     for transaction in transactions {
                         stopwatch.subject = timing::subject(transaction);
+                        let answer = rules.next_answer();
                         effects.push(rules.transact_observed(*signer, transaction, &mut stopwatch));
+                        // A repeated claim gets a receipt too, but no new number.
+                        if let (Transaction::Claim(claim), Some(bindings)) =
+                            (transaction, &self.bindings)
+                            && rules.next_answer() > answer
+                        {
+                            bindings.handle_accepted(answer, claim);
+                        }
                     }
                 }
                 *time += stopwatch.total();

@@ -5,10 +5,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Batch, Effect, Refusal};
 use tollgate_rules::Entry;
+use tollgate_segments::Id;
 
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::Flow;
 use crate::Position;
+use crate::payloads::Held;
 use crate::state::{Command, Effects, Machine};
 
 /// Transactions that have passed every check that needs no state, ready to be copied into an entry.
@@ -22,6 +24,9 @@ pub(crate) struct Checked {
     pub command: Vec<u8>,
     /// What the batch was sent with, to show the leader that it was not copied from the log.
     pub secret: [u8; 16],
+    /// Those of its claims. They are forwarded beside it.
+    #[borsh(skip)]
+    pub payloads: Held,
 }
 
 impl Checked {
@@ -31,12 +36,16 @@ impl Checked {
     }
 
     /// Repeats the follower's checks at the leader. Only the flow is trusted, and it decides
-    /// nothing but the order.
-    pub fn check_again(&self, machine: &Machine) -> Result<(), Refusal> {
+    /// nothing but the order. Returns the ids of the payloads that the batch needs.
+    pub fn check_again(&self, machine: &Machine) -> Result<Vec<Id>, Refusal> {
         let mut commands = Command::all_in(&self.command);
         match (commands.next().transpose()?, commands.next()) {
             (
-                Some(Command::Rules(ref command @ Entry::Transactions { ref batch, ref skipped })),
+                Some(
+                    ref whole @ Command::Rules(
+                        ref command @ Entry::Transactions { ref batch, ref skipped },
+                    ),
+                ),
                 None,
             ) => {
                 machine.check_again(command)?;
@@ -44,7 +53,7 @@ impl Checked {
                     && self.full_cost == batch.body.full_cost()
                     && self.transactions == Self::count(&batch.body, skipped);
                 is_as_said
-                    .then_some(())
+                    .then(|| whole.payload_ids())
                     .ok_or_else(|| Refusal::malformed("it is not as it was sent"))
             }
             _ => Err(Refusal::malformed("only one batch of acts can be forwarded")),
@@ -53,7 +62,8 @@ impl Checked {
 
     /// What is left of its cost once its signatures are checked, in units of roughly 5 ns.
     pub fn weight(&self) -> u64 {
-        BATCH_WEIGHT + (self.command.len() + 100 * self.transactions) as u64
+        BATCH_WEIGHT
+            + (self.command.len() + self.payloads.rider_bytes() + 100 * self.transactions) as u64
     }
 }
 

@@ -75,7 +75,8 @@ impl Forwarder {
             {
                 wait.iter().for_each(WaitingBatch::note_progress);
                 let id = ids.next()?;
-                let forward = Forward { id, batch: encode(&batch).into() };
+                let riders = batch.payloads.riders.clone();
+                let forward = Forward { id, batch: encode(&batch).into(), riders };
                 requests.unbounded_send(request::Kind::Forward(forward)).ok()?;
                 weight += batch.weight();
                 waiting.insert(id, (batch.weight(), batch.transactions, result_to));

@@ -1,13 +1,16 @@
 //! The checks that a batch gets before the log, on the replica that it was sent to. The cheapest
 //! come first.
 
+use bytes::Bytes;
 use tollgate_protocol::{
     Batch, Outcome, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
 };
 use tollgate_rules::Entry;
+use tollgate_wire::PayloadList;
 
 use super::checked::Checked;
 use super::queue::Flow;
+use crate::payloads::{Held, Verified};
 use crate::state::{Command, Machine};
 
 /// The transactions of a batch that were refused before the log, each with its index in the batch.
@@ -33,13 +36,41 @@ pub struct Prechecked {
     pub refusals: Refusals,
     /// The other transactions, if there are any.
     pub rest: Option<Checked>,
+    /// The payloads of the claims among those.
+    pub payloads: Vec<Verified>,
+}
+
+/// A batch that has been decoded, and not yet checked.
+pub struct Received {
+    pub signed: SignedBatch,
+    /// One for each claim, in order.
+    pub payloads: Vec<Bytes>,
+}
+
+impl Received {
+    pub fn decode(
+        batch: &[u8],
+        payloads: PayloadList,
+        rules_version: u32,
+    ) -> Result<Self, Refusal> {
+        let signed = Batch::decode(batch).map_err(|refusal| match refusal {
+            // Its claims had another encoding.
+            Refusal::Malformed(_) if rules_version < FIRST_VERSION_OF_THE_GAME => outdated(),
+            refusal => refusal,
+        })?;
+        check_version(&signed.body, rules_version)?;
+        let is_claim = |transaction: &&Transaction| matches!(transaction, Transaction::Claim(_));
+        let payloads = payloads.split(signed.body.transactions.iter().filter(is_claim).count());
+        let unmatched = || Refusal::malformed("a batch needs exactly one payload for each claim");
+        Ok(Self { signed, payloads: payloads.ok_or_else(unmatched)? })
+    }
 }
 
 /// A sender with earlier rules than these cannot make a move.
 const FIRST_VERSION_OF_THE_GAME: u32 = 38;
 
 /// Keeps a sender from staking anything on a game that it could not play. It may still withdraw.
-pub fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
+fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
     let may_lead_to_a_game = |transaction: &Transaction| {
         matches!(
             transaction,
@@ -53,11 +84,15 @@ pub fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
     if rules_version < FIRST_VERSION_OF_THE_GAME
         && batch.transactions.iter().any(may_lead_to_a_game)
     {
-        return Err(Refusal::malformed(
-            "the judge runs a later release, whose game this program cannot play; upgrade this program",
-        ));
+        return Err(outdated());
     }
     Ok(())
+}
+
+fn outdated() -> Refusal {
+    Refusal::malformed(
+        "the judge runs a later release, whose game this program cannot play; upgrade this program",
+    )
 }
 
 /// Refuses a batch whose transactions are all about answers that are already settled. Verdicts are
@@ -68,13 +103,15 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
         .map(|(index, transaction)| Some((index, machine.hints.moot(transaction)?)))
         .collect::<Option<_>>()?;
     machine.meters.moot_acts.add(batch.transactions.len() as u64);
-    Some(Prechecked { refusals: Refusals(moot), rest: None })
+    Some(Prechecked { refusals: Refusals(moot), rest: None, payloads: vec![] })
 }
 
 /// Marks the transactions that are refused. They go to the log with the others, since one signature
 /// covers all.
-pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Prechecked, Refusal> {
-    let refusals = refusals_of(machine, &batch)?;
+pub fn check(machine: &Machine, batch: Received, flow: Flow) -> Result<Prechecked, Refusal> {
+    let mut refusals = refusals_of(machine, &batch.signed)?;
+    let payloads = check_payloads(machine, &batch, &mut refusals);
+    let batch = batch.signed;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
     let full_cost = batch.body.full_cost();
@@ -85,12 +122,35 @@ pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Preche
         full_cost,
         transactions,
         secret: batch.secret,
+        payloads: Held::default(),
         command: encode_exactly(&Command::Rules(Entry::Transactions {
             batch: batch.for_the_log(),
             skipped,
         })),
     });
-    Ok(Prechecked { refusals: Refusals(refusals), rest })
+    Ok(Prechecked { refusals: Refusals(refusals), rest, payloads })
+}
+
+/// Checks the payloads of the claims that are not among `refusals` yet, and adds those that fail.
+fn check_payloads(
+    machine: &Machine,
+    batch: &Received,
+    refusals: &mut Vec<(usize, Refusal)>,
+) -> Vec<Verified> {
+    let (mut sent, mut verified) = (batch.payloads.iter(), vec![]);
+    for (index, transaction) in batch.signed.body.transactions.iter().enumerate() {
+        if let Transaction::Claim(claim) = transaction
+            && let Some(encoded) = sent.next()
+            && refusals.iter().all(|&(refused, _)| refused != index)
+        {
+            match Verified::from_party(machine, claim, encoded) {
+                Ok(payload) => verified.push(payload),
+                Err(refusal) => refusals.push((index, refusal)),
+            }
+        }
+    }
+    refusals.sort_by_key(|&(index, _)| index);
+    verified
 }
 
 /// Allocates once. A vector that grew by doubling would copy a full batch twice over.

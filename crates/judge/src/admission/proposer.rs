@@ -23,6 +23,7 @@ use crate::clock_driver::ClockDriver;
 use crate::consensus::raft::{Commands, Completion, Leadership, Raft, Responder, Types};
 use crate::host::Job;
 use crate::leadership::Monitor;
+use crate::payloads::Held;
 use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 
 /// The least gap between a partly filled entry and the one in flight before it. It doubles if
@@ -66,6 +67,7 @@ struct Alarm {
 
 pub struct Waiting {
     command: Vec<u8>,
+    payloads: Held,
     weight: u64,
     result_to: oneshot::Sender<Applied>,
     _hold: Option<Hold>,
@@ -104,10 +106,14 @@ impl Proposer {
         hold: Option<Hold>,
     ) -> impl Future<Output = ApplyResult> + use<> {
         let weight = batch.weight();
-        let Checked { flow, full_cost, command, .. } = batch;
+        let Checked { flow, full_cost, command, payloads, .. } = batch;
         let (result_to, result) = oneshot::channel();
         let _hold = hold.or_else(|| self.hold(flow, full_cost));
-        let place = self.0.queue.push(flow, weight, Waiting { command, weight, result_to, _hold });
+        let place = self.0.queue.push(
+            flow,
+            weight,
+            Waiting { command, payloads, weight, result_to, _hold },
+        );
         let queued = self.0.queue.cost();
         let alarm = *self.0.alarm.lock();
         // In other cases the proposer will wake by itself, and waking it costs more than a claim
@@ -282,9 +288,11 @@ impl ProposerTask {
         let mut commands =
             Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
         let mut results_to = Vec::with_capacity(batches.len());
+        let mut payloads = Held::default();
         // Each batch stops holding log time back here, since it is now ahead of any tick.
         for batch in batches {
             commands.extend_from_slice(&batch.command);
+            payloads.merge(batch.payloads);
             results_to.push(batch.result_to);
         }
         let now = Instant::now();
@@ -326,8 +334,8 @@ impl ProposerTask {
         self.proposed_at = now;
         self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
         // The log's cache would keep a vector's spare capacity too.
-        let write =
-            self.raft.write(Commands(commands.into_boxed_slice().into())).responder(responder);
+        let commands = Commands { bytes: commands.into_boxed_slice().into(), payloads };
+        let write = self.raft.write(commands).responder(responder);
         write.with_leader(CommittedLeaderIdOf::<Types>::new(term)).await.is_ok()
     }
 

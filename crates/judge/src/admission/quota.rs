@@ -11,6 +11,9 @@
 //! own account. Every other accepted transaction locks stake, or is one of a bounded number of
 //! moves in a game.
 //!
+//! A claim counts with its payload, which five replicas check and store. It is charged even if it is
+//! refused before the log, since its check may have taken milliseconds.
+//!
 //! Each replica keeps its own accounts, for the batches that are sent to it. If batches waited at
 //! the leader instead, they would fill the stream on which a follower forwards everybody's.
 
@@ -18,6 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -54,9 +58,15 @@ pub struct Sizes(Vec<u64>);
 
 impl Sizes {
     /// The sum of the sizes and the batch's own signature is less than the batch's
-    /// [cost](Batch::cost).
-    pub fn of(batch: &Batch) -> Self {
-        Self(batch.transactions.iter().map(size).collect())
+    /// [cost](Batch::cost), unless it has claims. Each of those counts with its payload.
+    pub fn of(batch: &Batch, payloads: &[Bytes]) -> Self {
+        let mut payloads = payloads.iter();
+        let with_payload = |transaction| {
+            let is_claim = matches!(transaction, &Transaction::Claim(_));
+            let payload = if is_claim { payloads.next() } else { None };
+            size(transaction) + payload.map_or(0, |it| it.len() as u64)
+        };
+        Self(batch.transactions.iter().map(with_payload).collect())
     }
 
     /// Those of its transactions that are [upkeep](Payer::Upkeep), if it has any.

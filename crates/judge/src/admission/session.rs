@@ -8,13 +8,13 @@ use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt};
 use tokio::task::{JoinSet, coop};
 use tokio::time::Instant;
-use tollgate_protocol::{Batch, SignedBatch, TrafficClass, Transaction};
+use tollgate_protocol::{TrafficClass, Transaction};
 use tollgate_wire::{Ack, MAX_CREDIT, Response, Submission};
 
 use super::checked::Logged;
 use super::credit::Credit;
 use super::origin::Origin;
-use super::precheck::check_version;
+use super::precheck::Received;
 use super::stages::Admission;
 
 pub(crate) struct Session {
@@ -32,7 +32,7 @@ pub(crate) struct Session {
 }
 
 struct Job {
-    batch: SignedBatch,
+    batch: Received,
     term: u64,
     charge: Charge,
 }
@@ -104,20 +104,21 @@ impl Session {
     }
 
     fn read(&self, submission: Submission) -> Result<Job, Response> {
-        let Submission { id, term, batch, rules_version } = submission;
+        let Submission { id, term, batch, payloads, rules_version } = submission;
         self.admission.machine.meters.batches.add(1);
         let term = term.unwrap_or_else(|| self.admission.term());
         if self.admission.is_stale(term) {
             return Err(self.admission.elsewhere());
         }
-        let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
-        check_version(&batch.body, rules_version).map_err(Response::Refused)?;
-        // The batch's task, its transactions both as received and as logged, and an index and an
-        // outcome for each.
+        let (length, payloads_cost) = (batch.len() + payloads.0.len(), payloads.cost());
+        let batch = Received::decode(&batch, payloads, rules_version).map_err(Response::Refused)?;
+        let body = &batch.signed.body;
+        // The batch's task, its transactions and payloads both as received and as stored, and an
+        // index and an outcome for each.
         let each = |transaction: &Transaction| 112 * transaction.checks() + list_bytes(transaction);
-        let bytes = 2048 + 2 * length + batch.body.transactions.iter().map(each).sum::<usize>();
+        let bytes = 2048 + 2 * length + body.transactions.iter().map(each).sum::<usize>();
         self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let charge = Charge { id, class: batch.body.lane(), cost: batch.body.cost(), bytes };
+        let charge = Charge { id, class: body.lane(), cost: body.cost() + payloads_cost, bytes };
         Ok(Job { batch, term, charge })
     }
 
@@ -163,7 +164,6 @@ fn list_bytes(transaction: &Transaction) -> usize {
         list.capacity() * size_of::<T>()
     }
     match transaction {
-        Transaction::Claim(piece) => held(&piece.chunks),
         Transaction::Register(manifest) => held(&manifest.graph.stages),
         _ => 0,
     }

@@ -1,13 +1,13 @@
 //! Takes one batch through the stages, in their order.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::Either;
 use tokio::sync::{oneshot, watch};
-use tollgate_protocol::{
-    Batch, Effect, Identity, Outcome, PartyKey, Query, Refusal, Reply, SignedBatch,
-};
+use tollgate_protocol::{Batch, Effect, Identity, Outcome, PartyKey, Query, Refusal, Reply};
 use tollgate_wire::Response;
 
 use super::checked::{Applied, ApplyResult, Checked, Logged};
@@ -15,20 +15,21 @@ use super::forward::Forwarder;
 use super::guarantee::{Hold, paid_ms};
 use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
-use super::precheck::{self, Prechecked};
+use super::precheck::{self, Prechecked, Received};
 use super::proposer::Proposer;
 use super::queue::{BatchQueue, Flow};
 use super::quota::{Charge, Payer, Quotas, Sizes};
 use crate::clock_driver::{ClockDriver, WaitingBatch};
-use crate::consensus::peer::Peers;
+use crate::consensus::peer::{Peers, refuse};
 use crate::consensus::raft::{Leadership, Raft};
 use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
 use crate::leadership::Monitor;
 use crate::metrics::Reading;
+use crate::payloads::{Payloads, Verified};
 use crate::recovery::Rejoin;
-use crate::state::{Effects, Machine};
-use crate::{Config, ReplicaId};
+use crate::state::{Effects, Machine, RulesReply};
+use crate::{Config, ReplicaId, proto};
 
 /// Signing this many receipts takes less time than waking another thread.
 const RECEIPTS_IN_PLACE: u64 = 2;
@@ -47,6 +48,7 @@ pub(crate) struct Admission {
     pub clock: Arc<ClockDriver>,
     signatures: BatchQueue<Job>,
     quotas: Quotas,
+    payloads: Arc<Payloads>,
     origins: AtomicU64,
 }
 
@@ -54,12 +56,13 @@ impl Admission {
     pub fn new(
         config: &Config,
         host: &Host,
-        machine: Arc<Machine>,
+        payloads: Arc<Payloads>,
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
         clock: Arc<ClockDriver>,
         halt: Halt,
     ) -> Self {
+        let machine = payloads.machine().clone();
         let forwarder = Forwarder::default();
         let signatures = BatchQueue::default();
         let proposer = Proposer::new(machine.clone(), signatures.clone(), host.draw_secret);
@@ -77,6 +80,7 @@ impl Admission {
             clock,
             signatures,
             quotas: Quotas::new(config.genesis.settings.max_tick_ms),
+            payloads,
             origins: AtomicU64::new(0),
         }
     }
@@ -116,7 +120,7 @@ impl Admission {
     /// The response to a batch that was sent in `term`, and what became of it in the log.
     pub(super) async fn answer(
         self: &Arc<Self>,
-        batch: SignedBatch,
+        batch: Received,
         cost: u64,
         term: u64,
         origin: &Origin,
@@ -131,28 +135,28 @@ impl Admission {
     /// None if this replica cannot tell what became of the batch.
     async fn outcomes(
         self: &Arc<Self>,
-        batch: SignedBatch,
+        batch: Received,
         cost: u64,
         term: u64,
         origin: &Origin,
     ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
         let leading = self.leader()? == self.id;
-        let (class, signer) = (batch.body.lane(), batch.signer);
+        let (body, signer) = (&batch.signed.body, batch.signed.signer);
+        let (class, has_claims) = (body.lane(), !batch.payloads.is_empty());
         // Log time is held back from now on, so that the wait for a signature check costs the party
         // none.
-        let flow = origin.flow(&batch.body, &self.machine);
+        let flow = origin.flow(body, &self.machine);
         let take_hold = || match leading {
-            true => (self.proposer.hold(flow, batch.body.full_cost()), None),
-            false => (None, self.wait(flow, batch.body.full_cost())),
+            true => (self.proposer.hold(flow, body.full_cost()), None),
+            false => (None, self.wait(flow, body.full_cost())),
         };
         let mut hold = if matches!(flow, Flow::Bonded(..)) { take_hold() } else { (None, None) };
 
-        if let Some(Prechecked { refusals, .. }) = precheck::moot(&self.machine, &batch.body) {
+        if let Some(Prechecked { refusals, .. }) = precheck::moot(&self.machine, body) {
             return Some(Ok((refusals.among(vec![]), None)));
         }
-        let sizes = Sizes::of(&batch.body);
-        let upkeep =
-            Sizes::of_upkeep(&batch.body).filter(|_| signer != self.machine.genesis.operator);
+        let sizes = Sizes::of(body, &batch.payloads);
+        let upkeep = Sizes::of_upkeep(body).filter(|_| signer != self.machine.genesis.operator);
         // A connection's owner pays at once. A signer pays only for what it is known to have signed.
         let paid = match flow {
             Flow::Bonded(owner, _) => {
@@ -172,8 +176,8 @@ impl Admission {
             .iter()
             .filter(|_| self.forwarder.queue().is_empty())
             .for_each(WaitingBatch::note_progress);
-        let (refusals, rest) = match prechecked {
-            Some(Ok(Prechecked { refusals, rest: Some(rest) })) => (refusals, rest),
+        let Prechecked { refusals, rest, payloads } = match prechecked {
+            Some(Ok(prechecked)) if prechecked.rest.is_some() || has_claims => prechecked,
             unlogged => {
                 paid.into_iter().for_each(Charge::cancel);
                 return Some(unlogged?.map(|it| (it.refusals.among(vec![]), None)));
@@ -183,11 +187,13 @@ impl Admission {
             Some(charge) => charge,
             None => self.quotas.charge(self.payer(signer).await?, &sizes).await,
         };
+        let Some(rest) = rest else { return Some(Ok((refusals.among(vec![]), None))) };
         let upkeep = match upkeep {
             Some(sizes) => Some(self.quotas.charge(Payer::Upkeep(signer), &sizes).await),
             None => None,
         };
-        let Some(Applied { effects, entry, trip_us }) = self.commit_batch(rest, term, hold).await
+        let Some(Applied { effects, entry, trip_us }) =
+            self.commit_batch(rest, payloads, term, hold).await
         else {
             charge.cancel();
             return None;
@@ -218,7 +224,7 @@ impl Admission {
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
     async fn precheck(
         self: &Arc<Self>,
-        batch: SignedBatch,
+        batch: Received,
         flow: Flow,
         cost: u64,
         term: u64,
@@ -234,38 +240,55 @@ impl Admission {
     async fn payer(&self, signer: PartyKey) -> Option<Payer> {
         let has_account = self.machine.was_bonded(signer) || {
             let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
-            matches!(account, Reply::Account(Some(_)))
+            matches!(account, RulesReply::Whole(Reply::Account(Some(_))))
         };
         Some(if has_account { Payer::Account(signer) } else { Payer::Anonymous })
     }
 
     async fn commit_batch(
         &self,
-        batch: Checked,
+        mut batch: Checked,
+        payloads: Vec<Verified>,
         term: u64,
         (hold, wait): (Option<Hold>, Option<WaitingBatch>),
     ) -> ApplyResult {
-        match self.leader().filter(|_| !self.is_stale(term))? == self.id {
-            true => self.proposer.admit(batch, hold).await,
-            false => self.forwarder.forward(batch, wait).await,
+        if self.leader().filter(|_| !self.is_stale(term))? == self.id {
+            batch.payloads = self.payloads.take_as_leader(payloads).await?;
+            self.proposer.admit(batch, hold).await
+        } else {
+            batch.payloads = self.payloads.take_as_follower(payloads).await;
+            self.forwarder.forward(batch, wait).await
         }
     }
 
-    /// Takes a batch that a follower has checked and forwarded. It is checked again, and refused if
+    /// Takes a batch that `follower` has checked and forwarded. It is checked again, and refused if
     /// the follower was wrong.
-    pub async fn take_forwarded(self: Arc<Self>, batch: Checked) -> Result<ApplyResult, Refusal> {
+    pub async fn take_forwarded(
+        self: Arc<Self>,
+        follower: ReplicaId,
+        batch: Checked,
+        riders: Vec<proto::Payload>,
+    ) -> io::Result<ApplyResult> {
         // The cost has not been checked yet. It only decides the batch's place in the queue.
         let (flow, cost) = (batch.flow, batch.full_cost.min(u32::MAX.into()));
         let (hold, admission) = (self.proposer.hold(flow, cost), self.clone());
         // The hold moves into the job, so a follower that stops reading answers cannot pause log
         // time.
         let admit = move || {
-            batch.check_again(&admission.machine).map(|()| admission.proposer.admit(batch, hold))
+            batch.check_again(&admission.machine).map(|ids| match ids.is_empty() {
+                true => Either::Left(admission.proposer.admit(batch, hold)),
+                false => Either::Right((batch, ids)),
+            })
         };
-        match self.sign_or_verify(flow, cost, admit).await {
-            Some(admitted) => Ok(admitted?.await),
-            None => Ok(None),
-        }
+        let Some(checked) = self.sign_or_verify(flow, cost, admit).await else { return Ok(None) };
+        let (batch, ids) = match checked.map_err(|why| refuse(follower, why))? {
+            Either::Left(admitted) => return Ok(admitted.await),
+            Either::Right(with_claims) => with_claims,
+        };
+        Ok(match self.payloads.take_forwarded(follower, ids, riders).await? {
+            Some(payloads) => self.proposer.admit(Checked { payloads, ..batch }, None).await,
+            None => None,
+        })
     }
 
     /// Signs the receipts.

@@ -57,6 +57,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         "history": replica.roster.disk().history.map(|it| it.id.to_string()),
         "role": status.role,
         "waiting_because": status.waiting_because,
+        "refilling": status.is_refilling,
         "term": status.term,
         "leader": status.leader,
         "applied": status.applied,
@@ -87,6 +88,7 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
         Status { leader: None, .. } => Err("there is no leader".to_owned()),
         Status { is_unheard: true, .. } => Err("it cannot call the leader".to_owned()),
         Status { lag, .. } if lag > LONGEST_LAG => Err(format!("it lags by {} s", lag.as_secs())),
+        Status { is_refilling: true, .. } => Err("it is fetching tokens from its peers".to_owned()),
         _ => Ok(()),
     });
     for (place, Reading { name, help, is_total, .. }) in readings(replica).enumerate() {
@@ -112,8 +114,19 @@ fn in_base_unit(name: String) -> (String, f64) {
 }
 
 fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
-    let Status { role, term, leader, applied, now, readings, lag, is_unheard, is_cut_off, .. } =
-        replica.status();
+    let Status {
+        role,
+        term,
+        leader,
+        applied,
+        now,
+        readings,
+        lag,
+        is_unheard,
+        is_cut_off,
+        is_refilling,
+        ..
+    } = replica.status();
     let level = |name, help, value| Reading { name, help, is_total: false, value };
     let levels = [
         level("leading", "1 while this replica leads", (role == Role::Leader).into()),
@@ -122,6 +135,7 @@ fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
             "1 until it knows that its disk is whole",
             (role == Role::Rejoining).into(),
         ),
+        level("refilling", "1 while it lacks tokens that a peer may have", is_refilling.into()),
         level("has_leader", "1 while it hears a leader that has a quorum", leader.is_some().into()),
         level(
             "lag_ms",

@@ -13,6 +13,7 @@ use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
 use crate::admission::MOST_FORWARDED;
+use crate::consensus::append_validation::CheckedAppend;
 use crate::consensus::peer::snapshot::{self, Received};
 use crate::consensus::peer::{Footing, Peers, refuse, unexpected};
 use crate::consensus::raft::{self, Commands, SnapshotData, Types, Wire};
@@ -21,15 +22,17 @@ use crate::host::{Caller, Export};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
-use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote};
+use crate::proto::{
+    Append, Campaign, Extent, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote,
+};
 use crate::state::Command;
 use crate::state_sync::snapshot_quorum::{Arrival, Inquiry};
 use crate::{Position, Replica, ReplicaId, leadership};
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
 const UNAPPLIED_ENTRIES: u64 = 256;
-/// How many appends of one call have their signatures checked side by side.
-const CHECKED_AT_ONCE: usize = 8;
+/// How many appends of one call are checked, or wait for their payloads, side by side.
+const CHECKED_AT_ONCE: usize = 16;
 
 /// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
@@ -103,6 +106,12 @@ impl Replica {
                 let parts = only!(Asked::Snapshot, all(first));
                 self.install(sender, raft::position(entry), anchor_digest, parts).await?
             }
+            Asked::Push(_) => {
+                let Caller::Replica(sender) = caller else { return Err(unexpected()) };
+                return Ok(self.payloads.receive_pushes(sender, only!(Asked::Push, all(first))));
+            }
+            Asked::Fetch(_) => return Ok(self.payloads.serve(only!(Asked::Fetch, all(first)))),
+            Asked::Extent(_) => Answer::Extent(self.extent()),
             Asked::Footing(_) => {
                 let footing = Footing {
                     earliest: self.witness.take_earliest(),
@@ -188,11 +197,9 @@ impl Replica {
 
     fn follow(&self, requests: impl Stream<Item = Asked> + Send + 'static) -> io::Result<Answers> {
         self.admit_leader()?;
-        let appends =
-            only!(Asked::Append, requests).scan((), |(), append| ready(Wire::decode(append).ok()));
-        let append_validation = self.append_validation.clone();
-        let checked =
-            appends.map(move |append| append_validation.check(append)).buffered(CHECKED_AT_ONCE);
+        let replica = self.clone();
+        let check = move |append| replica.clone().check_append(append);
+        let checked = only!(Asked::Append, requests).map(check).buffered(CHECKED_AT_ONCE);
         let append_validation = self.append_validation.clone();
         let timely =
             checked.and_then(move |checked| append_validation.clone().wait_until_due(checked));
@@ -212,6 +219,19 @@ impl Replica {
         Ok(results
             .map(|result| Ok(Answer::Appended(result.map_err(io::Error::other)?.encode())))
             .boxed())
+    }
+
+    /// Checks an append's signatures, and flushes its payloads.
+    async fn check_append(self, mut append: Append) -> io::Result<CheckedAppend> {
+        let riders = std::mem::take(&mut append.riders);
+        let checked = self.append_validation.check(Wire::decode(append)?).await?;
+        checked.with_payloads(&self.payloads, riders, || self.extent()).await
+    }
+
+    fn extent(&self) -> Extent {
+        // Recovery's verdict is about the log, so it must be read before the log is.
+        let last = self.rejoin.gate().is_open().then(|| self.host.log.state().last.index);
+        Extent { applied: self.machine.applied().index, last }
     }
 
     /// Refuses an append that [contradicts](crate::recovery::undone_entries) what is committed here.
@@ -321,7 +341,8 @@ impl Replica {
     }
 
     async fn commit_hash(&self) -> io::Result<Position> {
-        let (raft, commands) = (self.raft.clone(), Commands(encode(&Command::HashState).into()));
+        let (raft, commands) =
+            (self.raft.clone(), Commands::new(encode(&Command::HashState).into()));
         let order = async move {
             Ok(raft::position(raft.client_write(commands).await.map_err(io::Error::other)?.log_id))
         };
@@ -355,12 +376,11 @@ impl Replica {
         forwards: impl Stream<Item = Forward> + Send + 'static,
     ) -> Answers {
         let admission = self.admission.clone();
-        let fates = forwards.map(move |Forward { id, batch }| {
-            let fate =
-                borsh::from_slice(&batch).map(|batch| admission.clone().take_forwarded(batch));
+        let fates = forwards.map(move |Forward { id, batch, riders }| {
+            let take = |batch| admission.clone().take_forwarded(follower, batch, riders);
+            let fate = borsh::from_slice(&batch).map(take);
             async move {
-                let fate = fate.map_err(|why| refuse(follower, why))?.await;
-                let fate = encode(&fate.map_err(|why| refuse(follower, why))?).into();
+                let fate = encode(&fate.map_err(|why| refuse(follower, why))?.await?).into();
                 Ok(Answer::Forwarded(Forwarded { id, fate }))
             }
         });
@@ -390,6 +410,9 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         Asked::Snapshot(_)
         | Asked::Survey(_)
         | Asked::Forward(_)
+        | Asked::Push(_)
+        | Asked::Fetch(_)
+        | Asked::Extent(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)
         | Asked::LogTime(_)

@@ -10,14 +10,15 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{Identity, PartyKey, Query, Reply};
+use tollgate_protocol::{Identity, KeptClaim, Page, PartyKey, Query, Reply};
 use tollgate_wire::Unavailable;
 
 use crate::consensus::peer::{Peers, ReadIndexes};
 use crate::consensus::raft::{self, Leadership, Raft};
 use crate::consensus::read_queue::{Owner, ReadQueue};
+use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
-use crate::state::Machine;
+use crate::state::{Machine, RulesReply};
 use crate::{Position, ReplicaId};
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
@@ -32,6 +33,8 @@ const RUNNING_FOR_PARTIES: u32 = 4 * Query::PAGE_WEIGHT;
 const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
 /// The same for holders of accounts, who are not bonded.
 const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
+/// This leaves threads for the peers that wait for payloads.
+const PAGES_READ_AT_ONCE: u32 = 2;
 
 const LONGEST_REST: Duration = Duration::from_millis(6);
 
@@ -43,6 +46,17 @@ pub(crate) enum Asker {
     Stranger,
 }
 
+impl Asker {
+    /// The key that its connection has proven.
+    fn key(self) -> Option<PartyKey> {
+        match self {
+            Self::Party(key) => key,
+            Self::Holder(key) => Some(key),
+            Self::Stranger => None,
+        }
+    }
+}
+
 pub(crate) struct Reads {
     id: ReplicaId,
     identity: Identity,
@@ -52,6 +66,9 @@ pub(crate) struct Reads {
     parties: ReadQueue,
     holders: ReadQueue,
     strangers: Arc<Semaphore>,
+    payloads: Arc<Payloads>,
+    /// The queue in which pages of transcripts wait for the disk.
+    readers: ReadQueue,
 }
 
 impl Reads {
@@ -62,7 +79,7 @@ impl Reads {
         raft: Raft,
         peers: Peers,
         rejoin: Arc<Rejoin>,
-        machine: Arc<Machine>,
+        payloads: Arc<Payloads>,
         mut leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
         let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<Position>>();
@@ -103,7 +120,23 @@ impl Reads {
         let parties = ReadQueue::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);
-        (Self { id, identity, rejoin, machine, asking, parties, holders, strangers }, task)
+        let machine = payloads.machine().clone();
+        let readers = ReadQueue::new(PAGES_READ_AT_ONCE);
+        (
+            Self {
+                id,
+                identity,
+                rejoin,
+                machine,
+                asking,
+                parties,
+                holders,
+                strangers,
+                payloads,
+                readers,
+            },
+            task,
+        )
     }
 }
 
@@ -163,12 +196,26 @@ impl Reads {
                 self.machine.query(query, move || _ = &place).await
             }
         };
-        let mut reply = reply.map_err(|_| self.unavailable("has stopped"))?;
+        let mut reply = match reply.map_err(|_| self.unavailable("has stopped"))? {
+            RulesReply::Whole(reply) => reply,
+            RulesReply::Headers(page) => return self.add_payloads(page, asker.key()).await,
+        };
         if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
             let signed = self.identity.sign(self.machine.genesis.cluster, view.receipt.clone());
             view.signature = Some(signed.signature);
         }
         Ok(reply)
+    }
+
+    async fn add_payloads(
+        &self,
+        page: Page<KeptClaim>,
+        owner: Owner,
+    ) -> Result<Reply, Unavailable> {
+        let mut turn = self.readers.take(owner, 1).await;
+        let items = self.payloads.transcripts(page.items, move || turn.begin()).await;
+        let items = items.map_err(|_| self.unavailable("lacks some of these tokens"))?;
+        Ok(Reply::Transcripts(Page { items, next: page.next }))
     }
 
     fn unavailable(&self, why: &str) -> Unavailable {

@@ -10,9 +10,11 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
+use tollgate_segments::Store;
 use tollgate_wire::Relocation;
 
 pub use tollgate_judge_state::host::*;
+pub use tollgate_segments::{Files, MemoryFiles};
 
 use crate::halt::{Halt, Stopped};
 use crate::proto::{Request, Response};
@@ -26,6 +28,8 @@ pub struct Host {
     pub log: Arc<dyn LogDisk>,
     /// The rules' rows as of the last checkpoint.
     pub state: Arc<dyn StateDisk>,
+    /// The files that hold claims' payloads.
+    pub payloads: Arc<dyn Files>,
     /// The way to the other replicas.
     pub network: Arc<dyn Network>,
     /// Where work that would block a runtime is done.
@@ -50,7 +54,13 @@ impl Host {
     pub(crate) fn open_machine(&self, config: &Config, halt: Halt) -> Result<Machine, Stopped> {
         let Self { log, state, cpu, .. } = self.clone();
         let local = LocalHost { log, state, cpu };
-        Machine::open(&config.genesis, config.id, config.log_retention_bytes, local, halt)
+        let machine =
+            Machine::open(&config.genesis, config.id, config.log_retention_bytes, local, halt)?;
+        let salt = blake3::derive_key("tollgate 2 segment salt", &self.draw_secret);
+        let salt = u64::from_le_bytes(*salt.first_chunk().expect("a key is longer")) ^ self.boot.0;
+        let sizes = tollgate_segments::Config { salt, ..<_>::default() };
+        let store = Store::open(self.payloads.clone(), sizes, self.log.state().last.index);
+        Ok(machine.with_payloads(store.map_err(|error| Stopped::disk(&error))?))
     }
 }
 
@@ -90,6 +100,8 @@ pub enum Link {
     Control,
     /// Entries, and batches on their way to becoming entries.
     Log,
-    /// Snapshots.
+    /// Snapshots and refills.
     Bulk,
+    /// Payloads that entries will soon need.
+    Payloads,
 }

@@ -27,6 +27,7 @@ use crate::consensus::peer::{Disk, HistoryStart, Peers, QUORUM, Report, Vouch, o
 use crate::consensus::raft::{self, Raft};
 use crate::halt::Halt;
 use crate::host::{LogDisk, Vote};
+use crate::payloads::{Payloads, Repair};
 use crate::state::Machine;
 use crate::{Boot, Host, Position, ReplicaId};
 
@@ -57,6 +58,7 @@ pub(crate) struct Rejoin {
     peers: Peers,
     roster: Arc<Roster>,
     machine: Arc<Machine>,
+    repair: Arc<Repair>,
     halt: Halt,
     gate: watch::Sender<Gate>,
     /// What this replica waits for; nothing once it serves parties.
@@ -75,7 +77,7 @@ impl Rejoin {
         host: &Host,
         raft: Raft,
         roster: Arc<Roster>,
-        machine: Arc<Machine>,
+        payloads: &Payloads,
         halt: &Halt,
     ) -> Self {
         let obstacle = watch::Sender::new(Some("it has yet to hear from its peers".to_owned()));
@@ -89,7 +91,8 @@ impl Rejoin {
             raft,
             peers: Peers::new(host.network.clone()),
             roster,
-            machine,
+            machine: payloads.machine().clone(),
+            repair: payloads.repair.clone(),
             halt: halt.clone(),
             gate: watch::Sender::default(),
             obstacle,
@@ -275,15 +278,30 @@ impl Rejoin {
             }
             sleep(PAUSE).await;
         };
+        let history = self.roster.disk().history;
         self.raft.runtime_config().elect(true);
         self.obstacle
             .send_replace(Some(format!("it has yet to apply its log up to {}", bound.last)));
         let _ = self.machine.progress().wait_for(|progress| progress.applied >= bound.last).await;
         self.obstacle.send_replace(None);
         tracing::info!("rejoined");
-        self.roster.superseded().await;
+        tokio::select! {
+            biased;
+            () = self.roster.superseded() => {}
+            Err(why) = self.become_whole(history) => return Err(why),
+        }
         self.raft.runtime_config().elect(false);
         tracing::warn!("{SUPERSEDED}");
+        Ok(())
+    }
+
+    /// Marks the disk as whole once it has the payloads too. Its log has been applied up to its bound.
+    async fn become_whole(&self, history: Option<HistoryStart>) -> io::Result<()> {
+        if self.roster.disk().mark != Disk::Whole {
+            self.repair.wait_until_whole().await;
+            self.join(history, true).await?;
+            tracing::info!("refilled");
+        }
         Ok(())
     }
 
@@ -331,7 +349,7 @@ impl Rejoin {
         if self.roster.disk().mark == Disk::Whole {
             return Ok(true);
         }
-        if !self.join(call, false).await? {
+        if !self.join(call.history(), false).await? {
             return Ok(false);
         }
         // Each call carries the roster, and a peer flushes that before it answers.
@@ -419,7 +437,7 @@ impl Rejoin {
         gate.handle_log(call.own.last.min(on_disk));
         if let Some(bound) = gate.bound() {
             self.raise_term(bound.term).await?;
-            if !self.join(call, gate.is_open()).await? {
+            if !self.join(call.history(), false).await? {
                 return Ok(());
             }
         }
@@ -427,11 +445,11 @@ impl Rejoin {
         Ok(())
     }
 
-    /// Durably notes that this disk takes part in the history of `call`. Returns false if the disk has
-    /// moved into another since, where a bound from that call means nothing.
-    async fn join(&self, call: &RollCall, is_open: bool) -> io::Result<bool> {
-        let Some(history) = call.history() else { return Ok(false) };
-        let has_joined = self.roster.join(history, |disk| mark_with_bound(disk, is_open))?;
+    /// Durably notes that this disk takes part in `history`. Returns false if the disk has
+    /// moved into another since, where a bound from that history means nothing.
+    async fn join(&self, history: Option<HistoryStart>, is_whole: bool) -> io::Result<bool> {
+        let Some(history) = history else { return Ok(false) };
+        let has_joined = self.roster.join(history, |disk| mark_with_bound(disk, is_whole))?;
         self.roster.flush().await.map(|()| has_joined)
     }
 

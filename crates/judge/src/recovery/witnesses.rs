@@ -1,6 +1,6 @@
 //! Whether the disks in a roll call hold all that was committed, and what is needed if they do not.
 //!
-//! Every committed entry is on one of any three [whole](Disk::Whole) disks of its history. A disk becomes
+//! Every committed entry, and each of its payloads, is on one of any three [whole](Disk::Whole) disks of its history. A disk becomes
 //! whole in two ways: it catches up, or the operator names it in a new history, in which it has yet to
 //! acknowledge anything. Replicas never make a disk whole because its peers are empty too, so five empty
 //! directories wait.
@@ -50,11 +50,12 @@ pub fn mark_after_roll_call(own: &Report, peers: &[Option<Report>]) -> Disk {
     }
 }
 
-/// The mark on a disk whose replica has a bound, and has reached it if it `is_open`.
+/// The mark on a disk whose replica has a bound. It `is_refilled` once it has the log up to there, and
+/// the payloads of the live answers.
 ///
 /// A restored disk gets a bound only from a judge that works without it, so it too is an old copy.
-pub fn mark_with_bound(disk: Disk, is_open: bool) -> Disk {
-    if is_open || disk == Disk::Whole { Disk::Whole } else { Disk::Blank }
+pub fn mark_with_bound(disk: Disk, is_refilled: bool) -> Disk {
+    if is_refilled || disk == Disk::Whole { Disk::Whole } else { Disk::Blank }
 }
 
 /// Whether a peer can be trusted to remember that a replica has moved to another disk.

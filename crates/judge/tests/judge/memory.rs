@@ -15,8 +15,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
-    Anchor, Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network,
-    Pool, Row, Staged, StateDisk, TableNo, Vote,
+    Anchor, Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState,
+    MemoryFiles, Network, Pool, Row, Staged, StateDisk, TableNo, Vote,
 };
 use tollgate_judge::{
     HistoryId, Operator, OperatorRecord, Peers, Position, Replica, Request, Response,
@@ -160,6 +160,8 @@ fn in_order(rows: Rows) -> tollgate_judge::host::Rows {
 #[derive(Default)]
 pub struct State {
     contents: Arc<Mutex<Contents>>,
+    /// They are on the same disk as the rows.
+    pub payloads: Arc<MemoryFiles>,
     /// Each row of this table is written with a bit flipped, as if it had gone wrong in memory.
     pub spoiled: Mutex<Option<TableNo>>,
     pub failure: Mutex<Option<ErrorKind>>,
@@ -168,7 +170,11 @@ pub struct State {
 impl State {
     /// The same rows, on another disk.
     pub fn copy(&self) -> Self {
-        Self { contents: Arc::new(self.contents.lock().clone().into()), ..Self::default() }
+        Self {
+            contents: Arc::new(self.contents.lock().clone().into()),
+            payloads: self.payloads.fork().into(),
+            ..Self::default()
+        }
     }
 
     /// Changes rows behind the replica's back.

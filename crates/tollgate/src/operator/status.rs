@@ -59,6 +59,9 @@ pub struct Status {
     pub applied: u64,
     log_time_ms: u64,
     waiting_because: Option<String>,
+    /// Whether it lacks tokens that a peer may have. Earlier releases never do.
+    #[serde(default)]
+    pub refilling: bool,
 }
 
 impl Status {
@@ -179,6 +182,8 @@ impl fmt::Display for Report {
             }
             if let Some(Status { waiting_because: Some(why), .. }) = status {
                 write!(f, "\nReplica {replica} is rejoining: {why}.")?;
+            } else if let Some(Status { refilling: true, .. }) = status {
+                write!(f, "\nReplica {replica} is still fetching tokens from its peers.")?;
             }
         }
         let history = |it: &Replica| Some((it.replica, it.status.as_ref()?.history.clone()?));

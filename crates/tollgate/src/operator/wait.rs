@@ -29,7 +29,8 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
     let mut mark = None;
     loop {
         let survey = status::survey(&office.cluster);
-        let applied: Vec<_> = survey.serving().map(|(_, status)| status.applied).collect();
+        let whole = survey.serving().filter(|(_, status)| !status.refilling);
+        let applied: Vec<_> = whole.map(|(_, status)| status.applied).collect();
         let past = applied.iter().filter(|&&it| mark.is_some_and(|mark| it >= mark)).count();
         if past == REPLICAS || started.elapsed() > *args.timeout {
             output.print(&survey)?;

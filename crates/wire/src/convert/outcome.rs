@@ -1,10 +1,11 @@
 //! Submissions and what becomes of them.
 
+use bytes::Bytes;
 use tollgate_protocol::{AssertionNo, Effect, Outcome, Refusal, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{Nothing, ack, detail, refusal::Kind};
-use crate::{Ack, Response, Submission, proto};
+use crate::{Ack, PayloadList, Response, Submission, proto};
 
 const DETAILED: u64 = 0;
 const ACCEPTED: u64 = 1;
@@ -12,8 +13,18 @@ const BACKED: u64 = 2;
 const FOLLOWING: u64 = 3;
 
 messages! {
-    Submission => Submission { id, term, batch, rules_version }
+    Submission => Submission { id, term, batch, payloads, rules_version }
     Ack => Ack { id, credit, response, entry }
+}
+
+impl Convert<Bytes> for PayloadList {
+    fn to_proto(&self) -> Bytes {
+        self.0.clone()
+    }
+
+    fn from_proto(bytes: Bytes) -> Converted<Self> {
+        Ok(Self(bytes))
+    }
 }
 
 impl Convert<Option<ack::Response>> for Response {

@@ -104,6 +104,7 @@ impl Actor {
         let boot = Boot(world.rng.number());
         let host = Host {
             log: drive.clone(),
+            payloads: drive.payload_files(),
             state: drive,
             network: Arc::new(self.interface()),
             cpu,

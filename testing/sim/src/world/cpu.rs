@@ -62,8 +62,10 @@ impl Cpu for Processor {
                 });
             }
             // A signature is a small part of what an entry takes.
-            Pool::Signatures | Pool::Entries => drop(tokio::spawn(run_after(delay_ms / 64, job))),
-            Pool::Disk | Pool::Log => {
+            Pool::Signatures | Pool::Entries | Pool::Payloads => {
+                drop(tokio::spawn(run_after(delay_ms / 64, job)))
+            }
+            Pool::Disk | Pool::Log | Pool::Flush | Pool::Segments => {
                 let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
                 tokio::spawn(async move {
                     world.wait_while_disk_hangs(node).await;

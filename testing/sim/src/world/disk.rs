@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::MutexGuard;
 use tokio::sync::mpsc;
-use tollgate_judge::host::Flushed;
+use tollgate_judge::host::{Flushed, MemoryFiles};
 use tollgate_protocol::AnswerId;
 use tollgate_server::Outbox;
 
@@ -22,6 +22,7 @@ use crate::rng::SharedRng;
 pub struct Disk {
     pub(super) log: Log,
     pub(super) state: State,
+    pub payloads: PayloadFiles,
     pub(super) files: BTreeMap<String, Vec<u8>>,
     /// Which parties its replica misses.
     pub(super) presence: Vec<u8>,
@@ -30,6 +31,16 @@ pub struct Disk {
     pub is_damaged: bool,
     /// Whether it has given its present process an error, which is reason enough to stop.
     pub has_failed: bool,
+}
+
+/// A replica's segments. A clone shares nothing with its original.
+#[derive(Default)]
+pub struct PayloadFiles(pub Arc<MemoryFiles>);
+
+impl Clone for PayloadFiles {
+    fn clone(&self) -> Self {
+        Self(self.0.fork().into())
+    }
 }
 
 impl Disk {
@@ -41,6 +52,7 @@ impl Disk {
     /// What is left of it when its process dies.
     pub fn crash(&mut self, rng: &SharedRng) {
         self.log.crash(rng);
+        self.payloads.0.crash(rng.number());
         self.has_failed = false;
     }
 }
@@ -76,6 +88,10 @@ impl Drive {
             }
         });
         Arc::new(drive)
+    }
+
+    pub fn payload_files(&self) -> Arc<MemoryFiles> {
+        self.disk().payloads.0.clone()
     }
 
     pub(super) fn disk(&self) -> MutexGuard<'_, Disk> {

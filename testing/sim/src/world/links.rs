@@ -229,7 +229,8 @@ impl Judge for Line {
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
         let owner = self.owner;
-        let submissions = self.narrowed(self.ends, submissions, |it| it.batch.len());
+        let submissions =
+            self.narrowed(self.ends, submissions, |it| it.batch.len() + it.payloads.0.len());
         until_broken(self.converse(submissions, move |replica, submissions| match owner {
             Some(owner) => replica.as_party(owner).submit(submissions),
             None => replica.submit(submissions),

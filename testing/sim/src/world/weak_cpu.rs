@@ -82,9 +82,11 @@ impl Cpu for WeakProcessor {
     fn spawn_with_result(&self, pool: Pool, job: Box<dyn FnOnce() -> Job + Send>) {
         let (threads, overhead_ns) = match pool {
             Pool::Signatures => (self.signature_threads.clone(), BATCH_NS),
-            Pool::Entries => (self.entry_threads.clone(), BATCH_NS),
+            Pool::Entries | Pool::Payloads => (self.entry_threads.clone(), BATCH_NS),
             Pool::Rules => (self.rules_thread.clone(), QUERY_NS),
-            Pool::Disk | Pool::Log => return self.disks.spawn_with_result(pool, job),
+            Pool::Disk | Pool::Log | Pool::Flush | Pool::Segments => {
+                return self.disks.spawn_with_result(pool, job);
+            }
         };
         let machine = self.machine.clone();
         tokio::spawn(async move {

@@ -62,7 +62,7 @@ impl Publisher {
             put_off_since = put_off_since.or(is_due.then(Instant::now)).filter(|_| !is_calm);
             if is_due && put_off_since.is_none_or(|since| since.elapsed() >= LONGEST_DELAY) {
                 put_off_since = None;
-                let _ = raft.client_write(Commands(encode(&Command::HashState).into())).await;
+                let _ = raft.client_write(Commands::new(encode(&Command::HashState).into())).await;
             }
         }
     }

@@ -20,11 +20,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::Refusal;
 use tollgate_rules::Entry;
+use tollgate_segments::Id;
 
 use self::clock::{Limit, SAMPLE_PAUSE};
 use crate::consensus::peer::{Peers, others, refuse};
 use crate::consensus::raft::{self, Leadership, Raft, Types};
 use crate::host::{Cpu, Pool};
+use crate::payloads::{Appended, Payloads};
+use crate::proto::{self, Extent};
 use crate::state::{Command, Machine};
 use crate::{Host, ReplicaId};
 
@@ -45,6 +48,28 @@ pub(crate) struct CheckedAppend {
     append: Append,
     /// The index of each entry that moves log time, and the most that it adds in milliseconds.
     ticks: Vec<(u64, u64)>,
+    /// For each claim: its entry's index, and its payload's id.
+    claims: Vec<(u64, Id)>,
+}
+
+impl CheckedAppend {
+    /// Ends once the payloads of its claims are flushed here. Its `riders` are among them.
+    pub async fn with_payloads(
+        mut self,
+        payloads: &Payloads,
+        riders: Vec<proto::Payload>,
+        own: impl Fn() -> Extent,
+    ) -> io::Result<Self> {
+        let claims = std::mem::take(&mut self.claims);
+        let Append { vote, leader_commit, entries, .. } = &mut self.append;
+        if let Some(last) = entries.last_mut().filter(|_| !claims.is_empty()) {
+            let committed = leader_commit.map_or(0, |it| it.index);
+            let appended = Appended { leader: vote.leader_id.voted_for, committed, claims, riders };
+            // They are all kept for as long as the last entry's are.
+            raft::swap_payloads(last, payloads.take_appended(appended, own).await?);
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Clone)]
@@ -68,11 +93,11 @@ impl AppendValidation {
         let is_trivial = append.entries.len() <= 1
             && contents(&append).all(|commands| commands.len() < UNSIGNED_BYTES);
         let machine = self.machine.clone();
-        let check =
-            move || match check_order(&append).and_then(|()| check_commands(&machine, &append)) {
-                Ok(ticks) => Ok(CheckedAppend { append, ticks }),
-                Err(why) => Err(refuse(append.vote.leader_id.voted_for, why)),
-            };
+        let check = move || {
+            let leader = append.vote.leader_id.voted_for;
+            let checked = check_order(&append).and_then(|()| check_commands(&machine, append));
+            checked.map_err(|why| refuse(leader, why))
+        };
         match is_trivial {
             true => Either::Left(ready(check())),
             false => {
@@ -84,7 +109,7 @@ impl AppendValidation {
 
     /// Returns the append once enough real time has passed for its ticks.
     pub async fn wait_until_due(self, checked: CheckedAppend) -> io::Result<Append> {
-        let CheckedAppend { append, ticks } = checked;
+        let CheckedAppend { append, ticks, .. } = checked;
         let (leader, came_at) = (append.vote.leader_id.voted_for, Instant::now());
         while !self.admit(&ticks) {
             if came_at.elapsed() > LONGEST_WAIT {
@@ -136,7 +161,7 @@ impl AppendValidation {
 /// The commands of each entry.
 fn contents(append: &Append) -> impl Iterator<Item = &[u8]> {
     append.entries.iter().map(|entry| match &entry.payload {
-        EntryPayload::Normal(commands) => &commands.0[..],
+        EntryPayload::Normal(commands) => &commands.bytes[..],
         EntryPayload::Blank | EntryPayload::Membership(_) => &[],
     })
 }
@@ -154,13 +179,15 @@ fn check_order(append: &Append) -> Result<(), Refusal> {
     is_in_order.then_some(()).ok_or_else(|| Refusal::malformed("its entries are out of order"))
 }
 
-/// Checks every signature, and returns the [ticks](CheckedAppend::ticks).
-fn check_commands(machine: &Machine, append: &Append) -> Result<Vec<(u64, u64)>, Refusal> {
-    let mut ticks = vec![];
-    for (entry, commands) in append.entries.iter().zip(contents(append)) {
+/// Checks every signature.
+fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Refusal> {
+    let (mut ticks, mut claims) = (vec![], vec![]);
+    for (entry, commands) in append.entries.iter().zip(contents(&append)) {
         let mut ticked_ms = 0;
         for command in Command::all_in(commands) {
-            match command? {
+            let command = command?;
+            claims.extend(command.payload_ids().into_iter().map(|id| (entry.log_id.index, id)));
+            match command {
                 Command::Rules(transactions @ Entry::Transactions { .. }) => {
                     machine.check_again(&transactions)?
                 }
@@ -175,5 +202,5 @@ fn check_commands(machine: &Machine, append: &Append) -> Result<Vec<(u64, u64)>,
         }
         ticks.extend((ticked_ms > 0).then_some((entry.log_id.index, ticked_ms)));
     }
-    Ok(ticks)
+    Ok(CheckedAppend { append, ticks, claims })
 }

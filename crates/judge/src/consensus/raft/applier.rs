@@ -85,7 +85,7 @@ impl RaftStateMachine<Types> for Applier {
         let (mut group, mut bytes) = (vec![], 0);
         while let Some((entry, responder)) = entries.try_next().await? {
             if let openraft::EntryPayload::Normal(commands) = &entry.payload {
-                bytes += commands.0.len();
+                bytes += commands.bytes.len();
             }
             group.push((entry, responder));
             if bytes >= GROUP_BYTES || group.len() == GROUP_ENTRIES {

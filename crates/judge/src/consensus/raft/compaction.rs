@@ -180,7 +180,7 @@ pub async fn order_checkpoints(raft: Raft, machine: Arc<Machine>, retention_byte
         let bytes = machine.unanchored_bytes();
         if bytes >= most_bytes || (bytes >= ANCHOR_BYTES && machine.is_calm()) {
             // A follower's Raft refuses it.
-            let _ = raft.client_write(Commands(encode(&Command::Checkpoint).into())).await;
+            let _ = raft.client_write(Commands::new(encode(&Command::Checkpoint).into())).await;
             sleep(ANCHOR_PAUSE).await;
         }
     }

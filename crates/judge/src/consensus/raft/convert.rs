@@ -15,6 +15,7 @@ use openraft::{Entry, EntryPayload};
 use super::types::{Commands, Types};
 use crate::Position;
 use crate::host::{LogEntry, Vote};
+use crate::payloads::Held;
 use crate::proto::{self, appended};
 
 /// What the founding entry says.
@@ -45,14 +46,22 @@ pub fn stored_vote(vote: &VoteOf<Types>) -> Vote {
 pub fn entry(entry: LogEntry) -> EntryOf<Types> {
     Entry {
         log_id: log_id(entry.position),
-        payload: EntryPayload::Normal(Commands(entry.commands)),
+        payload: EntryPayload::Normal(Commands::new(entry.commands)),
+    }
+}
+
+/// Gives `entry` these `payloads`, and returns those that it had.
+pub fn swap_payloads(entry: &mut EntryOf<Types>, payloads: Held) -> Held {
+    match &mut entry.payload {
+        EntryPayload::Normal(commands) => std::mem::replace(&mut commands.payloads, payloads),
+        EntryPayload::Blank | EntryPayload::Membership(_) => Held::default(),
     }
 }
 
 /// A new leader's blank entry becomes one with no commands.
 pub fn stored_entry(entry: EntryOf<Types>) -> LogEntry {
     let commands = match entry.payload {
-        EntryPayload::Normal(Commands(commands)) => commands,
+        EntryPayload::Normal(commands) => commands.bytes,
         EntryPayload::Blank => Default::default(),
         EntryPayload::Membership(_) => unreachable!("the members never change"),
     };
@@ -123,8 +132,13 @@ impl Wire for EntryOf<Types> {
 impl Wire for AppendEntriesRequest<Types> {
     type Message = proto::Append;
 
-    fn encode(self) -> proto::Append {
+    fn encode(mut self) -> proto::Append {
         proto::Append {
+            riders: self
+                .entries
+                .iter_mut()
+                .flat_map(|it| swap_payloads(it, Held::default()).riders)
+                .collect(),
             vote: Some(self.vote.encode()),
             previous: self.prev_log_id.map(Wire::encode),
             entries: self.entries.into_iter().map(Wire::encode).collect(),

@@ -5,16 +5,17 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
-use openraft::RaftLogReader;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use openraft::{EntryPayload, RaftLogReader};
 use tokio::time::Instant;
 
-use super::convert::{entry, log_id, position, stored_entry, stored_vote, vote};
+use super::convert::{entry, log_id, position, stored_entry, stored_vote, swap_payloads, vote};
 use super::supervisor::Supervisor;
 use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, LogDisk, Pool};
+use crate::payloads::{Held, Payloads};
 use crate::{Host, ReplicaId};
 
 /// `openraft` limits a message to a number of entries, whatever their size.
@@ -27,6 +28,7 @@ const CACHED_ENTRIES: u64 = 64;
 pub struct LogStore {
     disk: Arc<dyn LogDisk>,
     cpu: Arc<dyn Cpu>,
+    payloads: Arc<Payloads>,
     /// The term and the candidate of the last vote that this run has flushed.
     promised: Option<(u64, ReplicaId)>,
     supervisor: Arc<dyn Supervisor>,
@@ -34,8 +36,20 @@ pub struct LogStore {
 }
 
 impl LogStore {
-    pub fn new(host: &Host, supervisor: Arc<dyn Supervisor>, halt: Halt) -> Self {
-        Self { disk: host.log.clone(), cpu: host.cpu.clone(), promised: None, supervisor, halt }
+    pub fn new(
+        host: &Host,
+        payloads: Arc<Payloads>,
+        supervisor: Arc<dyn Supervisor>,
+        halt: Halt,
+    ) -> Self {
+        Self {
+            disk: host.log.clone(),
+            cpu: host.cpu.clone(),
+            payloads,
+            promised: None,
+            supervisor,
+            halt,
+        }
     }
 
     /// Reads on another thread. A lagging peer's entries may be on the disk, and heartbeats must
@@ -78,12 +92,23 @@ impl RaftLogReader<Types> for LogStore {
         self.read(start..end, usize::MAX).await
     }
 
+    /// Raft calls this only for the entries that it sends, so they are given their riders.
     async fn limited_get_log_entries(
         &mut self,
         start: u64,
         end: u64,
     ) -> io::Result<Vec<EntryOf<Types>>> {
-        self.read(start..end, MAX_APPEND_BYTES).await
+        let mut entries = self.read(start..end, MAX_APPEND_BYTES).await?;
+        let mut bytes = 0;
+        entries.retain_mut(|entry| {
+            let has_room = bytes < MAX_APPEND_BYTES;
+            if has_room && let EntryPayload::Normal(commands) = &mut entry.payload {
+                commands.payloads = self.payloads.riders_of(position(entry.log_id));
+                bytes += commands.bytes.len() + commands.payloads.rider_bytes();
+            }
+            has_room
+        });
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<Types>>> {
@@ -127,8 +152,11 @@ impl RaftLogStorage<Types> for LogStore {
     where
         I: IntoIterator<Item = EntryOf<Types>> + Send,
     {
-        let written =
-            entries.into_iter().try_for_each(|entry| self.disk.append(stored_entry(entry)));
+        let written = entries.into_iter().try_for_each(|mut entry| {
+            let payloads = swap_payloads(&mut entry, Held::default());
+            self.payloads.handle_append(position(entry.log_id), payloads);
+            self.disk.append(stored_entry(entry))
+        });
         let halt = self.halt.clone();
         let flushed = Box::new(move |result| flushed.io_completed(halt.disk(result)));
         self.halt.disk(written.and_then(|()| self.disk.flush(flushed)))

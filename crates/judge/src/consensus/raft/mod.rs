@@ -27,7 +27,7 @@ use self::applier::Applier;
 pub(crate) use self::applier::SnapshotData;
 pub(crate) use self::commit_limit::CommitLimit;
 pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
-pub(crate) use self::convert::{Wire, log_id, members, position, vote};
+pub(crate) use self::convert::{Wire, log_id, members, position, swap_payloads, vote};
 pub(crate) use self::handle::{Raft, committed, is_replicating};
 use self::leadership::LEASE;
 pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
@@ -39,22 +39,23 @@ pub(crate) use self::supervisor::{Supervisor, VoteStore};
 pub(crate) use self::types::{Commands, Types};
 use crate::consensus::peer::Peers;
 use crate::halt::{Halt, Stopped};
-use crate::state::Machine;
+use crate::payloads::Payloads;
 use crate::{Host, ReplicaId};
 
 /// Starts Raft, with elections off until the rejoin rule allows them.
 pub(crate) async fn start(
     id: ReplicaId,
     host: &Host,
-    machine: Arc<Machine>,
+    payloads: Arc<Payloads>,
     transfers: Transfers,
     supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
+    let machine = payloads.machine().clone();
     let applier = Applier::new(machine.clone());
-    let log = LogStore::new(host, supervisor.clone(), halt.clone());
+    let log = LogStore::new(host, payloads, supervisor.clone(), halt.clone());
     let is_silent = supervisor.is_silent();
     let network = Arc::new(SupervisedNetwork { network: host.network.clone(), is_silent });
     let chooser = choosing::Chooser {

@@ -15,17 +15,20 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::admission::MOST_FORWARDED;
+use crate::payloads::PUSHES_AT_ONCE;
 use crate::proto::Request;
 use crate::proto::request::Kind;
 
 /// Room for the longest part of a snapshot, and for the calls beside it.
 const ALLOWANCE_BYTES: usize = 288 << 20;
-/// Each connection may hold two windows of unread frames. A sound peer has three, and its last ones may linger.
-const CONNECTIONS: usize = 9;
+/// Each connection may hold two windows of unread frames. A sound peer has four, and its last ones may linger.
+const CONNECTIONS: usize = 12;
 /// A call's task and buffers, and a response that is not read.
 const CALL_BYTES: usize = 256 << 10;
 /// The parts of a snapshot that are read ahead of the caller.
 const EXPORT_BYTES: usize = 2 << 20;
+/// The payloads that are read ahead of the caller.
+const FETCHED_BYTES: usize = 1 << 20;
 /// Raft has 64 appends of a call in hand, and more are being checked.
 const APPENDS_HELD: usize = 80;
 /// What an entry or a row takes beyond its bytes.
@@ -85,9 +88,15 @@ impl Call {
     pub fn hold(&self, request: &Request) -> Result<(), Status> {
         let longest = self.longest_message.load(Relaxed);
         self.raise(match &request.kind {
-            Some(Kind::Append(it)) => APPENDS_HELD * (longest + it.entries.len() * ITEM_BYTES),
-            Some(Kind::Forward(_)) => MOST_FORWARDED * (longest + FORWARD_BYTES),
+            Some(Kind::Append(it)) => {
+                APPENDS_HELD * (longest + (it.entries.len() + it.riders.len()) * ITEM_BYTES)
+            }
+            Some(Kind::Forward(it)) => {
+                MOST_FORWARDED * (longest + FORWARD_BYTES + it.riders.len() * ITEM_BYTES)
+            }
             Some(Kind::Snapshot(part)) => longest + part.rows.len() * ITEM_BYTES,
+            Some(Kind::Push(it)) => PUSHES_AT_ONCE * (longest + it.payloads.len() * ITEM_BYTES),
+            Some(Kind::Fetch(it)) => longest + it.wanted.len() * ITEM_BYTES + FETCHED_BYTES,
             Some(Kind::Export(_)) => longest + EXPORT_BYTES,
             // It is held three times: encoded, decoded, and in the reply that echoes it.
             _ => 4 * longest,

@@ -23,3 +23,10 @@ pub(crate) use self::copies::{has_been_run, notice_copy};
 pub use self::network::OUR_FORMAT;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
 pub(crate) use self::presence_file::keep_presence;
+
+/// The files that hold the payloads of the data directory `data`.
+pub(crate) fn payload_files(
+    data: &std::path::Path,
+) -> std::io::Result<tollgate_segments::Directory> {
+    tollgate_segments::Directory::open(&data.join(tollgate_judge_state::payloads::FOLDER))
+}

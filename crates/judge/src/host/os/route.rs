@@ -23,7 +23,7 @@ pub const MAX_FRAME_BYTES: u32 = 256 << 10;
 pub struct Route {
     pub at: Addresses,
     /// One for each [`Link`](crate::host::Link), connected when first used and after each failure.
-    pub channels: [Channel; 3],
+    pub channels: [Channel; 4],
     pub pass: Expected,
 }
 
@@ -52,6 +52,6 @@ pub fn connect_as(
     };
     let key = peer_port::ticket_key(cluster, caller, peer);
     let channel = || peer_channel(cluster, secrets, peer, key.clone(), tune);
-    let channels = [channel()?, channel()?, channel()?];
+    let channels = [channel()?, channel()?, channel()?, channel()?];
     Ok(Route { at, channels, pass: Expected::default() })
 }

@@ -42,6 +42,7 @@ async fn a_leader_outlives_a_follower_that_boasts_of_an_entry_that_it_was_never_
         let (id, switch) = (node.id, bench.switch.clone());
         let cable = Cable { switch, id, is_mute: Arc::default(), delays: Delays::default() };
         let host = Host {
+            payloads: Arc::new(MemoryFiles::default()),
             draw_secret: [7; 32],
             log: Arc::new(node.log.after_power_cut()),
             state: node.state.clone(),

@@ -89,6 +89,7 @@ impl Robbed {
         let delays = Arc::new([SECOND / 100; 5].into());
         let cable = Cable { switch, id, is_mute: Arc::default(), delays };
         let host = Host {
+            payloads: Arc::new(MemoryFiles::default()),
             draw_secret: [7; 32],
             log: node.log.clone(),
             state: node.state.clone(),

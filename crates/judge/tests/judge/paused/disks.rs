@@ -83,6 +83,7 @@ async fn a_replica_that_refuses_its_state_writes_nothing_to_its_log() {
     *state.failure.lock() = Some(ErrorKind::InvalidData);
     let (switch, is_mute, delays) = <_>::default();
     let host = Host {
+        payloads: Arc::new(MemoryFiles::default()),
         draw_secret: [7; 32],
         log: log.clone(),
         state: Arc::new(state),

@@ -90,6 +90,7 @@ impl Hosts {
         let cable =
             Cable { switch: names.clone(), id, is_mute: is_mute.clone(), delays: Arc::default() };
         let host = Host {
+            payloads: Arc::new(MemoryFiles::default()),
             draw_secret: [7; 32],
             log: log.clone(),
             state: start.state.clone(),

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Party};
-use tollgate_judge::host::Pool;
+use tollgate_judge::host::{MemoryFiles, Pool};
 use tollgate_judge::{Boot, Config, Host, Replica, Role};
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Batch, Dissection, Economics, GameParams, Genesis, Identity, LogTime,
@@ -117,6 +117,7 @@ async fn boot_keeping(
         draw_secret: [7; 32],
         log: log.clone(),
         state: state.clone(),
+        payloads: state.payloads.clone(),
         network: Arc::new(links::Lossy {
             network: Cable { switch: switch.clone(), id, is_mute: is_mute.clone(), delays },
             id,

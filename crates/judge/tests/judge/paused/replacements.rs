@@ -139,6 +139,7 @@ impl Network for Outside {
 async fn a_key_alone_takes_no_replicas_place() {
     let bench = Bench::new().await;
     let host = Host {
+        payloads: Arc::new(MemoryFiles::default()),
         draw_secret: [7; 32],
         log: Arc::new(Log::default()),
         state: Arc::new(State::default()),

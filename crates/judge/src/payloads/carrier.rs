@@ -1,0 +1,224 @@
+//! How a payload gets from the replica that took its claim to the other four.
+//!
+//! Short payloads *ride* in the same messages as their claims: to the leader, and on with its appends.
+//! Long ones are *pushed* to every peer at once, over connections of their own. `journal/carrier.md`
+//! compares the two.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::{KeptClaim, Transcript};
+use tollgate_segments::Id;
+
+use super::commit_check::CommitCheck;
+use super::disk::{Held, PayloadDisk};
+use super::fetch::{self, Fetcher};
+use super::push::{self, PushQueue};
+use super::repair::Repair;
+use super::riders::Riders;
+use super::transcripts;
+use super::verified::Verified;
+use crate::consensus::peer::{Peers, others, refuse};
+use crate::halt::Halt;
+use crate::proto::{self, Extent, Fetch, Push, response};
+use crate::state::Machine;
+use crate::{Host, Position, ReplicaId};
+
+/// A batch's payloads ride if they come to no more than this.
+const MAX_RIDER_BYTES: usize = 8 << 10;
+/// How long a payload may come after its claim, before it is taken to have been lost.
+const PUSH_GRACE: Duration = Duration::from_millis(20);
+/// How long a copy that is being checked or written saves fetching another.
+const INCOMING_GRACE: Duration = Duration::from_secs(1);
+
+type Responses = BoxStream<'static, io::Result<response::Kind>>;
+
+/// One replica's payloads, and its ways to its peers'.
+pub(crate) struct Payloads {
+    pub repair: Arc<Repair>,
+    disk: Arc<PayloadDisk>,
+    fetcher: Arc<Fetcher>,
+    pushes: Vec<Arc<PushQueue>>,
+    riders: Mutex<Riders>,
+    commit_check: CommitCheck,
+}
+
+impl Payloads {
+    /// Its tasks run on the calling runtime.
+    pub fn start(id: ReplicaId, host: &Host, machine: Arc<Machine>, halt: &Halt) -> Arc<Self> {
+        let peers = Peers::new(host.network.clone());
+        let disk = PayloadDisk::new(host, machine, halt.clone());
+        let fetcher = Arc::new(Fetcher::new(id, peers.clone(), disk.clone()));
+        let start_pushes = |peer| {
+            let queue = Arc::<PushQueue>::default();
+            halt.spawn(queue.clone().run(peers.clone(), peer));
+            queue
+        };
+        Arc::new(Self {
+            repair: Repair::start(disk.clone(), fetcher.clone(), halt),
+            disk,
+            fetcher,
+            pushes: others(id).map(start_pushes).collect(),
+            riders: Mutex::default(),
+            commit_check: CommitCheck::new(id, peers),
+        })
+    }
+
+    pub fn machine(&self) -> &Arc<Machine> {
+        &self.disk.machine
+    }
+
+    /// Sends on the payloads of a party's batch, at a follower. The result goes to the leader with the batch.
+    pub async fn take_as_follower(&self, payloads: Vec<Verified>) -> Held {
+        let riders = self.push_unless_short(&payloads);
+        // Riders come back with the entry.
+        if riders.len() < payloads.len() {
+            drop(self.disk.start_write(payloads).await);
+        }
+        Held::riding(riders)
+    }
+
+    /// Sends on and flushes the payloads of a party's batch, at the leader.
+    pub async fn take_as_leader(&self, payloads: Vec<Verified>) -> Option<Held> {
+        let mut held = Held::riding(self.push_unless_short(&payloads));
+        let mut ids = Vec::from_iter(payloads.iter().map(Verified::id));
+        if !ids.is_empty() {
+            self.disk.start_write(payloads).await.await.ok()?;
+            self.disk.hold_flushed(&mut ids, &mut held);
+        }
+        ids.is_empty().then_some(held)
+    }
+
+    /// Returns those that are to ride.
+    fn push_unless_short(&self, payloads: &[Verified]) -> Vec<proto::Payload> {
+        if payloads.iter().map(Verified::len).sum::<usize>() <= MAX_RIDER_BYTES {
+            return payloads.iter().map(Verified::to_proto).collect();
+        }
+        self.pushes.iter().for_each(|queue| queue.push(payloads));
+        vec![]
+    }
+
+    /// Flushes the payloads `ids` of a batch that `follower` has forwarded with these `riders`. None if
+    /// one cannot be had.
+    pub async fn take_forwarded(
+        &self,
+        follower: ReplicaId,
+        mut ids: Vec<Id>,
+        mut riders: Vec<proto::Payload>,
+    ) -> io::Result<Option<Held>> {
+        if riders.iter().map(|it| it.packed.len()).sum::<usize>() > MAX_RIDER_BYTES {
+            return Err(refuse(follower, "a batch's riders are too long"));
+        }
+        let mut held = Held::default();
+        if !riders.is_empty() {
+            // Each would keep a whole receive buffer alive.
+            riders.iter_mut().for_each(|it| it.packed = it.packed.to_vec().into());
+            // Even those that are stored are checked, since these very bytes go on to the followers.
+            let payloads = self.disk.verify(follower, riders).await?;
+            held.riders = payloads.iter().map(Verified::to_proto).collect();
+            self.disk.start_write(payloads).await.await?;
+        }
+        self.obtain(follower, &mut ids, &mut held).await;
+        // The follower may not have written them yet, and its push may only be slow.
+        let _ = timeout(INCOMING_GRACE, self.disk.hold_on_arrival(&mut ids, &mut held)).await;
+        Ok(ids.is_empty().then_some(held))
+    }
+
+    /// Flushes the payloads that the entries of an append need. Fails if an entry that may not be
+    /// committed lacks one. `own` tells how far this replica has come.
+    pub async fn take_appended(
+        &self,
+        Appended { leader, committed, claims, riders }: Appended,
+        own: impl Fn() -> Extent,
+    ) -> io::Result<Held> {
+        let mut ids = Vec::from_iter(claims.iter().map(|&(_, id)| id));
+        let mut held = Held::default();
+        self.disk.clone().receive(leader, riders).await?;
+        self.obtain(leader, &mut ids, &mut held).await;
+        let mut sources = self.fetcher.sources().into_iter().filter(|&peer| peer != leader);
+        while let Some(&(index, _)) = claims.iter().rfind(|(_, id)| Some(id) == ids.last()) {
+            if self.commit_check.is_committed(index, leader, committed, own()).await {
+                break;
+            }
+            let lacking = || io::Error::other(format!("nobody has a payload of entry {index}"));
+            let source = sources.next().ok_or_else(lacking)?;
+            let _ = self.fetcher.clone().fetch_recent(source, ids.clone()).await;
+            self.disk.hold_flushed(&mut ids, &mut held);
+        }
+        Ok(held)
+    }
+
+    /// Moves `ids` to `held` as their payloads arrive, and fetches the late ones from `source`.
+    async fn obtain(&self, source: ReplicaId, ids: &mut Vec<Id>, held: &mut Held) {
+        let began = Instant::now();
+        while timeout(PUSH_GRACE, self.disk.hold_on_arrival(ids, held)).await.is_err() {
+            let is_late = |id: &Id| began.elapsed() > INCOMING_GRACE || !self.disk.is_incoming(id);
+            let late = Vec::from_iter(ids.iter().copied().filter(is_late));
+            if late.is_empty() {
+                continue;
+            }
+            let is_last_try = late.len() == ids.len();
+            tokio::select! {
+                biased;
+                () = self.disk.hold_on_arrival(ids, held) => {}
+                // It goes on by itself, since many calls that are cut short cost the connection.
+                _ = tokio::spawn(self.fetcher.clone().fetch_recent(source, late)) => {}
+            }
+            if is_last_try {
+                return self.disk.hold_flushed(ids, held);
+            }
+        }
+    }
+
+    /// An entry with these payloads is being appended to this replica's log.
+    pub fn handle_append(&self, entry: Position, held: Held) {
+        self.disk.hold_for_entry(&held, entry.index);
+        if !held.riders.is_empty() {
+            self.riders.lock().insert(entry, Held::riding(held.riders));
+        }
+    }
+
+    /// The payloads that ride with `entry`, if it is recent.
+    pub fn riders_of(&self, entry: Position) -> Held {
+        self.riders.lock().of(entry)
+    }
+
+    /// Stores what `peer` pushes.
+    pub fn receive_pushes(
+        &self,
+        peer: ReplicaId,
+        pushes: impl Stream<Item = Push> + Send + 'static,
+    ) -> Responses {
+        push::receive(self.disk.clone(), peer, pushes)
+    }
+
+    /// Answers a peer that lacks payloads.
+    pub fn serve(&self, requests: impl Stream<Item = Fetch> + Send + 'static) -> Responses {
+        let disk = self.disk.clone();
+        requests.flat_map(move |request| fetch::serve(disk.clone(), request)).boxed()
+    }
+
+    /// See [`transcripts::read`].
+    pub async fn transcripts(
+        &self,
+        claims: Vec<KeptClaim>,
+        begin: impl FnMut() + Send + 'static,
+    ) -> io::Result<Vec<Transcript>> {
+        transcripts::read(&self.disk, &self.fetcher, claims, begin).await
+    }
+}
+
+/// What an append says about payloads.
+pub(crate) struct Appended {
+    pub leader: ReplicaId,
+    /// The last index that the leader calls committed.
+    pub committed: u64,
+    /// For each claim, in order: its entry's index, and its payload's id.
+    pub claims: Vec<(u64, Id)>,
+    pub riders: Vec<proto::Payload>,
+}

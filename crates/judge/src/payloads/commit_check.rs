@@ -1,0 +1,75 @@
+//! Whether a follower may append an entry without its payloads.
+//!
+//! It may if the entry is committed, since a quorum has then checked and flushed them. It must, since
+//! the payloads of refused and expired claims are soon deleted everywhere. But a faulty leader could call
+//! any entry committed, and so have a claim accepted that nobody can check. So the other replicas are asked.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Mutex;
+use tollgate_wire::REPLICAS;
+
+use crate::ReplicaId;
+use crate::consensus::peer::{Peers, QUORUM, others};
+use crate::proto::{Extent, Nothing, request, response};
+
+pub struct CommitCheck {
+    id: ReplicaId,
+    peers: Peers,
+    /// The log is known to be committed up to here. It is locked while the peers are asked.
+    committed: Mutex<u64>,
+}
+
+impl CommitCheck {
+    pub fn new(id: ReplicaId, peers: Peers) -> Self {
+        Self { id, peers, committed: Mutex::default() }
+    }
+
+    /// Whether the entry at `index` is committed. `leader` has `said` that those up to another are.
+    pub async fn is_committed(
+        &self,
+        index: u64,
+        leader: ReplicaId,
+        said: u64,
+        own: Extent,
+    ) -> bool {
+        let mut committed = self.committed.lock().await;
+        *committed = own.applied.max(*committed);
+        let ask = |peer| self.peers.ask(peer, request::Kind::Extent(Nothing {}));
+        let witnesses = others(self.id).filter(|&peer| peer != leader);
+        let mut answers = FuturesUnordered::from_iter(witnesses.map(ask));
+        let mut extents = vec![own];
+        while *committed < index {
+            match answers.next().await {
+                Some(Ok(response::Kind::Extent(extent))) => {
+                    *committed = extent.applied.max(*committed);
+                    extents.push(extent);
+                }
+                Some(_) => {}
+                None => {
+                    *committed = said.min(most_committed(&extents)).max(*committed);
+                    break;
+                }
+            }
+        }
+        *committed >= index
+    }
+}
+
+/// The last entry that a quorum can have held. The leader, and any replica that is silent or has lost
+/// entries, may have held them all. So when it is the last holder, its word is enough.
+fn most_committed(extents: &[Extent]) -> u64 {
+    let mut ends = Vec::from_iter(extents.iter().filter_map(|it| it.last));
+    ends.sort_unstable();
+    ends.get(REPLICAS - QUORUM).copied().unwrap_or(u64::MAX)
+}
+
+#[test]
+fn three_replicas_that_never_held_an_entry_show_that_it_is_not_committed() {
+    let most = |ends: &[Option<u64>]| {
+        most_committed(&Vec::from_iter(ends.iter().map(|&last| Extent { applied: 0, last })))
+    };
+    assert_eq!(most(&[Some(5), Some(9), Some(7), Some(6)]), 7);
+    assert_eq!(most(&[Some(5), Some(9), Some(7)]), 9);
+    assert_eq!(most(&[Some(5), Some(9), None]), u64::MAX);
+}

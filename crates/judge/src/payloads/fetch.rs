@@ -1,0 +1,172 @@
+//! Asks a peer for payloads, and answers a peer that asks.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tollgate_segments::{Id, Lookup, Presence, Store};
+use tollgate_wire::REPLICAS;
+
+use super::disk::PayloadDisk;
+use super::verified::{Verified, to_proto};
+use crate::ReplicaId;
+use crate::consensus::peer::{Peers, others, refuse, unexpected};
+use crate::host::Link;
+use crate::proto::{self, Fetch, Fetched, request, response};
+
+/// The most payloads that one request may name.
+const MAX_WANTED: usize = 4096;
+/// A response is closed once it has this much.
+const RESPONSE_BYTES: usize = 256 << 10;
+/// A peer that sends no response for so long is given up on. It is time for the longest payload on a
+/// slow link.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each call takes from this replica's allowance of memory at the peer.
+const CALLS_PER_PEER: usize = 32;
+
+/// A payload's id, and its answer if it has one yet. Without that, only a recent payload is found.
+pub type Wanted = (Id, Option<u64>);
+
+pub struct Fetcher {
+    peers: Peers,
+    disk: Arc<PayloadDisk>,
+    /// For each peer: the calls that entries wait for, and all others.
+    calls: [[Semaphore; 2]; REPLICAS],
+    /// The order in which to ask. A peer that fails goes to the end.
+    order: Mutex<Vec<ReplicaId>>,
+}
+
+impl Fetcher {
+    pub fn new(id: ReplicaId, peers: Peers, disk: Arc<PayloadDisk>) -> Self {
+        let calls = std::array::from_fn(|_| [CALLS_PER_PEER, 4].map(Semaphore::new));
+        let mut order = Vec::from_iter(others(id));
+        order.rotate_left(id as usize % (REPLICAS - 1));
+        Self { peers, disk, calls, order: order.into() }
+    }
+
+    /// The peers, with those that have lately failed last.
+    pub fn sources(&self) -> Vec<ReplicaId> {
+        self.order.lock().clone()
+    }
+
+    /// Has `peer` asked last from now on.
+    pub fn spare(&self, peer: ReplicaId) {
+        self.order.lock().sort_by_key(|&it| it == peer);
+    }
+
+    /// Stores those of `ids` that `peer` has among its recent payloads.
+    pub async fn fetch_recent(self: Arc<Self>, peer: ReplicaId, ids: Vec<Id>) -> io::Result<()> {
+        let _call = self.calls[peer as usize][0].acquire().await;
+        // Some may have come during the wait for a call.
+        let is_absent = |id: &Id| self.disk.bindings.store.presence(id) != Presence::Flushed;
+        let wanted = Vec::from_iter(ids.into_iter().filter(is_absent).map(|id| (id, None)));
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let mut responses = self.ask(peer, Link::Payloads, &wanted);
+        while let Some(payloads) = self.next(peer, &mut responses).await? {
+            self.disk.clone().receive(peer, payloads).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks one peer after another for the payloads of these answers, which must fit in memory. Also says
+    /// whether every peer that was asked has answered, so that the rest are nowhere.
+    pub async fn fetch_answers(&self, mut wanted: Vec<Wanted>) -> (Vec<(u64, Verified)>, bool) {
+        let (mut found, mut is_final) = (vec![], true);
+        for peer in self.sources() {
+            if !wanted.is_empty() {
+                is_final &= self.fetch_from(peer, &mut wanted, &mut found).await.is_ok();
+            }
+        }
+        (found, is_final || wanted.is_empty())
+    }
+
+    /// Moves what `peer` has from `wanted` to `found`.
+    async fn fetch_from(
+        &self,
+        peer: ReplicaId,
+        wanted: &mut Vec<Wanted>,
+        found: &mut Vec<(u64, Verified)>,
+    ) -> io::Result<()> {
+        let _call = self.calls[peer as usize][1].acquire().await;
+        let mut responses = self.ask(peer, Link::Bulk, wanted);
+        while let Some(payloads) = self.next(peer, &mut responses).await? {
+            for payload in self.disk.verify(peer, payloads).await? {
+                let place = wanted.iter().position(|(id, _)| *id == payload.id());
+                let place = place.ok_or_else(|| refuse(peer, "nobody asked for a payload"))?;
+                found.extend(wanted.remove(place).1.map(|answer| (answer, payload)));
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(&self, peer: ReplicaId, link: Link, wanted: &[Wanted]) -> Responses {
+        let encode = |&(id, answer): &Wanted| proto::Wanted { id: id.to_vec().into(), answer };
+        let request = |wanted: &[Wanted]| Fetch { wanted: wanted.iter().map(encode).collect() };
+        let requests = wanted.chunks(MAX_WANTED).map(request).map(request::Kind::Fetch);
+        let responses = self.peers.exchange(peer, link, stream::iter(Vec::from_iter(requests)));
+        // No sound response is empty, so a faulty peer cannot keep the call going.
+        responses.take(wanted.len() + 1).boxed()
+    }
+
+    async fn next(
+        &self,
+        peer: ReplicaId,
+        responses: &mut Responses,
+    ) -> io::Result<Option<Vec<proto::Payload>>> {
+        let failure = match timeout(RESPONSE_TIMEOUT, responses.next()).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads })))) => {
+                self.disk.machine.meters.payloads_fetched.add(payloads.len() as u64);
+                return Ok(Some(payloads));
+            }
+            Ok(Some(response)) => response.err().unwrap_or_else(unexpected),
+            Err(elapsed) => elapsed.into(),
+        };
+        self.spare(peer);
+        Err(failure)
+    }
+}
+
+type Responses = BoxStream<'static, io::Result<response::Kind>>;
+
+/// Sends those of the wanted payloads that this replica has, no faster than the peer takes them.
+pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
+    let next = move |mut wanted: std::vec::IntoIter<proto::Wanted>| {
+        let disk = disk.clone();
+        async move {
+            if wanted.len() == 0 {
+                return Ok(None);
+            }
+            let read = move |store: &Store| Ok((read_some(store, &mut wanted)?, wanted));
+            let (payloads, rest) = disk.with_store(read).await?;
+            let is_empty = payloads.is_empty();
+            Ok((!is_empty).then_some((response::Kind::Fetched(Fetched { payloads }), rest)))
+        }
+    };
+    stream::try_unfold(wanted.into_iter(), next).boxed()
+}
+
+fn read_some(
+    store: &Store,
+    wanted: &mut impl Iterator<Item = proto::Wanted>,
+) -> io::Result<Vec<proto::Payload>> {
+    let (mut payloads, mut bytes) = (vec![], 0);
+    while bytes < RESPONSE_BYTES
+        && let Some(proto::Wanted { id, answer }) = wanted.next()
+    {
+        if let Ok(id) = Id::try_from(&id[..])
+            && let Lookup::Found(packed) = store.get(&id, answer)?
+        {
+            bytes += packed.bytes().len();
+            payloads.push(to_proto(&id, &packed));
+        }
+    }
+    Ok(payloads)
+}

@@ -1,0 +1,35 @@
+//! Carries each claim's *payload*, which is its prompt and output, to every replica beside the log.
+//!
+//! One rule makes payloads as durable as the log: **a replica appends an entry only once it has checked
+//! and flushed the payload of each claim in it.** So the quorum that commits an entry holds its payloads.
+//! The only exception is an entry that is committed already.
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | [`verified`] | Checks a payload, in timed steps |
+//! | [`disk`] | Writes payloads in groups, and keeps them until their entries are in the log |
+//! | [`carrier`] | Chooses how a payload travels, and sees that it has arrived |
+//! | [`push`] | Sends long payloads straight from the replica that took them to the others |
+//! | [`riders`] | Keeps short ones at the leader, to go with its appends |
+//! | [`fetch`] | Asks peers for payloads, and answers them |
+//! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
+//! | [`repair`] | Refills and scrubs the store, and deletes what is dead |
+//! | [`transcripts`] | Joins the rules' headers with payloads, for readers |
+//!
+//! Pushes and riders may be lost. Whoever then lacks a payload fetches it, so they only save time.
+
+mod carrier;
+mod commit_check;
+mod disk;
+mod fetch;
+mod push;
+mod repair;
+mod riders;
+mod transcripts;
+mod verified;
+
+pub(crate) use self::carrier::{Appended, Payloads};
+pub(crate) use self::disk::Held;
+pub(crate) use self::push::PUSHES_AT_ONCE;
+pub(crate) use self::repair::Repair;
+pub(crate) use self::verified::Verified;

@@ -1,0 +1,180 @@
+//! Sees that the store holds the payload of every live answer, and little else.
+//!
+//! A snapshot brings no payloads, a replica that catches up may skip them, and a disk may rot. All three
+//! are mended in one way: a *sweep* lists what the store lacks, and fetches it from peers. A replica
+//! votes, appends and answers meanwhile, but it is not [whole](Repair::is_whole).
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tollgate_protocol::AnswerNo;
+use tollgate_segments::{Live, Lookup, Scrubbed, Store};
+
+use super::disk::PayloadDisk;
+use super::fetch::{Fetcher, Wanted};
+use crate::halt::Halt;
+use crate::state::live_answers;
+
+/// One step of a sweep fetches no more than this many answers, or a little over this many tokens.
+const STEP_ANSWERS: usize = 4096;
+const STEP_TOKENS: u64 = 4 << 20;
+/// The rules are asked about so many answers at a time, since entries wait meanwhile.
+const ROWS_AT_ONCE: usize = 64;
+/// The pause before a sweep is tried again, if a peer that may have a payload was silent.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
+/// What is scrubbed in each period: a terabyte in three days.
+const SCRUB_BYTES: usize = 4 << 20;
+/// The pause between two passes of the scrub.
+const SCRUB_PAUSE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Repair {
+    disk: Arc<PayloadDisk>,
+    fetcher: Arc<Fetcher>,
+    is_sweeping: watch::Sender<bool>,
+}
+
+impl Repair {
+    pub(super) fn start(disk: Arc<PayloadDisk>, fetcher: Arc<Fetcher>, halt: &Halt) -> Arc<Self> {
+        let repair = Arc::new(Self { disk, fetcher, is_sweeping: watch::Sender::new(false) });
+        let (sweeper, scrubber) = (repair.clone(), repair.clone());
+        // They fail only when the replica stops.
+        halt.spawn(async move { drop(sweeper.keep_whole().await) });
+        halt.spawn(async move { drop(scrubber.collect_and_scrub().await) });
+        repair
+    }
+
+    /// Whether the store has the payload of every live answer that has been applied here, unless no
+    /// replica has it.
+    pub fn is_whole(&self) -> bool {
+        // A sweep that takes or gives back a suspicion is under way while it does so.
+        let suspect_from = self.disk.bindings.suspect_from.borrow();
+        suspect_from.is_none() && !*self.is_sweeping.borrow()
+    }
+
+    pub async fn wait_until_whole(&self) {
+        let mut sweeps = self.is_sweeping.subscribe();
+        while !self.is_whole() {
+            let _ = sweeps.changed().await;
+        }
+    }
+
+    async fn keep_whole(&self) -> io::Result<()> {
+        let bindings = &self.disk.bindings;
+        let mut lost = BTreeSet::new();
+        loop {
+            let _ = bindings.suspect_from.subscribe().wait_for(Option::is_some).await;
+            self.is_sweeping.send_replace(true);
+            let first = bindings.suspect_from.send_replace(None).unwrap_or_default();
+            if let Some(unresolved) = self.sweep(first, &mut lost).await? {
+                bindings.suspect(unresolved);
+                sleep(RETRY_PAUSE).await;
+            }
+            self.is_sweeping.send_replace(false);
+        }
+    }
+
+    /// Fetches what the answers from `first` on lack, and notes those that are `lost` to every replica.
+    /// Returns the first that a silent peer may yet have.
+    async fn sweep(&self, mut first: u64, lost: &mut BTreeSet<u64>) -> io::Result<Option<u64>> {
+        let live = self.live().await?;
+        lost.retain(|&answer| answer < first && live.starting_at(answer).next() == Some(answer));
+        let mut unresolved = None;
+        loop {
+            let live = live.clone();
+            let list = move |store: &Store| store.missing(&live, first, STEP_ANSWERS);
+            let missing = self.disk.with_store(list).await?;
+            let Some((wanted, last)) = self.name_payloads(&missing).await? else { break };
+            let (lacking, is_final) = self.refill(wanted).await?;
+            match is_final {
+                true => lost.extend(lacking),
+                false => unresolved = unresolved.or(lacking.first().copied()),
+            }
+            first = last + 1;
+        }
+        self.disk.machine.meters.payloads_lost.set(lost.len() as u64);
+        Ok(unresolved)
+    }
+
+    /// The payloads of the first of `answers`, as many as make one step, and the last answer looked at.
+    async fn name_payloads(&self, answers: &[u64]) -> io::Result<Option<(Vec<Wanted>, u64)>> {
+        let (mut wanted, mut tokens) = (vec![], 0);
+        for answers in answers.chunks(ROWS_AT_ONCE).map(<[u64]>::to_vec) {
+            let reading = self.disk.machine.with_rules(|rules| {
+                Vec::from_iter(answers.into_iter().filter_map(|it| rules.kept_claim(AnswerNo(it))))
+            });
+            for claim in reading.await? {
+                let (AnswerNo(answer), lengths) = (claim.summary.answer, claim.summary.lengths);
+                wanted.push((claim.payload_id.0, Some(answer)));
+                tokens += u64::from(lengths.prompt + lengths.steering + lengths.output);
+                if tokens >= STEP_TOKENS {
+                    return Ok(Some((wanted, answer)));
+                }
+            }
+        }
+        Ok(answers.last().map(|&last| (wanted, last)))
+    }
+
+    /// Durably stores those of `wanted` that can be had. Returns the other answers, and whether every
+    /// peer has said that it lacks them.
+    async fn refill(&self, wanted: Vec<Wanted>) -> io::Result<(BTreeSet<u64>, bool)> {
+        let wanted = self.disk.with_store(|store| bind_recent(store, wanted)).await?;
+        let mut lacking = BTreeSet::from_iter(wanted.iter().filter_map(|&(_, answer)| answer));
+        let (found, is_final) = self.fetcher.fetch_answers(wanted).await;
+        let found =
+            Vec::from_iter(found.iter().map(|(no, it)| (*no, it.id(), it.packed().clone())));
+        found.iter().for_each(|(answer, ..)| _ = lacking.remove(answer));
+        self.disk.machine.meters.payloads_refilled.add(found.len() as u64);
+        let began = Instant::now();
+        self.disk
+            .with_store(move |store| store.restore(&found).and_then(|()| store.sync()))
+            .await?;
+        // New claims' flushes get the disk to themselves for half of the time.
+        sleep(began.elapsed().min(UPKEEP_PERIOD)).await;
+        Ok((lacking, is_final))
+    }
+
+    async fn collect_and_scrub(&self) -> io::Result<()> {
+        let started = Instant::now();
+        let (mut first, mut due_at) = (0, started);
+        loop {
+            sleep(UPKEEP_PERIOD).await;
+            self.disk.collect(started.elapsed()).await?;
+            if Instant::now() < due_at || !self.is_whole() {
+                continue;
+            }
+            let live = self.live().await?;
+            let scrub = move |store: &Store| store.scrub(&live, first, SCRUB_BYTES);
+            let Scrubbed { next, damaged } = self.disk.with_store(scrub).await?;
+            if let Some(&answer) = damaged.first() {
+                let count = damaged.len();
+                tracing::warn!(
+                    "cannot read {count} payloads, from answer {answer} on; asking peers"
+                );
+                self.disk.bindings.suspect(answer);
+            }
+            first = next.unwrap_or_default();
+            due_at = Instant::now() + if next.is_some() { Duration::ZERO } else { SCRUB_PAUSE };
+        }
+    }
+
+    async fn live(&self) -> io::Result<Arc<Live>> {
+        self.disk.machine.with_rules(live_answers).await.map(Arc::new)
+    }
+}
+
+/// Binds those of `wanted` whose payloads came after their entries, and returns the others.
+fn bind_recent(store: &Store, wanted: Vec<Wanted>) -> io::Result<Vec<Wanted>> {
+    let mut others = vec![];
+    for (id, answer) in wanted {
+        let is_sound = matches!(store.get(&id, None)?, Lookup::Found(_));
+        if !(is_sound && answer.is_some_and(|answer| store.bind(answer, &id))) {
+            others.push((id, answer));
+        }
+    }
+    Ok(others)
+}
