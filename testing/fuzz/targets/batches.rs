@@ -103,8 +103,8 @@ fn seeds() -> Vec<Vec<u8>> {
 /// A sale, and two games on it played to their end.
 fn game(server: &Run, challengers: &Run) -> Vec<(Party, Transaction)> {
     let (mut room, answer) = (room(), AnswerNo(0));
-    let piece = claim(room.order(task()), &OUTPUT, server).pieces(&PROMPT, &OUTPUT).remove(0);
-    let mut script = vec![(SERVER, piece)];
+    let claim = claim(room.order(task()), &OUTPUT, server);
+    let mut script = vec![(SERVER, claim)];
     script.extend([WATCHER, RIVAL].map(|party| (party, Transaction::challenge(answer))));
     script.iter().for_each(|(party, transaction)| _ = room.must(*party, transaction.clone()));
     let players = [(SERVER, server), (RIVAL, challengers), (WATCHER, challengers)];

@@ -7,9 +7,7 @@ use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::Listing;
 use tollgate_player_runtime::Speeds;
-use tollgate_protocol::{
-    Claim, Credits, Decline, Delivery, GameParams, Identity, Lengths, Side, Speed, encode,
-};
+use tollgate_protocol::{Credits, Decline, Delivery, Filing, GameParams, Identity, Lengths, Side, Speed, encode};
 use tollgate_server::Server;
 
 use crate::selling::Runs;
@@ -142,18 +140,21 @@ async fn a_claim_in_the_outbox_is_filed_before_the_speed_is_lowered_and_an_unrea
     let order = square.order(&user, &listing, |order| order.task.max_tokens = long).order;
     let id = order.id(square.client.cluster());
     let (engine, run) = run(&square.model, &order.body.task, &PROMPT);
-    let claim =
-        Claim::new(order, square.model.image(), run.output(), engine.commit(&run).cache_root);
+    let Filing { claim, payload } =
+        Filing::new(square.client.cluster(), &order, &square.manifest, &PROMPT, run.output(), engine.commit(&run).cache_root);
 
-    // A record is its version, the claim, the prompt and the output, as in the first release.
+    // A record is its version, the claim and the payload.
     let config = square.config(&provider);
     let (outbox, later) = (square.dir.path().join("server"), "11".repeat(32));
-    let record = |version: u8| encode(&(version, &claim, &PROMPT[..], run.output()));
-    fs::write(outbox.join(id.to_string()), record(0)).unwrap();
-    fs::write(outbox.join(&later), record(1)).unwrap();
+    let record = |version: u8| encode(&(version, &claim, &payload));
+    fs::write(outbox.join(id.to_string()), record(1)).unwrap();
+    fs::write(outbox.join(&later), record(2)).unwrap();
+    let earlier = "22".repeat(32);
+    fs::write(outbox.join(&earlier), record(0)).unwrap();
     Server::open(config, vec![provider]).await.unwrap();
     assert!(square.status(id).await.is_some());
-    assert_eq!(fs::read(outbox.with_extension("unfiled").join(later)).unwrap(), record(1));
+    assert_eq!(fs::read(outbox.with_extension("unfiled").join(earlier)).unwrap(), record(0));
+    assert_eq!(fs::read(outbox.with_extension("unfiled").join(later)).unwrap(), record(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]

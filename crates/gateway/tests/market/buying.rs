@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
-use tollgate_protocol::{
-    BusyCause, By, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status, Stream, Token,
-    Transaction,
-};
+use tollgate_protocol::{BadPayload, BusyCause, By, Credits, Decline, Delivery, OutputKey, Receipt, Refusal, Status, Token, Transaction};
 use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
 
@@ -162,13 +159,13 @@ async fn nobody_pays_for_a_ground_seed_a_wrong_length_or_a_withheld_prompt() {
     let user = square.party(PLENTY).await;
     let rogue = square.rogue("rogue", async |mut deal| {
         let (short, long) = (&deal.truth[..5], [&deal.truth[..], &[0]].concat());
-        assert!(matches!(deal.claim(short).await, Err(Refusal::Malformed(_))));
-        assert!(matches!(deal.claim(&long).await, Err(Refusal::Malformed(_))));
+        assert_eq!(deal.claim(short).await, Err(BadPayload::StopRule.into()));
+        assert_eq!(deal.claim(&long).await, Err(BadPayload::StopRule.into()));
 
-        let mut piece = deal.claim_of(&deal.truth).pieces(&deal.prompt, &deal.truth).remove(0);
-        let Transaction::Claim(contents) = &mut piece else { unreachable!() };
-        contents.chunks.retain(|chunk| chunk.stream == Stream::Output);
-        assert_eq!(deal.party.transact(piece).await, Ok(Effect::Partial));
+        let mut withheld = deal.claim_of(&deal.truth);
+        std::sync::Arc::make_mut(&mut withheld.payload).prompt.clear();
+        assert_eq!(deal.party.claim(&withheld).await, Err(BadPayload::WrongPrompt.into()));
+        assert!(deal.party.transact(withheld.claim.into()).await.is_err());
 
         let sent = vec![deal.says(&deal.truth)];
         deal.order.body.task.sampling.seed += 1;
@@ -215,7 +212,7 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
             answer: Default::default(),
             root: claim.root,
             output_len: claim.output_len,
-            output_root: tokens_root(&deal.truth),
+            output_root: OutputKey::of(deal.order.body.task.salt).root(&deal.truth),
             price: Credits::ZERO,
             claimed_at: Default::default(),
             window_closes_at: Default::default(),

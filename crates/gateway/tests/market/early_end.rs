@@ -127,8 +127,9 @@ impl<'a> Stepped<'a> {
     fn finish(&self, task: &Task) {
         let (engine, run) = run(&self.square.model, task, &self.job.prompt);
         let (output, cache_root) = (run.output().to_vec(), engine.commit(&run).cache_root);
-        let trace = Box::new(Replay::of_run(&engine, run));
-        let finished = Progress::Finished(Finished { output, cache_root, trace });
+        let mut trace = Box::new(Replay::of_run(&engine, run));
+let cache_children = trace.cache_children();
+        let finished = Progress::Finished(Finished { output, cache_root, cache_children, trace });
         self.job.progress.send(finished).ok().unwrap();
     }
 }

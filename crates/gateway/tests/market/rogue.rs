@@ -7,10 +7,7 @@ use futures::{FutureExt, StreamExt};
 use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
-use tollgate_protocol::{
-    Claim, Decline, Delivery, LogTime, Offer, Order, PlacedOrder, Receipt, Refusal, Signed,
-    SignedTokens, Token,
-};
+use tollgate_protocol::{Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder, Receipt, Refusal, Signed, SignedTokens, Token};
 use tollgate_wire::market::Seller;
 
 use crate::square::{PLENTY, Square, TARIFF, run};
@@ -24,11 +21,13 @@ pub struct Deal {
     pub truth: Vec<Token>,
     pub wants_logprobs: bool,
     model: Arc<Model>,
+    manifest: Manifest,
 }
 
 struct Rogue<F> {
     party: Party,
     model: Arc<Model>,
+    manifest: Manifest,
     script: F,
 }
 
@@ -45,7 +44,7 @@ impl Square {
         let (name, model) = (name.to_owned(), self.manifest.root());
         let offer = Offer { endpoint: name.clone(), name: name.clone(), model, tariff: TARIFF };
         party.offer(Some(offer)).await.unwrap();
-        self.list(&name, &identity, Rogue { party, model: self.model.clone(), script })
+        self.list(&name, &identity, Rogue { party, model: self.model.clone(), manifest: self.manifest.clone(), script })
     }
 
     /// Lists an honest server that never declines. A real one does, whenever the judge is slow.
@@ -79,7 +78,7 @@ where
             prompt,
             truth,
             wants_logprobs: logprobs.is_some(),
-            model: self.model.clone(),
+            model: self.model.clone(), manifest: self.manifest.clone(),
         };
         (self.script)(deal).map(stream::iter).flatten_stream().boxed()
     }
@@ -104,12 +103,13 @@ impl Deal {
     }
 
     /// A claim whose root opens to `output`.
-    pub fn claim_of(&self, output: &[Token]) -> Claim {
+    pub fn claim_of(&self, output: &[Token]) -> Filing {
         let (engine, run) = run(&self.model, &self.order.body.task, &self.prompt);
-        Claim::new(self.order.clone(), self.model.image(), output, engine.commit(&run).cache_root)
+        let (cluster, cache_root) = (self.party.client().cluster(), engine.commit(&run).cache_root);
+Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
     }
 
     pub async fn claim(&self, output: &[Token]) -> Result<Signed<Receipt>, Refusal> {
-        self.party.claim(&self.claim_of(output), &self.prompt, output).await
+        self.party.claim(&self.claim_of(output)).await
     }
 }

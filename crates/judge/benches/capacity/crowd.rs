@@ -130,8 +130,8 @@ impl Crowd {
         let server = &self.servers[nonce as usize % self.servers.len()];
         let (client, claim) = (server.client(), self.market.test_market.claim(server.key(), nonce));
         let ordered = Instant::now();
-        client.purchase(claim.order.signer, claim.order.id(client.cluster())).await;
-        server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
+        client.purchase(claim.payload.user, claim.claim.id()).await;
+        server.claim(&claim).await.unwrap();
         ordered.elapsed()
     }
 }

@@ -65,8 +65,8 @@ impl Goods {
         let Sale { nonce, user, task, prompt, output } = sale;
         let server = &market.servers[*nonce as usize % market.servers.len()];
         let (user, nonce) = (&self.users[*user], self.seed ^ nonce);
-        let claim = market.test_market.claim_of(user, server.key(), nonce, task, output);
+        let claim = market.test_market.claim_of(user, server.key(), nonce, task, prompt, output);
         let ready = Instant::now();
-        (server.claim(&claim, prompt, output).await.unwrap().body, ready.elapsed())
+        (server.claim(&claim).await.unwrap().body, ready.elapsed())
     }
 }

@@ -114,7 +114,7 @@ impl Market {
         let server = &self.servers[nonce as usize % self.servers.len()];
         let claim = self.test_market.claim(server.key(), nonce);
         let ready = Instant::now();
-        server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
+        server.claim(&claim).await.unwrap();
         ready.elapsed()
     }
 

@@ -133,7 +133,7 @@ async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>)
     let table = async |(index, (server, watcher)): (u64, (&Party, &Party))| {
         let sell = async |nonce| {
             let claim = market.test_market.claim(server.key(), nonce);
-            server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
+            server.claim(&claim).await.unwrap().body.answer
         };
         let share = stream::iter((nonces.start + index..nonces.end).step_by(WATCHERS));
         let answers = share.map(sell).buffered(32).collect().await;

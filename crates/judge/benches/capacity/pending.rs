@@ -17,11 +17,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tollgate_judge::Solo;
-use tollgate_protocol::{
-    AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Effect, LogTime, LoggedBatch, Manifest,
-    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token,
-    Transaction,
-};
+use tollgate_protocol::{AnswerNo, AnswerRef, Batch, ClusterId, Credits, Effect, Filing, LogTime, LoggedBatch, Manifest, Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token, Transaction};
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, ReplicaSecrets};
@@ -133,27 +129,25 @@ impl Shop {
         let transactions = (0..SERVERS + USERS).map(issue).chain([register]).collect();
         let stake = |server| unsigned(party(server), vec![Transaction::Stake { total: FORTUNE }]);
         let commands = [unsigned(operator, transactions)].into_iter();
-        let outcomes = solo.commit(commands.chain((0..SERVERS).map(stake)).collect()).await;
+        let outcomes = solo.commit(commands.chain((0..SERVERS).map(stake)).collect(), &[]).await;
         assert!(outcomes.unwrap().iter().all(Result::is_ok));
     }
 
-    fn claim(&self, no: u64) -> (Claim, Vec<Token>, Vec<Token>) {
+    fn claim(&self, no: u64) -> Filing {
         let mut random = ChaCha8Rng::seed_from_u64(no);
         let mut prompt =
             Vec::from_iter((0..self.tokens).map(|_| random.random_range(0..VOCABULARY)));
         let output = prompt.split_off(prompt.len() * 4 / 5);
-        let (output_len, output_root) = (output.len() as u32, tokens_root(&output));
         let task = Task {
             prompt_len: prompt.len() as u32,
             steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling { seed: random.random(), ..Sampling::GREEDY },
             stop: vec![],
-            max_tokens: output_len,
-            salt: Salt::NONE,
+            max_tokens: output.len() as u32,
+            salt: Salt(random.random()),
         };
         let cache_root = random.random::<[u8; 32]>().into();
-        let root = self.manifest.image.final_root(&task, output_len, output_root, cache_root);
         let body = Order {
             nonce: random.random(),
             server: server_of(no),
@@ -166,7 +160,7 @@ impl Shop {
         };
         let signer = party(SERVERS + random.random_range(0..USERS));
         let order = Signed { body, signer, signature: [0; 64] };
-        (Claim { order, output_len, output_root, cache_root, root }, prompt, output)
+        Filing::new(self.cluster, &order, &self.manifest, &prompt, &output, cache_root)
     }
 
     /// Files these answers, and gives the processor time that it took to make their claims.
@@ -175,19 +169,15 @@ impl Shop {
         let (shop, mut next) = (self.clone(), answers.start);
         let make = move || {
             for first in answers.clone().step_by(CLAIMS_PER_ENTRY as usize) {
-                let transactions =
-                    (first..answers.end.min(first + CLAIMS_PER_ENTRY)).flat_map(|no| {
-                        let (claim, prompt, output) = shop.claim(no);
-                        claim.pieces(&prompt, &output)
-                    });
-                let batch = unsigned(server_of(first), transactions.collect());
-                entries.blocking_send(vec![batch]).unwrap();
+                let filings = (first..answers.end.min(first + CLAIMS_PER_ENTRY)).map(|no| shop.claim(no));
+                let (claims, payloads): (_, Vec<_>) = filings.map(|it| (Transaction::from(it.claim), it.payload)).unzip();
+                entries.blocking_send((vec![unsigned(server_of(first), claims)], payloads)).unwrap();
             }
             used(ClockId::ThreadCPUTime)
         };
         let maker = on_cores_of(1, || thread::spawn(make));
-        while let Some(entry) = made.recv().await {
-            for outcome in solo.commit(entry).await.unwrap() {
+        while let Some((entry, payloads)) = made.recv().await {
+            for outcome in solo.commit(entry, &payloads).await.unwrap() {
                 if let Effect::Claimed(receipt) = outcome.unwrap() {
                     assert_eq!(receipt.answer, AnswerNo(next));
                     next += 1;

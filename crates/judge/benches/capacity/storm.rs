@@ -38,7 +38,7 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
         join(WATCHERS, &|me| Topics { servers: [me.key()].into(), ..Topics::default() }).await;
     let sell = async |nonce| {
         let claim = market.test_market.claim(server.key(), u64::MAX - nonce);
-        server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
+        server.claim(&claim).await.unwrap();
     };
     stream::iter(0..answers).for_each_concurrent(256, sell).await;
     let watchers = (0..WATCHERS).map(|n| join(n, &|_| Topics { games: true, ..Topics::default() }));

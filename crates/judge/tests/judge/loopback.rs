@@ -42,7 +42,7 @@ impl Bench {
 
     async fn sell(&self, nonce: u64) -> Receipt {
         let claim = self.test_market.claim(self.server.key(), nonce);
-        self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body
+        self.server.claim(&claim).await.unwrap().body
     }
 
     async fn sell_all(&self, nonces: std::ops::Range<u64>) {

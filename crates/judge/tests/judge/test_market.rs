@@ -5,11 +5,7 @@ use std::sync::Arc;
 
 use tollgate_client::{Client, Party};
 use tollgate_merkle::Tree;
-use tollgate_protocol::{
-    AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Cut, Dissection, Fingerprint,
-    FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order,
-    PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction,
-};
+use tollgate_protocol::{AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Cut, Dissection, Filing, Fingerprint, FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order, PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction};
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
     tokens_root,
@@ -120,8 +116,8 @@ impl TestMarket {
     }
 
     /// A claim of [`PROMPT`] and [`OUTPUT`].
-    pub fn claim(&self, server: PartyKey, nonce: u64) -> Claim {
-        self.claim_of(&self.user, server, nonce, &self.task, &OUTPUT)
+    pub fn claim(&self, server: PartyKey, nonce: u64) -> Filing {
+        self.claim_of(&self.user, server, nonce, &self.task, &PROMPT, &OUTPUT)
     }
 
     pub fn claim_of(
@@ -130,8 +126,9 @@ impl TestMarket {
         server: PartyKey,
         nonce: u64,
         task: &Task,
+        prompt: &[Token],
         output: &[Token],
-    ) -> Claim {
+    ) -> Filing {
         let order = Order {
             nonce: u128::from(nonce).to_le_bytes(),
             server,
@@ -142,10 +139,8 @@ impl TestMarket {
             audit: false,
             shortened_by: 0,
         };
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let cache_root = made_up(nonce, 0);
-        let root = self.manifest.image.final_root(task, output_len, output_root, cache_root);
-        Claim { order: user.sign(self.cluster, order), output_len, output_root, cache_root, root }
+        let order = user.sign(self.cluster, order);
+        Filing::new(self.cluster, &order, &self.manifest, prompt, output, made_up(nonce, 0))
     }
 
     /// The move that picks `path[number]`, in an answer's only game. The server makes the even ones.

@@ -9,12 +9,7 @@ use tollgate_model::{Model, Replay};
 use tollgate_player::{
     GameTracker, Honest, Line, PartyNo, Request, Role, Strategy, Trace, manifest,
 };
-use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, Claim, ClusterId, Credits, Economics,
-    Effect, Entropy, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey,
-    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task,
-    Transaction, Transcript, Turn,
-};
+use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, ClusterId, Credits, Economics, Effect, Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey, PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task, Transaction, Transcript, Turn};
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_vm::tokens_root;
 
@@ -150,8 +145,8 @@ impl World {
             shortened_by: 0,
         };
         let order = identity(USER).sign(CLUSTER, order);
-        let claim = Claim::new(order, &self.manifest.image, &output, cache_root);
-        let Effect::Claimed(receipt) = self.must(SERVER, claim.pieces(&prompt, &output).remove(0))
+        let Filing { claim, .. } = Filing::new(CLUSTER, &order, &self.manifest, &prompt, &output, cache_root);
+        let Effect::Claimed(receipt) = self.must(SERVER, claim.into())
         else {
             panic!("no receipt");
         };

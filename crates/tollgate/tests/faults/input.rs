@@ -103,7 +103,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let traffic = Traffic::start(&judges).await;
     let (id, server) = (traffic.parties.client.cluster(), traffic.parties.server.identity());
     let claim = traffic.parties.claim();
-    let receipt = traffic.parties.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
+    let receipt = traffic.parties.server.claim(&claim).await.unwrap();
     traffic.history().record_receipt(&receipt.body);
     let (transactions, cluster) = (claim.pieces(&PROMPT, &OUTPUT), judges.cluster());
 

@@ -12,11 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Claim, Credits, Dissection, Event,
-    Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Salt,
-    Sampling, Status, Tariff, Task, Token, Topics, Transaction,
-};
+use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Credits, Dissection, Event, Filing, Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Salt, Sampling, Status, Tariff, Task, Token, Topics, Transaction};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
 
@@ -165,7 +161,7 @@ impl Parties {
     }
 
     /// A new claim of [`PROMPT`] and [`OUTPUT`].
-    pub fn claim(&self) -> Claim {
+    pub fn claim(&self) -> Filing {
         let task = Task {
             prompt_len: PROMPT.len() as u32,
             steering_len: 0,
@@ -186,13 +182,13 @@ impl Parties {
             shortened_by: 0,
         };
         let order = self.user.sign(self.client.cluster(), order);
-        Claim::new(order, &MANIFEST.image, &OUTPUT, Root::from(random()))
+        Filing::new(self.client.cluster(), &order, &MANIFEST, &PROMPT, &OUTPUT, Root::from(random()))
     }
 
     async fn write(self: Arc<Self>) {
         while !self.done.load(Ordering::Relaxed) {
             let claim = self.claim();
-            let receipt = self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body;
+            let receipt = self.server.claim(&claim).await.unwrap().body;
             self.history().record_receipt(&receipt);
             if receipt.answer.0 % CHALLENGE_EVERY == 0 {
                 match self.play(&claim, receipt.answer).await {
@@ -207,7 +203,7 @@ impl Parties {
         }
     }
 
-    async fn play(&self, claim: &Claim, answer: AnswerNo) -> Result<(), Refusal> {
+    async fn play(&self, claim: &Filing, answer: AnswerNo) -> Result<(), Refusal> {
         let transaction = async |party: &Party, transaction| match party.transact(transaction).await
         {
             Ok(_) | Err(Refusal::Repeated) => Ok(()),

@@ -9,10 +9,7 @@ use tollgate_devnet::Layout;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_model_import::Catalog;
 use tollgate_player::{Trace, respond};
-use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Bisection, Claim, Credits, Dissection, Order, PendingMove,
-    Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
-};
+use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Bisection, Credits, Dissection, Filing, Order, PendingMove, Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 
@@ -103,8 +100,8 @@ impl Hand {
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
-        let claim = Claim::new(order, model.image(), output, cache_root);
-        self.runtime.block_on(self.party.claim(&claim, PROMPT, output)).map(|it| it.body)
+        let claim = Filing::new(client.cluster(), &order, &manifest, PROMPT, output, cache_root);
+        self.runtime.block_on(self.party.claim(&claim)).map(|it| it.body)
     }
 }
 

@@ -4,10 +4,7 @@ use std::path::Path;
 
 use tollgate_client::Party;
 use tollgate_devnet::Layout;
-use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AssertionNo, Bisection, Credits, Dissection, Economics,
-    Equivocation, Fingerprint, Move, Scope, SignedTokens, Transaction,
-};
+use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, AssertionNo, Bisection, Credits, Dissection, Economics, Equivocation, Fingerprint, Move, Salt, Scope, SignedTokens, Transaction};
 use tollgate_wire::{Founding, read_key};
 
 use crate::by_hand::Hand;
@@ -139,7 +136,7 @@ fn a_cheater_who_contradicts_its_own_lies_takes_nothing_from_a_watcher_with_the_
         let answer = siege.challenged_lie(1);
         let excerpt = SignedTokens { id: siege.view(answer).receipt.id, start: 0, tokens: vec![8] };
         let excerpt = cheater.identity().sign(cheater.client().cluster(), excerpt);
-        let evidence = Equivocation::find(answer, &excerpt, &[7]).unwrap();
+        let evidence = Equivocation::find(answer, &excerpt, &[7], Salt::NONE).unwrap();
         siege.send(cheater, [Transaction::Contradict(Box::new(evidence))]);
         let account = runtime.block_on(cheater.client().account(watcher)).unwrap();
         let view = siege.view(answer);

@@ -6,10 +6,7 @@ use std::path::Path;
 use tokio::runtime::Runtime;
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Ports};
-use tollgate_protocol::{
-    AnswerId, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Salt, Sampling,
-    Tariff, Task, Transaction, encode,
-};
+use tollgate_protocol::{AnswerId, AnswerRef, AuditStatus, Credits, Filing, Manifest, Order, Refusal, Salt, Sampling, Tariff, Task, Transaction, encode};
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
 
@@ -30,7 +27,7 @@ async fn register_another_model(client: &Client, dir: &Path) -> Image {
 }
 
 /// A claim by `me.key` whose prompt and output are [`TOKENS`].
-fn claim_on(dir: &Path, client: &Client, image: &Image) -> Claim {
+fn claim_on(dir: &Path, client: &Client, image: &Image) -> Filing {
     let (prompt_root, sampling) = (tokens_root(&TOKENS), Sampling::GREEDY);
     let order = Order {
         nonce: random(),
@@ -51,7 +48,7 @@ fn claim_on(dir: &Path, client: &Client, image: &Image) -> Claim {
         shortened_by: 0,
     };
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
-    Claim::new(order, image, &TOKENS, prompt_root)
+    Filing::new(client.cluster(), &order, manifest, &TOKENS, &TOKENS, prompt_root)
 }
 
 /// Registers a model called "former", on which `me.key` sells an answer and `rival.key` challenges it.
@@ -71,7 +68,7 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
 
     watcher.stake(Credits(5_000_000)).await.unwrap();
     let claim = claim_on(dir, &client, &image);
-    let answer = server.claim(&claim, &TOKENS, &TOKENS).await?.body.answer;
+    let answer = server.claim(&claim).await?.body.answer;
     watcher.transact_once(Transaction::challenge(answer)).await.map(drop)
 }
 

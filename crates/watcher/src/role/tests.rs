@@ -13,10 +13,7 @@ use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player_runtime::{Notice, Setup, Workers};
-use tollgate_protocol::{
-    By, Claim, Economics, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt,
-    Sampling, Tariff, Task, Transaction,
-};
+use tollgate_protocol::{By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt, Sampling, Tariff, Task, Transaction};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 
@@ -66,7 +63,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
         shortened_by: 0,
     };
     let order = user.identity().place(client.cluster(), order).order;
-    let claim = Claim::new(order, model.image(), &[7], Root::from([9; 32]));
+    let claim = Filing::new(client.cluster(), &order, &manifest, &[1], &[7], Root::from([9; 32]));
     let receipt = server.claim(&claim, &[1], &[7]).await.unwrap().body;
     if is_closed {
         until(async || client.overview().await.now >= receipt.window_closes_at).await;

@@ -7,11 +7,7 @@ use std::iter;
 
 use tollgate_model::Shape;
 use tollgate_player::outline;
-use tollgate_protocol::{
-    AnswerNo, AssertionNo, Bisection, Claim, ClusterId, Credits, Dissection, Economics, Event,
-    Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move,
-    NodeIndex, Order, Refusal, Root, Salt, Sampling, Side, Speed, Tariff, Task, Transaction,
-};
+use tollgate_protocol::{AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Dissection, Economics, Event, Filing, Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order, Refusal, Root, Salt, Sampling, Side, Speed, Tariff, Task, Transaction};
 use tollgate_rules::{MemoryStore, Outlook, Rules};
 use tollgate_vm::tokens_root;
 
@@ -87,7 +83,7 @@ impl Storm {
                 shortened_by: 0,
             };
             let order = user.sign(CLUSTER, order);
-            let claim = Claim::new(order, &manifest.image, &output, Root::from([0; 32]));
+            let claim = Filing::new(CLUSTER, &order, &manifest, &prompt, &output, Root::from([0; 32]));
             for piece in claim.pieces(&prompt, &output) {
                 if let Err(Refusal::OverCap { needed }) = rules.transact(server.key(), &piece) {
                     speed = needed;

@@ -11,10 +11,7 @@ use tollgate_adversary::{Assignment, Play, Plot};
 use tollgate_client::{Client, Listener, Party};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Courier, Defender, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{
-    AnswerNo, Claim, Credits, Effect, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task,
-    Transaction,
-};
+use tollgate_protocol::{AnswerNo, Credits, Effect, Filing, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task, Transaction};
 use tollgate_vm::tokens_root;
 
 use crate::resent::TransactOnce;
@@ -88,8 +85,8 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Claim::new(order, TINY.image(), &run.output, run.cache_root);
-        test_market.server.claim(&claim, prompt, &run.output).await.unwrap().body.answer
+        let claim = Filing::new(test_market.client.cluster(), &order, &test_market.manifest, prompt, &run.output, run.cache_root);
+        test_market.server.claim(&claim).await.unwrap().body.answer
     };
     let mut answers = join_all((0..2 * HALF).map(claim)).await;
     answers.sort();

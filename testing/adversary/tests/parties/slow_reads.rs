@@ -13,10 +13,7 @@ use tollgate_adversary::Assignment;
 use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_player_runtime::PlayerRuntime;
-use tollgate_protocol::{
-    AnswerNo, Claim, Credits, GameParams, LogTime, Order, Query, Reply, Salt, Sampling, Tariff,
-    Task, Topics, Transaction,
-};
+use tollgate_protocol::{AnswerNo, Credits, Filing, GameParams, LogTime, Order, Query, Reply, Salt, Sampling, Tariff, Task, Topics, Transaction};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
@@ -53,8 +50,8 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Claim::new(order, TINY.image(), &run.output, run.cache_root);
-        test_market.server.claim(&claim, &input, &run.output).await.unwrap().body.answer
+        let claim = Filing::new(test_market.client.cluster(), &order, &test_market.manifest, &input, &run.output, run.cache_root);
+        test_market.server.claim(&claim).await.unwrap().body.answer
     };
     join_all((0..count).map(claim)).await
 }

@@ -11,10 +11,7 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, Defender, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, Claim, Credits, Economics, GameParams, LogTime, Order, Salt,
-    Sampling, Tariff, Task, Transcript,
-};
+use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Credits, Economics, Filing, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task, Transcript};
 use tollgate_vm::tokens_root;
 use tollgate_watcher::{Checked, Config, Watcher};
 
@@ -87,8 +84,8 @@ impl TestMarket {
             .unwrap_or_else(|| {
                 Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }.truth()
             });
-        let claim = Claim::new(order, TINY.image(), &answer.output, answer.cache_root);
-        self.server.claim(&claim, prompt, &answer.output).await.unwrap().body.answer
+        let claim = Filing::new(self.client.cluster(), &order, &self.manifest, prompt, &answer.output, answer.cache_root);
+        self.server.claim(&claim).await.unwrap().body.answer
     }
 
     /// The server's player runtime, with nothing in its cache.

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::Instant;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AnswerId, Claim, PartyKey, Receipt, Token};
+use tollgate_protocol::{AnswerId, ClusterId, Filing, Identity, Order, PartyKey, Receipt, Signed};
 
 use super::census::Fingerprint;
 use super::{PROGRESS_INTERVAL, Run};
@@ -74,10 +74,10 @@ impl Run {
         let made: Vec<_> =
             group.map(|index| self.make_up(Ticket::Backlog(index), &servers)).collect();
         let claims =
-            made.iter().map(|(server, claim, prompt, output)| server.claim(claim, prompt, output));
+            made.iter().map(|(server, filing)| server.claim(filing));
         let receipts =
             try_join_all(claims).await.context("the judge refused a claim of the backlog")?;
-        let users = made.iter().map(|(_, claim, ..)| claim.order.signer);
+        let users = made.iter().map(|(_, filing)| filing.claim.order.signer);
         Ok(users.zip(receipts.into_iter().map(|receipt| receipt.body)).collect())
     }
 
@@ -86,14 +86,22 @@ impl Run {
         &self,
         ticket: Ticket,
         servers: &'a [Party],
-    ) -> (&'a Party, Claim, Vec<Token>, Vec<Token>) {
+    ) -> (&'a Party, Filing) {
         let manifest = &self.manifest;
         let wish = self.plan.wish(ticket, manifest.vocabulary);
         let server = &servers[wish.server as usize];
         let output = self.plan.made_up_output(&wish, manifest.vocabulary);
         let cache_root = wish.task.prompt_root;
+        let cluster = self.client.cluster();
+        let user = self.cast.identity(Member::User(wish.user));
         let order = wish.order(ticket, server.key(), manifest.root(), self.tariff());
-        let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
-        (server, Claim::new(order, &manifest.image, &output, cache_root), wish.prompt, output)
+        let order = salt_and_sign(&user, cluster, order);
+        (server, Filing::new(cluster, &order, manifest, &wish.prompt, &output, cache_root))
     }
+}
+
+/// Does to `order` what a gateway would.
+pub(super) fn salt_and_sign(user: &Identity, cluster: ClusterId, mut order: Order) -> Signed<Order> {
+    order.task.salt = user.salt(cluster, order.nonce);
+    user.sign(cluster, order)
 }

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 use tollgate_model::{Engine, Kernels};
-use tollgate_protocol::{Claim, Identity, Root, Token};
+use tollgate_protocol::{Filing, Identity, Root, Token};
 
 use super::Run;
 use crate::clock::Moment;
@@ -99,12 +99,13 @@ impl Run {
             let turn = index as usize % servers.len();
             let order =
                 wish.order(ticket, servers[turn].key(), self.manifest.root(), self.tariff());
-            let order = users[turn].sign(self.client.cluster(), order);
-            let claim = Claim::new(order, &self.manifest.image, output, *cache_root);
-            servers[turn].claim(&claim, &wish.prompt, output).await
+            let cluster = self.client.cluster();
+let order = super::backlog::salt_and_sign(&users[turn], cluster, order);
+            let claim = Filing::new(cluster, &order, &self.manifest, &wish.prompt, output, *cache_root);
+            servers[turn].claim(&claim).await
         } else {
-            let (server, claim, prompt, output) = self.make_up(ticket, &servers);
-            server.claim(&claim, &prompt, &output).await
+            let (server, claim) = self.make_up(ticket, &servers);
+            server.claim(&claim).await
         };
         let receipt = receipt.context("the judge refused a claim of the surge")?.body;
         self.tally.lock().acknowledge(receipt.id, Stub::of(&receipt));

@@ -62,10 +62,10 @@ pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Val
 
 fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
     let fields = match transaction {
-        Transaction::Claim(piece) => json!({
+        Transaction::Claim(claim) => json!({
             "act": "claim",
-            "id": piece.claim.order.id(cluster),
-            "root": piece.claim.root.to_string(),
+            "id": claim.id(),
+            "root": claim.root.to_string(),
         }),
         Transaction::Challenge { answer, refunds } => {
             json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": 0 })
@@ -119,7 +119,6 @@ fn short_hash(dissection: &Dissection) -> u32 {
 fn outcome(outcome: &Outcome) -> Value {
     match outcome {
         Ok(Effect::Accepted | Effect::Each(_)) => json!({ "outcome": "accepted" }),
-        Ok(Effect::Partial) => json!({ "outcome": "partial" }),
         Ok(Effect::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
         Ok(Effect::Backed { assertion, ahead }) => {
             json!({ "outcome": "backed", "backs": assertion.0, "ahead": ahead })

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tollgate_adversary::Accomplice;
-use tollgate_protocol::{AnswerId, ClusterId, Credits, Identity, Root};
+use tollgate_protocol::{AnswerId, ClusterId, Credits, Identity, Root, Salt, Task};
 
 use super::{Plan, Wish};
 
@@ -56,7 +56,14 @@ impl Cast {
     /// The id that the answer to `wish` will have.
     pub fn id(self, cluster: ClusterId, model: Root, wish: &Wish) -> AnswerId {
         let user = self.identity(Member::User(wish.user));
-        AnswerId::of(cluster, user.key(), wish.ticket.nonce_of(&user), model, &wish.task)
+        let task = Task { salt: self.salt(cluster, wish), ..wish.task.clone() };
+        AnswerId::of(cluster, user.key(), wish.ticket.nonce_of(&user), model, &task)
+    }
+
+    /// The salt that a gateway gives the task of `wish`.
+    pub fn salt(self, cluster: ClusterId, wish: &Wish) -> Salt {
+        let user = self.identity(Member::User(wish.user));
+        user.salt(cluster, wish.ticket.nonce_of(&user))
     }
 }
 

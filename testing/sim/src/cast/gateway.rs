@@ -73,7 +73,7 @@ impl Actor {
                 let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
                     .contains(&bought.receipt.id)
                     && (is_passed || !is_audited)
-                    && bought.receipt.output_root == tokens_root(&bought.output)
+                    && bought.receipt.output_root == bought.output_key.root(&bought.output)
                     && text.is_some_and(|text| !is_streamed || tokens == text);
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }

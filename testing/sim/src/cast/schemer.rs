@@ -9,10 +9,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{
-    AnswerNo, AnswerRef, Claim, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root, Salt,
-    Sampling, Scope, Status, Task, Transaction,
-};
+use tollgate_protocol::{AnswerNo, AnswerRef, Filing, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root, Salt, Sampling, Scope, Status, Task, Transaction};
 use tollgate_vm::tokens_root;
 
 use super::accomplices::contradiction;
@@ -124,12 +121,12 @@ impl Schemer {
             shortened_by: 0,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
-        let claim = Claim::new(order, &manifest.image, &output, self.made_up_root());
-        let mut filed = self.server.claim(&claim, &prompt, &output).await;
+        let claim = Filing::new(self.client.cluster(), &order, manifest, &prompt, &output, self.made_up_root());
+        let mut filed = self.server.claim(&claim).await;
         while let Err(Refusal::OverCap { needed }) = filed {
             // Another of its claims may have needed more meanwhile.
             let _ = self.server.declare(needed).await;
-            filed = self.server.claim(&claim, &prompt, &output).await;
+            filed = self.server.claim(&claim).await;
         }
         let fail = |why: &_| {
             let story = &mut world.history.lock().story;

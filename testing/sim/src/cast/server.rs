@@ -95,8 +95,10 @@ impl Runner for Dripper {
                 }
             }
             let Forgery { output, cache_root, trace, .. } = run;
-            let trace = Box::new(trace);
-            let _ = progress.send(Progress::Finished(Finished { output, cache_root, trace }));
+            let mut trace = Box::new(trace);
+let cache_children = trace.cache_children();
+let finished = Finished { output, cache_root, cache_children, trace };
+            let _ = progress.send(Progress::Finished(finished));
         });
         true
     }

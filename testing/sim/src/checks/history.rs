@@ -219,7 +219,6 @@ impl History {
         }
         let no = match (got, transaction.answer()) {
             (Ok(Effect::Claimed(receipt)), _) => return self.learn_receipt(&receipt.body),
-            (Ok(Effect::Partial), _) => return self.story.count("claims in pieces"),
             (Err(Refusal::Settled(status)), Some(no)) => return self.learn_status(no, *status),
             (Ok(_) | Err(Refusal::TimedOut { .. }), Some(no)) => no,
             _ => return,

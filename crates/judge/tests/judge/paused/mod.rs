@@ -204,7 +204,7 @@ impl Bench {
 
     async fn sell(&self, nonce: u64) -> AnswerNo {
         let claim = self.test_market.claim(self.server.key(), nonce);
-        self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
+        self.server.claim(&claim).await.unwrap().body.answer
     }
 
     fn claim(&self, nonce: u64) -> Vec<Transaction> {

@@ -378,7 +378,7 @@ async fn a_member_cannot_have_the_leader_and_a_far_pair_apply_different_entries(
 async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
     let bench = Bench::new().await;
     let claim = bench.test_market.claim(bench.server.key(), 0);
-    let (server, receipt) = (bench.server.key(), bench.server.claim(&claim, &PROMPT, &OUTPUT));
+    let (server, receipt) = (bench.server.key(), bench.server.claim(&claim));
     let receipt = receipt.await.unwrap().body;
     let id = bench.test_market.claim(server, 1).order.id(genesis().cluster);
     let forged = Receipt { id, ..receipt.clone() };

@@ -5,7 +5,7 @@ use std::future::ready;
 use futures::executor::block_on;
 use tollgate_adversary::Arena;
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{Claim, Credits, Effect, GameParams, LogTime, Root, Salt, Sampling, Task};
+use tollgate_protocol::{Credits, Effect, Filing, GameParams, LogTime, Root, Salt, Sampling, Task};
 use tollgate_vm::tokens_root;
 
 use super::*;
@@ -47,7 +47,7 @@ fn claim(arena: &mut Arena) -> Receipt {
         salt: Salt::NONE,
     };
     let order = arena.order(server.key(), &task);
-    let claim = Claim::new(order, &arena.manifest.image, &tokens, Root::from([0; 32]));
+    let claim = Filing::new(arena.genesis.cluster, &order, &arena.manifest, &tokens, &tokens, Root::from([0; 32]));
     match arena.transact(&server, claim.pieces(&tokens, &tokens).remove(0)) {
         Ok(Effect::Claimed(receipt)) => *receipt,
         other => panic!("{other:?}"),
