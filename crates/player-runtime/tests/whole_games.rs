@@ -62,7 +62,7 @@ impl Market {
             shortened_by: 0,
         };
         let order = user.identity().sign(client.cluster(), order);
-        let claim = Filing::new(client.cluster(), &order, &manifest, &prompt, &output, cache_root);
+        let claim = Filing::new(client.cluster(), &order, &manifest(&TINY, "tiny"), &prompt, &output, cache_root);
         server.claim(&claim).await.unwrap();
         Self { operator, server, _judge: judge, _data: data }
     }

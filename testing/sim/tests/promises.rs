@@ -29,7 +29,7 @@ fn every_promise_holds_under_every_kind_of_fault() {
     let events = [
         "batches sent elsewhere",
         "changes of leader",
-        "claims in pieces",
+        "long claims",
         "clock faults",
         "corrupt disks",
         "crashes",

@@ -5,10 +5,7 @@ mod tree;
 
 use std::iter;
 
-use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, KeptClaim, Overview, Page, Payload, PurchaseView,
-    Query, Reply, Scope, Status, Transcript,
-};
+use tollgate_protocol::{AccountView, AnswerNo, AnswerRef, AnswerView, KeptClaim, Overview, Page, PurchaseView, Query, Reply, Scope, Status};
 
 pub use self::tree::{AssertionCopy, NextMove};
 use crate::numbers::AccountNo;
@@ -22,7 +19,7 @@ const TRANSCRIPT_UNITS: usize = 4;
 
 impl<S: Store> Rules<S> {
     /// Answers a question about the state as it is now. The rules hold no tokens, so whoever has the
-    /// payloads must answer [`Query::Transcripts`] with [`transcripts`](Self::transcripts) instead.
+    /// payloads must answer [`Query::Transcripts`] from [`kept_claims`](Self::kept_claims) instead.
     pub fn query(&self, query: &Query) -> Reply {
         let ledger = &self.state.ledger;
         match query {
@@ -159,18 +156,7 @@ impl<S: Store> Rules<S> {
         Some(KeptClaim { summary: state.summary(&answer), payload_id: state.payload_id(&answer) })
     }
 
-    /// The reply to [`Query::Transcripts`], with the payloads that `load` finds. It fails if that does.
-    pub fn transcripts<E>(
-        &self,
-        scope: &Scope,
-        mut load: impl FnMut(&KeptClaim) -> Result<Payload, E>,
-    ) -> Result<Page<Transcript>, E> {
-        let Page { items, next } = self.kept_claims(scope);
-        let items = items.iter().map(|claim| Ok(claim.join(load(claim)?)));
-        Ok(Page { items: items.collect::<Result<_, _>>()?, next })
-    }
-
-    /// The claims whose [transcripts](Self::transcripts) make up one page.
+    /// The claims whose transcripts make up one page.
     pub fn kept_claims(&self, scope: &Scope) -> Page<KeptClaim> {
         let state = &self.state;
         let read = |no: AnswerNo| {

@@ -105,7 +105,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let claim = traffic.parties.claim();
     let receipt = traffic.parties.server.claim(&claim).await.unwrap();
     traffic.history().record_receipt(&receipt.body);
-    let (transactions, cluster) = (claim.pieces(&PROMPT, &OUTPUT), judges.cluster());
+    let (transactions, cluster) = (vec![Transaction::from(claim.claim)], judges.cluster());
 
     let body = encode(&Batch { transactions: transactions.clone() });
     for replica in ALL {

@@ -100,6 +100,7 @@ impl Hand {
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
+        let manifest = tollgate_player::manifest(model, "tiny");
         let claim = Filing::new(client.cluster(), &order, &manifest, PROMPT, output, cache_root);
         self.runtime.block_on(self.party.claim(&claim)).map(|it| it.body)
     }

@@ -18,21 +18,21 @@ use crate::resent::TransactOnce;
 const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
 const TOKENS: [u32; 2] = [1, 2];
 
-async fn register_another_model(client: &Client, dir: &Path) -> Image {
+async fn register_another_model(client: &Client, dir: &Path) -> Manifest {
     let tiny = client.models().await.remove(0);
     let image = Image { root: tokens_root(&[1]), ..tiny.image };
     let former = Manifest { name: "former".to_owned(), image, ..tiny };
-    client.party(read_key(&Founding::operator_path(dir)).unwrap()).register(former).await.unwrap();
-    image
+    client.party(read_key(&Founding::operator_path(dir)).unwrap()).register(former.clone()).await.unwrap();
+    former
 }
 
 /// A claim by `me.key` whose prompt and output are [`TOKENS`].
-fn claim_on(dir: &Path, client: &Client, image: &Image) -> Filing {
+fn claim_on(dir: &Path, client: &Client, manifest: &Manifest) -> Filing {
     let (prompt_root, sampling) = (tokens_root(&TOKENS), Sampling::GREEDY);
     let order = Order {
         nonce: random(),
         server: read_key(&dir.join("me.key")).unwrap().key(),
-        model: image.root,
+        model: manifest.root(),
         task: Task {
             prompt_len: 2,
             steering_len: 0,
@@ -61,13 +61,13 @@ async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Res
     let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
     let party = |path: &Path| client.party(read_key(path).unwrap());
     let [server, watcher] = ["me.key", "rival.key"].map(|file| party(&dir.join(file)));
-    let image = register_another_model(&client, dir).await;
+    let manifest = register_another_model(&client, dir).await;
     if has_just_started {
-        server.confine(Some(image.root)).await.unwrap();
+        server.confine(Some(manifest.root())).await.unwrap();
     }
 
     watcher.stake(Credits(5_000_000)).await.unwrap();
-    let claim = claim_on(dir, &client, &image);
+    let claim = claim_on(dir, &client, &manifest);
     let answer = server.claim(&claim).await?.body.answer;
     watcher.transact_once(Transaction::challenge(answer)).await.map(drop)
 }
@@ -252,11 +252,11 @@ fn a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_windo
     );
 }
 
-/// Leaves a finished run on `image` in the outbox of `me.key`, as a process that was killed would.
-fn leave_in_outbox(dir: &Path, client: &Client, image: &Image) -> AnswerId {
-    let claim = claim_on(dir, client, image);
-    let id = claim.order.id(client.cluster());
-    let record = encode(&(0_u8, claim, &TOKENS[..], &TOKENS[..]));
+/// Leaves a finished run on a model in the outbox of `me.key`, as a process that was killed would.
+fn leave_in_outbox(dir: &Path, client: &Client, manifest: &Manifest) -> AnswerId {
+    let Filing { claim, payload } = claim_on(dir, client, manifest);
+    let id = claim.id();
+    let record = encode(&(1_u8, claim, payload));
     std::fs::write(dir.join("me/outbox").join(id.to_string()), record).unwrap();
     id
 }
@@ -277,7 +277,7 @@ fn a_finished_run_is_claimed_before_a_server_retires_and_holds_up_a_change_of_mo
     assert!(refusal.contains("refusing to change --model"), "{refusal}");
     std::fs::remove_file(dir.join("me/outbox").join(other.to_string())).unwrap();
 
-    let id = leave_in_outbox(dir, client, model.image());
+    let id = leave_in_outbox(dir, client, &tollgate_player::manifest(&model, "tiny"));
     Service::start(dir, &mut ports, "server", &format!("{settings}\nretire = true"))
         .wait_until("ready");
     assert_eq!(local.json(&format!("answer {id}"))["status"], "pending");

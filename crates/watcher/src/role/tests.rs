@@ -63,8 +63,9 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
         shortened_by: 0,
     };
     let order = user.identity().place(client.cluster(), order).order;
+    let manifest = tollgate_player::manifest(&model, "tiny");
     let claim = Filing::new(client.cluster(), &order, &manifest, &[1], &[7], Root::from([9; 32]));
-    let receipt = server.claim(&claim, &[1], &[7]).await.unwrap().body;
+    let receipt = server.claim(&claim).await.unwrap().body;
     if is_closed {
         until(async || client.overview().await.now >= receipt.window_closes_at).await;
     }

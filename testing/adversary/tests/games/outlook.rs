@@ -84,8 +84,8 @@ impl Storm {
             };
             let order = user.sign(CLUSTER, order);
             let claim = Filing::new(CLUSTER, &order, &manifest, &prompt, &output, Root::from([0; 32]));
-            for piece in claim.pieces(&prompt, &output) {
-                if let Err(Refusal::OverCap { needed }) = rules.transact(server.key(), &piece) {
+            let claim = Transaction::from(claim.claim);
+                if let Err(Refusal::OverCap { needed }) = rules.transact(server.key(), &claim) {
                     speed = needed;
                     rules
                         .transact(
@@ -93,8 +93,7 @@ impl Storm {
                             &Transaction::Declare { version: speed.floors(), speed },
                         )
                         .unwrap();
-                    rules.transact(server.key(), &piece).unwrap();
-                }
+                    rules.transact(server.key(), &claim).unwrap();
             }
         }
         Self { rules, settings, manifest, server, watcher, speed }

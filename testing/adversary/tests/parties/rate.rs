@@ -85,7 +85,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Filing::new(test_market.client.cluster(), &order, &test_market.manifest, prompt, &run.output, run.cache_root);
+        let claim = Filing::new(test_market.client.cluster(), &order, &crate::test_market::MANIFEST, prompt, &run.output, run.cache_root);
         test_market.server.claim(&claim).await.unwrap().body.answer
     };
     let mut answers = join_all((0..2 * HALF).map(claim)).await;

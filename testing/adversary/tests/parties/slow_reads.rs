@@ -50,7 +50,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Filing::new(test_market.client.cluster(), &order, &test_market.manifest, &input, &run.output, run.cache_root);
+        let claim = Filing::new(test_market.client.cluster(), &order, &crate::test_market::MANIFEST, &input, &run.output, run.cache_root);
         test_market.server.claim(&claim).await.unwrap().body.answer
     };
     join_all((0..count).map(claim)).await

@@ -11,11 +11,12 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, Defender, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Credits, Economics, Filing, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task, Transcript};
+use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Credits, Economics, Filing, GameParams, LogTime, Manifest, Order, Salt, Sampling, Tariff, Task, Transcript};
 use tollgate_vm::tokens_root;
 use tollgate_watcher::{Checked, Config, Watcher};
 
 pub static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
+pub static MANIFEST: LazyLock<Manifest> = LazyLock::new(|| manifest(&TINY, "tiny"));
 
 const FORTUNE: Credits = Credits(1 << 40);
 
@@ -41,7 +42,7 @@ impl TestMarket {
         .unwrap();
         let client = Client::connect(judge.cluster());
         let operator = client.party(judge.operator().clone());
-        operator.register(manifest(&TINY, "tiny")).await.unwrap();
+        operator.register(MANIFEST.clone()).await.unwrap();
         let plan = move |_, task: &Task| plots.get(task.sampling.seed as usize).copied();
         let (server, user) = (enlist(&operator).await, enlist(&operator).await);
         let cheat = Cheat::new(Engine::single_threaded(TINY.clone()), 1, plan);
@@ -84,7 +85,7 @@ impl TestMarket {
             .unwrap_or_else(|| {
                 Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }.truth()
             });
-        let claim = Filing::new(self.client.cluster(), &order, &self.manifest, prompt, &answer.output, answer.cache_root);
+        let claim = Filing::new(self.client.cluster(), &order, &MANIFEST, prompt, &answer.output, answer.cache_root);
         self.server.claim(&claim).await.unwrap().body.answer
     }
 
@@ -144,7 +145,7 @@ pub fn setup() -> Setup {
     let workers = Arc::new(Threads::new(NonZeroUsize::new(2).unwrap()));
     Setup {
         workers,
-        ..Setup::new(manifest(&TINY, "tiny"), Arc::new(Honest::single_threaded(TINY.clone())))
+        ..Setup::new(MANIFEST.clone(), Arc::new(Honest::single_threaded(TINY.clone())))
     }
 }
 

@@ -78,15 +78,21 @@ pub struct Knowledge {
 impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().flat_map(|errand| {
-            let (ids, task) = scenario.orders(&errand.purchase);
+            let orders = scenario.orders(&errand.purchase);
+            let task = &orders[0].1;
             let prompt = &steered_prompt(&errand.purchase);
             let engine = &Engine::single_threaded(MODEL.clone());
             let least = if errand.shortening.is_some() { 1 } else { task.max_tokens };
-            let roots = (least..=task.max_tokens).map(|max_tokens| {
+            Vec::from_iter((least..=task.max_tokens).flat_map(|max_tokens| {
                 let task = &Task { max_tokens, ..task.clone() };
-                tollgate_adversary::Assignment { engine, task, prompt }.truth().trace.root()
-            });
-            Vec::from_iter(roots.flat_map(|root| ids.iter().map(move |&id| (id, root))))
+                let run = tollgate_adversary::Assignment { engine, task, prompt }.truth();
+                let (len, output) = (run.output.len() as u32, tollgate_vm::tokens_root(&run.output));
+                // The orders differ only in their salts, which change neither the output nor the cache.
+                orders.iter().map(move |(id, task)| {
+                    let task = &Task { max_tokens, ..task.clone() };
+                    (*id, MODEL.image().final_root(task, len, output, run.cache_root))
+                })
+            }))
         });
         Self {
             story: RunRecord::default(),
@@ -365,6 +371,7 @@ impl History {
                         "{no}, for {due:?}"
                     );
                     self.learn_number(claim.id, no);
+if claim.lengths.prompt >= 1000 { self.story.count("long claims"); }
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
                 Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),

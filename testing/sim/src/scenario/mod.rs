@@ -41,7 +41,7 @@ const TROUBLE_MS: u64 = 12_000;
 const RESPONSE_WINDOW_MS: u64 = 4000;
 const ALLOWANCE_MS: u64 = 6000;
 const SHORT_PROMPT: u64 = 6;
-/// Its claim travels in two pieces.
+/// Its payload is checked in more than one step.
 const LONGEST: Lengths = Lengths::plain(1000, 5);
 
 /// Every kind of node that a real model has, and next to no work in any.
@@ -205,8 +205,8 @@ impl Scenario {
         })
     }
 
-    /// The ids that the answers to `purchase` may have, and their task.
-    pub fn orders(&self, purchase: &Purchase) -> (Vec<AnswerId>, Task) {
+    /// The ids that the answers to `purchase` may have, each with its task.
+    pub fn orders(&self, purchase: &Purchase) -> Vec<(AnswerId, Task)> {
         let task = Task {
             prompt_len: purchase.prompt.len() as u32,
             steering_len: purchase.steering.len() as u32,
@@ -217,8 +217,11 @@ impl Scenario {
             salt: Salt::NONE,
         };
         let (cluster, user) = (self.genesis.cluster, purchase.user.key());
-        let id = |nonce| AnswerId::of(cluster, user, nonce, self.manifest.root(), &task);
-        (purchase.nonces().map(id).collect(), task)
+        let order = |nonce| {
+            let task = Task { salt: purchase.user.salt(cluster, nonce), ..task.clone() };
+            (AnswerId::of(cluster, user, nonce, self.manifest.root(), &task), task)
+        };
+        purchase.nonces().map(order).collect()
     }
 
     /// Whether honest parties declare all their speed, and the whole mob challenges every answer.

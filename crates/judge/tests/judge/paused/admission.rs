@@ -67,7 +67,7 @@ fn forgeries() -> Vec<Transaction> {
     let transaction = Transaction::Contradict(Box::new(Equivocation {
         answer: AnswerNo(0),
         excerpt,
-        chunk: None,
+        leaf: None,
     }));
     vec![transaction.clone(); Batch::ROOM / encode(&transaction).len()]
 }
@@ -139,7 +139,7 @@ async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_clai
     let flood = |server: &Party, claims: usize| {
         let transactions =
             vec![
-                bench.test_market.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT).remove(0);
+                header_of(bench.test_market.claim(server.key(), 0));
                 claims
             ];
         let served = Arc::new(AtomicUsize::new(0));

@@ -1,8 +1,6 @@
 //! Which queued batches log time waits for, at the leader and at followers.
 
-use tollgate_protocol::{
-    AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, SignedBatch, SignedTokens,
-};
+use tollgate_protocol::{AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, Salt, SignedBatch, SignedTokens};
 
 use super::*;
 
@@ -316,7 +314,7 @@ async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
     leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
     let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
-    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2], Salt::NONE).unwrap();
     let transactions = vec![Transaction::Contradict(Box::new(contradiction))];
     let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     let passed_ms = passing_ms(&bench, &buyer, (&batch, 0), &batch).await;
@@ -330,7 +328,7 @@ async fn buyer_with_junk(bench: &Bench, count: usize) -> (Identity, SignedBatch)
     leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
     let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
-    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2], Salt::NONE).unwrap();
     let transactions = vec![Transaction::Contradict(Box::new(contradiction)); count];
     let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     (buyer, batch)

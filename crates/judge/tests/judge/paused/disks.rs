@@ -67,7 +67,7 @@ async fn a_full_disk_stops_its_replica_and_counts_toward_no_commit() {
 #[tokio::test(start_paused = true)]
 async fn a_row_that_cannot_be_read_is_never_reported_missing() {
     let bench = Bench::new().await;
-    let id = bench.test_market.claim(bench.server.key(), 0).order.id(genesis().cluster);
+    let id = bench.test_market.claim(bench.server.key(), 0).claim.id();
     bench.sell(0).await;
     sleep(5 * SECOND).await;
     let [_, follower, ..] = bench.roles();

@@ -13,11 +13,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Party};
 use tollgate_judge::host::{MemoryFiles, Pool};
 use tollgate_judge::{Boot, Config, Host, Replica, Role};
-use tollgate_protocol::{
-    AnswerNo, AssertionNo, Batch, Dissection, Economics, GameParams, Genesis, Identity, LogTime,
-    Move, Transaction, encode,
-};
-use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
+use tollgate_protocol::{AnswerNo, AssertionNo, Batch, Dissection, Economics, Filing, GameParams, Genesis, Identity, LogTime, Move, PayloadId, Transaction, encode};
+use tollgate_wire::{Ack, Dial, Judge, PayloadList, ReplicaId, Response, Submission, Unavailable};
 
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 use crate::test_market::{OUTPUT, PROMPT, TestMarket, identity};
@@ -208,8 +205,24 @@ impl Bench {
     }
 
     fn claim(&self, nonce: u64) -> Vec<Transaction> {
-        self.test_market.claim(self.server.key(), nonce).pieces(&PROMPT, &OUTPUT)
+        vec![header_of(self.test_market.claim(self.server.key(), nonce))]
     }
+}
+
+/// The payloads of the claims that tests send as bare transactions.
+static PAYLOADS: Mutex<BTreeMap<PayloadId, Vec<u8>>> = Mutex::new(BTreeMap::new());
+
+/// The claim's transaction. Its payload is kept for [`payloads_of`].
+fn header_of(Filing { claim, payload }: Filing) -> Transaction {
+    PAYLOADS.lock().insert(claim.payload_id(), encode(&payload));
+    claim.into()
+}
+
+fn payloads_of(transactions: &[Transaction]) -> PayloadList {
+    PayloadList::new(transactions.iter().filter_map(|transaction| match transaction {
+        Transaction::Claim(claim) => Some(PAYLOADS.lock()[&claim.payload_id()].clone()),
+        _ => None,
+    }))
 }
 
 impl Node {
@@ -220,10 +233,11 @@ impl Node {
         transactions: Vec<Transaction>,
         copies: usize,
     ) -> BoxStream<'static, Ack> {
+        let payloads = payloads_of(&transactions);
         let batch =
             Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { transactions })));
         let submissions =
-            (0..copies as u64).map(move |id| Submission::new(id, None, batch.clone()));
+            (0..copies as u64).map(move |id| Submission::new(id, None, batch.clone()).with_payloads(payloads.clone()));
         self.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
     }
 

@@ -32,12 +32,12 @@ async fn a_check_before_the_log_is_timed_and_metered() {
     let bench = Bench::new().await;
     let [_, follower, ..] = bench.roles();
     // It is refused before the log, and the rules' clock is kept out of it.
-    let forged = bench.test_market.claim(bench.server.key(), 1).pieces(&OUTPUT, &PROMPT);
+    let forged = vec![header_of(bench.test_market.claim(identity(9).key(), 1))];
     follower.cpu.stall(Pool::Rules);
     *follower.cpu.step.lock() = SLOW;
     let metered_us = follower.reading("metered_check_us");
     follower.submit(bench.server.identity(), forged, 1).next().await;
-    assert_eq!(follower.reading("checks_slow"), 2, "the batch's signature, and the piece");
+    assert_eq!(follower.reading("checks_slow"), 2, "the batch's signature, and the claim");
     assert!((metered_us + 1..=1000).contains(&follower.reading("metered_check_us")));
 }
 

@@ -1,7 +1,7 @@
 //! How much of the log goes to transactions that the rules refuse, or that cost their sender
 //! nothing.
 
-use tollgate_protocol::{Answers, AssertionNo, Chunk, ClaimPart, Effect, Speed, Stream};
+use tollgate_protocol::{Answers, AssertionNo, Effect, Speed};
 use tollgate_wire::MIN_CREDIT;
 
 use super::*;
@@ -136,19 +136,6 @@ async fn claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota() {
     assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_piece_of_a_claim_that_is_never_finished_gets_a_bounded_share_of_the_log() {
-    let bench = Bench::new().await;
-    let [leader, ..] = bench.roles();
-    let claim = bench.test_market.claim(bench.server.key(), 0);
-    let piece = Transaction::Claim(Box::new(ClaimPart {
-        claim,
-        chunks: Chunk::cut(Stream::Prompt, &PROMPT),
-    }));
-    assert_eq!(bench.server.transact(piece.clone()).await, Ok(Effect::Partial));
-    let acks = leader.submit(bench.server.identity(), vec![piece; 30], 300);
-    assert!(acks.take_until(sleep(5 * SECOND)).count().await < 200);
-}
 
 #[tokio::test(start_paused = true)]
 async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no_other_signer() {
@@ -239,24 +226,3 @@ async fn a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself()
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn pieces_of_ever_new_claims_that_are_never_finished_get_a_bounded_share_of_the_log() {
-    let bench = Bench::new().await;
-    let ([leader, ..], server) = (bench.roles(), bench.server.identity());
-    bench
-        .server
-        .transact(Transaction::Declare { version: 1, speed: Speed::new(1 << 20) })
-        .await
-        .unwrap();
-    let piece = |nonce| {
-        let claim = bench.test_market.claim(server.key(), nonce);
-        Transaction::Claim(Box::new(ClaimPart {
-            claim,
-            chunks: Chunk::cut(Stream::Prompt, &PROMPT),
-        }))
-    };
-    let batches = (0..1000).map(|at| (30 * at..30 * at + 30).map(piece).collect()).collect();
-    let acks = submit_each(leader, server, batches).take_until(sleep(5 * SECOND));
-    let answered = acks.count().await;
-    assert!(answered < 500, "{answered}");
-}

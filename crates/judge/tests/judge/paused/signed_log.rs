@@ -109,7 +109,7 @@ async fn a_batch_is_logged_whole_with_the_places_of_the_transactions_that_were_s
     let bench = Bench::new().await;
     let [leader, follower, ..] = bench.roles();
     let records = follower.records(leader.replica.status().applied);
-    let anothers = bench.test_market.claim(identity(9).key(), 0).pieces(&PROMPT, &OUTPUT).remove(0);
+    let anothers = header_of(bench.test_market.claim(identity(9).key(), 0));
     let transactions = vec![
         anothers.clone(),
         bench.claim(0).remove(0),

@@ -36,8 +36,8 @@ fn issue(signer: &Identity) -> SignedBatch {
 /// Each has something that its signer did not sign.
 fn forgeries(bench: &Bench) -> [SignedBatch; 2] {
     let mut claim = bench.test_market.claim(bench.server.key(), 0);
-    claim.order.body.tariff.output_token = Credits(1000);
-    let transactions = claim.pieces(&PROMPT, &OUTPUT);
+    claim.claim.order.body.tariff.output_token = Credits(1000);
+    let transactions = vec![header_of(claim)];
     [
         SignedBatch { signer: genesis().operator, ..issue(&identity(99)) },
         bench.server.identity().sign_batch(genesis().cluster, Batch { transactions }),
@@ -380,7 +380,7 @@ async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed(
     let claim = bench.test_market.claim(bench.server.key(), 0);
     let (server, receipt) = (bench.server.key(), bench.server.claim(&claim));
     let receipt = receipt.await.unwrap().body;
-    let id = bench.test_market.claim(server, 1).order.id(genesis().cluster);
+    let id = bench.test_market.claim(server, 1).claim.id();
     let forged = Receipt { id, ..receipt.clone() };
     for thief in 0..5 {
         // The thief has its replica's address too, and confirms the receipt to whoever asks there.

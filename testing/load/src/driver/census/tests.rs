@@ -1,11 +1,12 @@
 //! The judge's real rules, with losses planted in what they reply.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use futures::executor::block_on;
 use tollgate_adversary::Arena;
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{Credits, Effect, Filing, GameParams, LogTime, Root, Salt, Sampling, Task};
+use tollgate_protocol::{Credits, Effect, Filing, GameParams, KeptClaim, LogTime, Page, Payload, Root, Salt, Sampling, Task};
 use tollgate_vm::tokens_root;
 
 use super::*;
@@ -17,24 +18,25 @@ const FIRST_KEPT: AnswerNo = AnswerNo(400);
 const LAST_PRUNED: AnswerNo = AnswerNo(FIRST_KEPT.0 - 1);
 
 /// Files an answer each millisecond, and waits until those before [`FIRST_KEPT`] are pruned.
-fn backlog() -> (Arena, Vec<Fingerprint>) {
+fn backlog() -> (Arena, Vec<Fingerprint>, Vec<Arc<Payload>>) {
     let manifest = tollgate_player::manifest(&Model::new(Weights::tiny()).unwrap(), "tiny");
     let (challenge_window_ms, retention_ms) = (10_000, KEPT_MS - 10_000);
     let settings = GameParams { challenge_window_ms, retention_ms, ..GameParams::default() };
     let mut arena = Arena::new(manifest, settings);
     let file = |at_ms| {
         arena.wait_until(LogTime(at_ms));
-        Fingerprint::of(&claim(&mut arena))
+        let (receipt, payload) = claim(&mut arena);
+(Fingerprint::of(&receipt), payload)
     };
-    let filed = (0..ANSWERS).map(file).collect();
+    let (filed, payloads) = (0..ANSWERS).map(file).unzip();
     arena.wait_until(LogTime(LAST_PRUNED.0 + KEPT_MS));
     while arena.rules.has_deferred() {
         arena.rules.tick(0);
     }
-    (arena, filed)
+    (arena, filed, payloads)
 }
 
-fn claim(arena: &mut Arena) -> Receipt {
+fn claim(arena: &mut Arena) -> (Receipt, Arc<Payload>) {
     let (server, tokens) = (arena.enlist("server"), [1]);
     let (prompt_root, sampling, stop) = (tokens_root(&tokens), Sampling::GREEDY, vec![]);
     let task = Task {
@@ -47,17 +49,24 @@ fn claim(arena: &mut Arena) -> Receipt {
         salt: Salt::NONE,
     };
     let order = arena.order(server.key(), &task);
-    let claim = Filing::new(arena.genesis.cluster, &order, &arena.manifest, &tokens, &tokens, Root::from([0; 32]));
-    match arena.transact(&server, claim.pieces(&tokens, &tokens).remove(0)) {
-        Ok(Effect::Claimed(receipt)) => *receipt,
+    let Filing { claim, payload } = Filing::new(arena.genesis.cluster, &order, &arena.manifest, &tokens, &tokens, Root::from([0; 32]));
+    match arena.transact(&server, claim.into()) {
+        Ok(Effect::Claimed(receipt)) => (*receipt, payload),
         other => panic!("{other:?}"),
     }
 }
 
+fn reply(arena: &Arena, payloads: &[Arc<Payload>], query: &Query) -> Reply {
+    let Query::Transcripts(scope) = query else { return arena.rules.query(query) };
+    let Page { items, next } = arena.rules.kept_claims(scope);
+    let join = |it: &KeptClaim| it.join(Payload::clone(&payloads[it.summary.answer.0 as usize]));
+    Reply::Transcripts(Page { items: items.iter().map(join).collect(), next })
+}
+
 fn census(doctor: impl Fn(&mut Reply)) -> Census {
-    let (arena, filed) = backlog();
+    let (arena, filed, payloads) = backlog();
     let ask = |query| {
-        let mut reply = arena.rules.query(&query);
+        let mut reply = reply(&arena, &payloads, &query);
         doctor(&mut reply);
         ready(reply)
     };
