@@ -10,7 +10,10 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Model, Replay};
 use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, By, Credits, Economics, Filing, GameParams, LogTime, Order, Root, Salt, Sampling, Side, Status, Tariff, Task, Verdict};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, AnswerView, By, Credits, Economics, Filing, GameParams, LogTime, Order,
+    Root, Salt, Sampling, Side, Status, Tariff, Task, Verdict,
+};
 use tollgate_vm::tokens_root;
 
 static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
@@ -62,7 +65,14 @@ impl Market {
             shortened_by: 0,
         };
         let order = user.identity().sign(client.cluster(), order);
-        let claim = Filing::new(client.cluster(), &order, &manifest(&TINY, "tiny"), &prompt, &output, cache_root);
+        let claim = Filing::new(
+            client.cluster(),
+            &order,
+            &manifest(&TINY, "tiny"),
+            &prompt,
+            &output,
+            cache_root,
+        );
         server.claim(&claim).await.unwrap();
         Self { operator, server, _judge: judge, _data: data }
     }

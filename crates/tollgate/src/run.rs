@@ -7,7 +7,7 @@ use serde::Serialize;
 use tollgate_constraints::Preferences;
 use tollgate_model::{Engine, Run};
 use tollgate_model_import::{Decoder, Message};
-use tollgate_vm::{Sampling, Token, tokens_root};
+use tollgate_vm::{Salt, Sampling, Token, tokens_root};
 
 use crate::engine::{EngineArgs, greedy_task};
 use crate::output::Output;
@@ -50,6 +50,10 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     seed: u64,
 
+    /// The `salt` of a purchase's receipt, to get that purchase's root. It changes no token
+    #[arg(long, value_name = "HEX", value_parser = salt)]
+    salt: Option<Salt>,
+
     #[command(flatten)]
     steering: SteeringArgs,
 }
@@ -90,6 +94,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let mut task = greedy_task(engine.model(), &tokenizer, &prompt, args.max_tokens)?;
     task.sampling =
         Sampling { temperature_q16: args.temperature_q16, seed: args.seed, ..task.sampling };
+    task.salt = args.salt.unwrap_or(Salt::NONE);
     if args.ignore_eos {
         task.stop.clear();
     } else if !args.raw && preferences.constraint.is_none() {
@@ -128,6 +133,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         return Ok(());
     }
     output.print(&report)
+}
+
+fn salt(text: &str) -> Result<Salt, &'static str> {
+    hex::FromHex::from_hex(text).map(Salt).map_err(|_| "expected 32 hexadecimal digits")
 }
 
 fn next_token(engine: &Engine, run: &mut Run, spent: &mut Spent) -> Token {

@@ -148,10 +148,6 @@ impl<'a, R: Route> Buying<'a, R> {
         self.ask_judge().await?.ok_or(failure)
     }
 
-    fn output_key(&self) -> OutputKey {
-        OutputKey::of(self.task.salt)
-    }
-
     async fn save(&mut self) {
         if let Some(file) = &mut self.file {
             // The claim must be checked within its window, however long the disk takes.
@@ -289,7 +285,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     server,
                     output,
                     logprobs,
-                    output_key: self.output_key(),
+                    salt: self.task.salt,
                     receipt,
                     signed: Some(*signed),
                     countersigned,
@@ -387,7 +383,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let Some((view, output)) = self.patiently(self.evidence.examine()).await?? else {
             return Ok(None);
         };
-        if self.output_key().root(&output) != view.receipt.output_root {
+        if OutputKey::of(self.task.salt).root(&output) != view.receipt.output_root {
             return Ok(None);
         }
         let wanted = self.wanted(&output, view.receipt.price).await?;
@@ -398,7 +394,7 @@ impl<'a, R: Route> Buying<'a, R> {
             server: view.server,
             output,
             logprobs: Vec::new(),
-            output_key: self.output_key(),
+            salt: self.task.salt,
             receipt: view.receipt,
             signed,
             countersigned,

@@ -91,8 +91,8 @@ pub struct Bought {
     /// For each token that was wanted, its own and then its rivals'. They are only the server's word. It is empty
     /// if the server did not send them all, or the answer was read from the judge.
     pub logprobs: Vec<Vec<Logprob>>,
-    /// What ties the output to the receipt.
-    pub output_key: OutputKey,
+    /// The salt of its task.
+    pub salt: Salt,
     /// The judge's word for it.
     pub receipt: Receipt,
     /// The same under the judge's signature, unless the receipt had to be read from the judge and
@@ -102,6 +102,13 @@ pub struct Bought {
     pub countersigned: Option<Signed<Receipt>>,
     /// The audit that it has passed, if the purchase waited for one.
     pub audit: Option<AuditView>,
+}
+
+impl Bought {
+    /// What ties the output to the receipt.
+    pub fn output_key(&self) -> OutputKey {
+        OutputKey::of(self.salt)
+    }
 }
 
 /// Why a purchase has no answer to show.

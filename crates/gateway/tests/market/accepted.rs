@@ -7,7 +7,9 @@ use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::Listing;
 use tollgate_player_runtime::Speeds;
-use tollgate_protocol::{Credits, Decline, Delivery, Filing, GameParams, Identity, Lengths, Side, Speed, encode};
+use tollgate_protocol::{
+    Credits, Decline, Delivery, Filing, GameParams, Identity, Lengths, Side, Speed, encode,
+};
 use tollgate_server::Server;
 
 use crate::selling::Runs;
@@ -140,8 +142,14 @@ async fn a_claim_in_the_outbox_is_filed_before_the_speed_is_lowered_and_an_unrea
     let order = square.order(&user, &listing, |order| order.task.max_tokens = long).order;
     let id = order.id(square.client.cluster());
     let (engine, run) = run(&square.model, &order.body.task, &PROMPT);
-    let Filing { claim, payload } =
-        Filing::new(square.client.cluster(), &order, &square.manifest, &PROMPT, run.output(), engine.commit(&run).cache_root);
+    let Filing { claim, payload } = Filing::new(
+        square.client.cluster(),
+        &order,
+        &square.manifest,
+        &PROMPT,
+        run.output(),
+        engine.commit(&run).cache_root,
+    );
 
     // A record is its version, the claim and the payload.
     let config = square.config(&provider);

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
-use tollgate_protocol::{BadPayload, BusyCause, By, Credits, Decline, Delivery, OutputKey, Receipt, Refusal, Status, Token, Transaction};
+use tollgate_protocol::{
+    BadPayload, BusyCause, By, Credits, Decline, Delivery, OutputKey, Receipt, Refusal, Status,
+    Token, Transaction,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
 

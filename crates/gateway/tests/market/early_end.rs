@@ -128,7 +128,7 @@ impl<'a> Stepped<'a> {
         let (engine, run) = run(&self.square.model, task, &self.job.prompt);
         let (output, cache_root) = (run.output().to_vec(), engine.commit(&run).cache_root);
         let mut trace = Box::new(Replay::of_run(&engine, run));
-let cache_children = trace.cache_children();
+        let cache_children = trace.cache_children();
         let finished = Progress::Finished(Finished { output, cache_root, cache_children, trace });
         self.job.progress.send(finished).ok().unwrap();
     }

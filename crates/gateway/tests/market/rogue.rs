@@ -7,7 +7,10 @@ use futures::{FutureExt, StreamExt};
 use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
-use tollgate_protocol::{Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder, Receipt, Refusal, Signed, SignedTokens, Token};
+use tollgate_protocol::{
+    Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder, Receipt, Refusal,
+    Signed, SignedTokens, Token,
+};
 use tollgate_wire::market::Seller;
 
 use crate::square::{PLENTY, Square, TARIFF, run};
@@ -44,7 +47,11 @@ impl Square {
         let (name, model) = (name.to_owned(), self.manifest.root());
         let offer = Offer { endpoint: name.clone(), name: name.clone(), model, tariff: TARIFF };
         party.offer(Some(offer)).await.unwrap();
-        self.list(&name, &identity, Rogue { party, model: self.model.clone(), manifest: self.manifest.clone(), script })
+        self.list(
+            &name,
+            &identity,
+            Rogue { party, model: self.model.clone(), manifest: self.manifest.clone(), script },
+        )
     }
 
     /// Lists an honest server that never declines. A real one does, whenever the judge is slow.
@@ -78,7 +85,8 @@ where
             prompt,
             truth,
             wants_logprobs: logprobs.is_some(),
-            model: self.model.clone(), manifest: self.manifest.clone(),
+            model: self.model.clone(),
+            manifest: self.manifest.clone(),
         };
         (self.script)(deal).map(stream::iter).flatten_stream().boxed()
     }
@@ -106,7 +114,7 @@ impl Deal {
     pub fn claim_of(&self, output: &[Token]) -> Filing {
         let (engine, run) = run(&self.model, &self.order.body.task, &self.prompt);
         let (cluster, cache_root) = (self.party.client().cluster(), engine.commit(&run).cache_root);
-Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
+        Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
     }
 
     pub async fn claim(&self, output: &[Token]) -> Result<Signed<Receipt>, Refusal> {

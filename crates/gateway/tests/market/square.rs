@@ -240,7 +240,7 @@ impl Square {
     }
 }
 
-fn task() -> Task {
+pub fn task() -> Task {
     Task {
         prompt_len: PROMPT.len() as u32,
         steering_len: 0,

@@ -185,7 +185,8 @@ async fn buy_from_a_liar(square: &Square, user: &Identity) -> (Arc<Gateway>, Val
 
 async fn overturn(square: &Square, user: &Identity, deal: &Deal) {
     let lie = deal.excerpt(0, &deal.falsehood());
-    let proof = Equivocation::find(AnswerNo(0), &lie, &deal.truth, deal.order.body.task.salt).unwrap();
+    let proof =
+        Equivocation::find(AnswerNo(0), &lie, &deal.truth, deal.order.body.task.salt).unwrap();
     _ = square.client.party(user.clone()).transact(Transaction::Contradict(Box::new(proof))).await;
 }
 

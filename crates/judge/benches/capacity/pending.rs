@@ -17,7 +17,11 @@ use rustix::process::{Signal, getpid, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tollgate_judge::Solo;
-use tollgate_protocol::{AnswerNo, AnswerRef, Batch, ClusterId, Credits, Effect, Filing, LogTime, LoggedBatch, Manifest, Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Batch, ClusterId, Credits, Effect, Filing, LogTime, LoggedBatch, Manifest,
+    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token,
+    Transaction,
+};
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, ReplicaSecrets};
@@ -169,9 +173,13 @@ impl Shop {
         let (shop, mut next) = (self.clone(), answers.start);
         let make = move || {
             for first in answers.clone().step_by(CLAIMS_PER_ENTRY as usize) {
-                let filings = (first..answers.end.min(first + CLAIMS_PER_ENTRY)).map(|no| shop.claim(no));
-                let (claims, payloads): (_, Vec<_>) = filings.map(|it| (Transaction::from(it.claim), it.payload)).unzip();
-                entries.blocking_send((vec![unsigned(server_of(first), claims)], payloads)).unwrap();
+                let filings =
+                    (first..answers.end.min(first + CLAIMS_PER_ENTRY)).map(|no| shop.claim(no));
+                let (claims, payloads): (_, Vec<_>) =
+                    filings.map(|it| (Transaction::from(it.claim), it.payload)).unzip();
+                entries
+                    .blocking_send((vec![unsigned(server_of(first), claims)], payloads))
+                    .unwrap();
             }
             used(ClockId::ThreadCPUTime)
         };

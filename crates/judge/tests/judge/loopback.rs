@@ -94,7 +94,8 @@ async fn no_replica_denies_a_claim_that_another_has_acknowledged() {
 async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let bench = Bench::new().await;
     let (server, cluster) = (bench.server.identity(), bench.client.cluster());
-    let transactions = bench.test_market.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
+    let filing = bench.test_market.claim(server.key(), 0);
+    let transactions = [filing.claim.clone().into()];
     let signed = |cluster, transactions: &[Transaction]| {
         encode(&server.sign_batch(cluster, Batch { transactions: transactions.to_vec() }))
     };
@@ -105,14 +106,15 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     assert_eq!(refusal(vec![0; Batch::MAX_SIGNED_BYTES + 1]).await, Refusal::Oversized);
     assert_eq!(refusal(signed(ClusterId([0; 32]), &transactions)).await, Refusal::BadSignature);
 
-    let forged = bench.test_market.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
+    let mut forged = bench.test_market.claim(server.key(), 1);
+    std::sync::Arc::make_mut(&mut forged.payload).prompt = OUTPUT.to_vec();
     let unknown = Transaction::challenge(AnswerNo(u64::MAX));
-    let outcomes =
-        bench.client.submit(signed(cluster, &[forged, transactions, vec![unknown]].concat())).await;
-    assert!(matches!(
-        outcomes.unwrap()[..],
-        [Err(Refusal::Malformed(_)), Ok(_), Err(Refusal::UnknownAnswer)]
-    ));
+    let outcomes = tokio::join!(
+        bench.server.file(forged),
+        bench.server.file(filing),
+        bench.server.transact(unknown)
+    );
+    assert!(matches!(outcomes, (Err(Refusal::BadPayload(_)), Ok(_), Err(Refusal::UnknownAnswer))));
     assert_eq!(bench.client.overview().await.counts.claimed, 1);
 }
 

@@ -5,7 +5,11 @@ use std::sync::Arc;
 
 use tollgate_client::{Client, Party};
 use tollgate_merkle::Tree;
-use tollgate_protocol::{AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Cut, Dissection, Filing, Fingerprint, FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order, PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Cut, Dissection, Filing, Fingerprint,
+    FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order,
+    PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction,
+};
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
     tokens_root,

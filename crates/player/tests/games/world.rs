@@ -9,7 +9,12 @@ use tollgate_model::{Model, Replay};
 use tollgate_player::{
     GameTracker, Honest, Line, PartyNo, Request, Role, Strategy, Trace, manifest,
 };
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, ClusterId, Credits, Economics, Effect, Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey, PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task, Transaction, Transcript, Turn};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, ClusterId, Credits, Economics, Effect,
+    Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey,
+    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task,
+    Transaction, Transcript, Turn,
+};
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_vm::tokens_root;
 
@@ -145,9 +150,9 @@ impl World {
             shortened_by: 0,
         };
         let order = identity(USER).sign(CLUSTER, order);
-        let Filing { claim, .. } = Filing::new(CLUSTER, &order, &self.manifest, &prompt, &output, cache_root);
-        let Effect::Claimed(receipt) = self.must(SERVER, claim.into())
-        else {
+        let Filing { claim, .. } =
+            Filing::new(CLUSTER, &order, &self.manifest, &prompt, &output, cache_root);
+        let Effect::Claimed(receipt) = self.must(SERVER, claim.into()) else {
             panic!("no receipt");
         };
         receipt.answer

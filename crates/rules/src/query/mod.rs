@@ -5,7 +5,10 @@ mod tree;
 
 use std::iter;
 
-use tollgate_protocol::{AccountView, AnswerNo, AnswerRef, AnswerView, KeptClaim, Overview, Page, PurchaseView, Query, Reply, Scope, Status};
+use tollgate_protocol::{
+    AccountView, AnswerNo, AnswerRef, AnswerView, KeptClaim, Overview, Page, PurchaseView, Query,
+    Reply, Scope, Status,
+};
 
 pub use self::tree::{AssertionCopy, NextMove};
 use crate::numbers::AccountNo;

@@ -40,6 +40,7 @@ mod reference;
 mod refunds;
 mod retention;
 mod rows;
+mod salts;
 mod scatterers;
 mod seat_abuse;
 mod seats;

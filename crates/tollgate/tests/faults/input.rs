@@ -11,8 +11,8 @@ use tollgate_protocol::{
     Outcome, Query, Refusal, Scope, Transaction, encode,
 };
 use tollgate_wire::{
-    Cluster, Dial, Founding, Judge, MAX_REQUEST_BYTES, ReplicaSecrets, Response, Submission,
-    new_identity, random,
+    Cluster, Dial, Founding, Judge, MAX_REQUEST_BYTES, PayloadList, ReplicaSecrets, Response,
+    Submission, new_identity, random,
 };
 
 use crate::judges::{ALL, Judges};
@@ -21,8 +21,17 @@ use crate::{patiently, until};
 
 /// Sends `bytes` to one replica and no other. None means that it hung up.
 async fn submit(judge: &Arc<dyn Judge>, bytes: &[u8]) -> Option<Result<Vec<Outcome>, Refusal>> {
+    submit_with(judge, bytes, &PayloadList::default()).await
+}
+
+async fn submit_with(
+    judge: &Arc<dyn Judge>,
+    bytes: &[u8],
+    payloads: &PayloadList,
+) -> Option<Result<Vec<Outcome>, Refusal>> {
     until("an answer that is not to try again", async || {
-        let submission = Submission::new(0, None, bytes.to_vec().into());
+        let submission =
+            Submission::new(0, None, bytes.to_vec().into()).with_payloads(payloads.clone());
         let acks: Vec<_> = judge.submit(stream::iter([submission]).boxed()).collect().await;
         match acks.into_iter().next().map(|ack| ack.response) {
             Some(Response::Elsewhere { .. } | Response::Refused(Refusal::Busy { .. })) => None,
@@ -107,23 +116,28 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     traffic.history().record_receipt(&receipt.body);
     let (transactions, cluster) = (vec![Transaction::from(claim.claim)], judges.cluster());
 
-    let body = encode(&Batch { transactions: transactions.clone() });
+    let payloads = PayloadList::new([encode(&claim.payload)]);
+    let batch = encode(&Batch { transactions: transactions.clone() });
+    let body = [batch.clone(), encode(&claim.payload)].concat();
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
         let signer = judges.secrets(replica).identity();
         let same = Ok(Effect::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
         assert_eq!(
-            submit(&judge, &signed(id, server, transactions.clone())).await,
+            submit_with(&judge, &signed(id, server, transactions.clone()), &payloads).await,
             Some(Ok(vec![same.clone()]))
         );
         // Signed afresh where it still decodes, so that the damage gets past the first check.
         let mangle = async |place: usize| {
             let mut body = body.clone();
             body[place] ^= 0x81;
+            let payload = body.split_off(batch.len());
             let bytes = borsh::from_slice::<Batch>(&body)
                 .map_or(body, |batch| signed(id, server, batch.transactions));
-            let outcome =
-                submit(&judge, &bytes).await.expect("an answer").and_then(|mut all| all.remove(0));
+            let outcome = submit_with(&judge, &bytes, &PayloadList::new([payload]))
+                .await
+                .expect("an answer")
+                .and_then(|mut all| all.remove(0));
             assert!(outcome.is_err() || outcome == same, "byte {place}: {outcome:?}");
         };
         stream::iter(0..body.len())

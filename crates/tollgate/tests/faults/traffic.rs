@@ -12,7 +12,11 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Credits, Dissection, Event, Filing, Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Salt, Sampling, Status, Tariff, Task, Token, Topics, Transaction};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AnswerRef, AssertionNo, Bisection, By, Credits, Dissection, Event, Filing,
+    Fingerprint, Identity, LogTime, Manifest, Move, Order, Query, Refusal, Reply, Root, Salt,
+    Sampling, Status, Tariff, Task, Token, Topics, Transaction,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
 
@@ -182,7 +186,14 @@ impl Parties {
             shortened_by: 0,
         };
         let order = self.user.sign(self.client.cluster(), order);
-        Filing::new(self.client.cluster(), &order, &MANIFEST, &PROMPT, &OUTPUT, Root::from(random()))
+        Filing::new(
+            self.client.cluster(),
+            &order,
+            &MANIFEST,
+            &PROMPT,
+            &OUTPUT,
+            Root::from(random()),
+        )
     }
 
     async fn write(self: Arc<Self>) {

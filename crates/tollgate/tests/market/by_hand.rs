@@ -9,7 +9,10 @@ use tollgate_devnet::Layout;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_model_import::Catalog;
 use tollgate_player::{Trace, respond};
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Bisection, Credits, Dissection, Filing, Order, PendingMove, Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AnswerRef, Bisection, Credits, Dissection, Filing, Order, PendingMove,
+    Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 

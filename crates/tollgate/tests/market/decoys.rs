@@ -4,7 +4,10 @@ use std::path::Path;
 
 use tollgate_client::Party;
 use tollgate_devnet::Layout;
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, AssertionNo, Bisection, Credits, Dissection, Economics, Equivocation, Fingerprint, Move, Salt, Scope, SignedTokens, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, AnswerView, AssertionNo, Bisection, Credits, Dissection, Economics,
+    Equivocation, Fingerprint, Move, Salt, Scope, SignedTokens, Transaction,
+};
 use tollgate_wire::{Founding, read_key};
 
 use crate::by_hand::Hand;

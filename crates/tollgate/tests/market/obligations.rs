@@ -6,7 +6,10 @@ use std::path::Path;
 use tokio::runtime::Runtime;
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Ports};
-use tollgate_protocol::{AnswerId, AnswerRef, AuditStatus, Credits, Filing, Manifest, Order, Refusal, Salt, Sampling, Tariff, Task, Transaction, encode};
+use tollgate_protocol::{
+    AnswerId, AnswerRef, AuditStatus, Credits, Filing, Manifest, Order, Refusal, Salt, Sampling,
+    Tariff, Task, Transaction, encode,
+};
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
 
@@ -22,7 +25,11 @@ async fn register_another_model(client: &Client, dir: &Path) -> Manifest {
     let tiny = client.models().await.remove(0);
     let image = Image { root: tokens_root(&[1]), ..tiny.image };
     let former = Manifest { name: "former".to_owned(), image, ..tiny };
-    client.party(read_key(&Founding::operator_path(dir)).unwrap()).register(former.clone()).await.unwrap();
+    client
+        .party(read_key(&Founding::operator_path(dir)).unwrap())
+        .register(former.clone())
+        .await
+        .unwrap();
     former
 }
 

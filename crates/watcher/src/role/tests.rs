@@ -13,7 +13,10 @@ use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player_runtime::{Notice, Setup, Workers};
-use tollgate_protocol::{By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt, Sampling, Tariff, Task, Transaction};
+use tollgate_protocol::{
+    By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt,
+    Sampling, Tariff, Task, Transaction,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
 

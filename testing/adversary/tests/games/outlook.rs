@@ -7,7 +7,11 @@ use std::iter;
 
 use tollgate_model::Shape;
 use tollgate_player::outline;
-use tollgate_protocol::{AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Dissection, Economics, Event, Filing, Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order, Refusal, Root, Salt, Sampling, Side, Speed, Tariff, Task, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Dissection, Economics, Event, Filing,
+    Fingerprint, GameParams, Genesis, Identity, Interval, Lengths, LogTime, Manifest, Move,
+    NodeIndex, Order, Refusal, Root, Salt, Sampling, Side, Speed, Tariff, Task, Transaction,
+};
 use tollgate_rules::{MemoryStore, Outlook, Rules};
 use tollgate_vm::tokens_root;
 
@@ -83,17 +87,18 @@ impl Storm {
                 shortened_by: 0,
             };
             let order = user.sign(CLUSTER, order);
-            let claim = Filing::new(CLUSTER, &order, &manifest, &prompt, &output, Root::from([0; 32]));
+            let claim =
+                Filing::new(CLUSTER, &order, &manifest, &prompt, &output, Root::from([0; 32]));
             let claim = Transaction::from(claim.claim);
-                if let Err(Refusal::OverCap { needed }) = rules.transact(server.key(), &claim) {
-                    speed = needed;
-                    rules
-                        .transact(
-                            server.key(),
-                            &Transaction::Declare { version: speed.floors(), speed },
-                        )
-                        .unwrap();
-                    rules.transact(server.key(), &claim).unwrap();
+            if let Err(Refusal::OverCap { needed }) = rules.transact(server.key(), &claim) {
+                speed = needed;
+                rules
+                    .transact(
+                        server.key(),
+                        &Transaction::Declare { version: speed.floors(), speed },
+                    )
+                    .unwrap();
+                rules.transact(server.key(), &claim).unwrap();
             }
         }
         Self { rules, settings, manifest, server, watcher, speed }

@@ -11,7 +11,10 @@ use tollgate_adversary::{Assignment, Play, Plot};
 use tollgate_client::{Client, Listener, Party};
 use tollgate_model::Engine;
 use tollgate_player_runtime::{Courier, Defender, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{AnswerNo, Credits, Effect, Filing, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task, Transaction};
+use tollgate_protocol::{
+    AnswerNo, Credits, Effect, Filing, GameParams, LogTime, Order, Salt, Sampling, Tariff, Task,
+    Transaction,
+};
 use tollgate_vm::tokens_root;
 
 use crate::resent::TransactOnce;
@@ -85,7 +88,14 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Filing::new(test_market.client.cluster(), &order, &crate::test_market::MANIFEST, prompt, &run.output, run.cache_root);
+        let claim = Filing::new(
+            test_market.client.cluster(),
+            &order,
+            &crate::test_market::MANIFEST,
+            prompt,
+            &run.output,
+            run.cache_root,
+        );
         test_market.server.claim(&claim).await.unwrap().body.answer
     };
     let mut answers = join_all((0..2 * HALF).map(claim)).await;

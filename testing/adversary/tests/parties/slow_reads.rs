@@ -13,7 +13,10 @@ use tollgate_adversary::Assignment;
 use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_player_runtime::PlayerRuntime;
-use tollgate_protocol::{AnswerNo, Credits, Filing, GameParams, LogTime, Order, Query, Reply, Salt, Sampling, Tariff, Task, Topics, Transaction};
+use tollgate_protocol::{
+    AnswerNo, Credits, Filing, GameParams, LogTime, Order, Query, Reply, Salt, Sampling, Tariff,
+    Task, Topics, Transaction,
+};
 use tollgate_vm::tokens_root;
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
@@ -50,7 +53,14 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             shortened_by: 0,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
-        let claim = Filing::new(test_market.client.cluster(), &order, &crate::test_market::MANIFEST, &input, &run.output, run.cache_root);
+        let claim = Filing::new(
+            test_market.client.cluster(),
+            &order,
+            &crate::test_market::MANIFEST,
+            &input,
+            &run.output,
+            run.cache_root,
+        );
         test_market.server.claim(&claim).await.unwrap().body.answer
     };
     join_all((0..count).map(claim)).await

@@ -11,7 +11,10 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, manifest};
 use tollgate_player_runtime::{Challenger, Defender, PartyNo, PlayerRuntime, Setup, Threads};
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Credits, Economics, Filing, GameParams, LogTime, Manifest, Order, Salt, Sampling, Tariff, Task, Transcript};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, AnswerView, Credits, Economics, Filing, GameParams, LogTime, Manifest,
+    Order, Salt, Sampling, Tariff, Task, Transcript,
+};
 use tollgate_vm::tokens_root;
 use tollgate_watcher::{Checked, Config, Watcher};
 
@@ -85,7 +88,14 @@ impl TestMarket {
             .unwrap_or_else(|| {
                 Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }.truth()
             });
-        let claim = Filing::new(self.client.cluster(), &order, &MANIFEST, prompt, &answer.output, answer.cache_root);
+        let claim = Filing::new(
+            self.client.cluster(),
+            &order,
+            &MANIFEST,
+            prompt,
+            &answer.output,
+            answer.cache_root,
+        );
         self.server.claim(&claim).await.unwrap().body.answer
     }
 

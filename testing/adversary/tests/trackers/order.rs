@@ -26,7 +26,9 @@ fn contradict(world: &mut World, answer: usize) {
     let excerpt =
         SignedTokens { id: transcript.id, start: 0, tokens: vec![transcript.output[0] + 1] };
     let excerpt = server.sign(world.arena.genesis.cluster, excerpt);
-    let evidence = Equivocation::find(transcript.answer, &excerpt, &transcript.output, transcript.task.salt).unwrap();
+    let evidence =
+        Equivocation::find(transcript.answer, &excerpt, &transcript.output, transcript.task.salt)
+            .unwrap();
     world.arena.transact(&server, Transaction::Contradict(Box::new(evidence))).unwrap();
 }
 

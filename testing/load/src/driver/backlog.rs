@@ -73,8 +73,7 @@ impl Run {
     ) -> Result<Vec<(PartyKey, Receipt)>> {
         let made: Vec<_> =
             group.map(|index| self.make_up(Ticket::Backlog(index), &servers)).collect();
-        let claims =
-            made.iter().map(|(server, filing)| server.claim(filing));
+        let claims = made.iter().map(|(server, filing)| server.claim(filing));
         let receipts =
             try_join_all(claims).await.context("the judge refused a claim of the backlog")?;
         let users = made.iter().map(|(_, filing)| filing.claim.order.signer);
@@ -82,11 +81,7 @@ impl Run {
     }
 
     /// The prompt's root stands in for the cache's, so that a watcher can hold the tokens against the claim.
-    pub(super) fn make_up<'a>(
-        &self,
-        ticket: Ticket,
-        servers: &'a [Party],
-    ) -> (&'a Party, Filing) {
+    pub(super) fn make_up<'a>(&self, ticket: Ticket, servers: &'a [Party]) -> (&'a Party, Filing) {
         let manifest = &self.manifest;
         let wish = self.plan.wish(ticket, manifest.vocabulary);
         let server = &servers[wish.server as usize];
@@ -101,7 +96,11 @@ impl Run {
 }
 
 /// Does to `order` what a gateway would.
-pub(super) fn salt_and_sign(user: &Identity, cluster: ClusterId, mut order: Order) -> Signed<Order> {
+pub(super) fn salt_and_sign(
+    user: &Identity,
+    cluster: ClusterId,
+    mut order: Order,
+) -> Signed<Order> {
     order.task.salt = user.salt(cluster, order.nonce);
     user.sign(cluster, order)
 }

@@ -14,7 +14,10 @@ use tokio::time::timeout;
 use tollgate_adversary::{Assignment, Lie};
 use tollgate_client::Client;
 use tollgate_model::Engine;
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Bisection, By, Funds, GameView, OutputKey, PartyKey, Root, Status};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Bisection, By, Funds, GameView,
+    OutputKey, PartyKey, Root, Status,
+};
 use tollgate_vm::tokens_root;
 
 use super::READS_AT_ONCE;
@@ -219,10 +222,11 @@ impl<'a> Examiner<'a> {
         if matches!(view.status, Status::Overturned(_)) {
             return;
         }
-        let wish @ Wish { task, prompt, .. } = &self.run.plan.wish(ticket, self.run.manifest.vocabulary);
+        let wish @ Wish { task, prompt, .. } =
+            &self.run.plan.wish(ticket, self.run.manifest.vocabulary);
         let engine = &Engine::single_threaded(self.run.model.clone());
         let key = OutputKey::of(self.run.cast.salt(self.run.cluster.genesis.cluster, wish));
-let root = key.root(&Assignment { engine, task, prompt }.truth().output);
+        let root = key.root(&Assignment { engine, task, prompt }.truth().output);
         let line = json!({ "kind": "truth", "id": id, "output_root": root.to_string() });
         self.run.recorder.record(|| line);
         if delivered == root && view.receipt.output_root == root {

@@ -100,8 +100,9 @@ impl Run {
             let order =
                 wish.order(ticket, servers[turn].key(), self.manifest.root(), self.tariff());
             let cluster = self.client.cluster();
-let order = super::backlog::salt_and_sign(&users[turn], cluster, order);
-            let claim = Filing::new(cluster, &order, &self.manifest, &wish.prompt, output, *cache_root);
+            let order = super::backlog::salt_and_sign(&users[turn], cluster, order);
+            let claim =
+                Filing::new(cluster, &order, &self.manifest, &wish.prompt, output, *cache_root);
             servers[turn].claim(&claim).await
         } else {
             let (server, claim) = self.make_up(ticket, &servers);

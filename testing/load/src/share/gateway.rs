@@ -66,7 +66,7 @@ struct Completion {
 struct Proof {
     server: PartyKey,
     tokens: Vec<Token>,
-    output_key: String,
+    salt: String,
     signed: Option<String>,
 }
 
@@ -165,7 +165,7 @@ impl Gateway {
     }
 
     async fn read(&self, completion: &[u8]) -> Result<Bought> {
-        let Completion { id, receipt: Proof { server, tokens, output_key, signed } } =
+        let Completion { id, receipt: Proof { server, tokens, salt, signed } } =
             serde_json::from_slice(completion)?;
         let decode = |text| {
             let first: Signed<Receipt> =
@@ -184,7 +184,7 @@ impl Gateway {
         Ok(Bought {
             server,
             output: tokens,
-output_key: borsh::from_slice(&hex::decode(output_key)?)?,
+            salt: borsh::from_slice(&hex::decode(salt)?)?,
             logprobs: vec![],
             receipt,
             signed,

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tollgate_client::News;
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Listing, Purchase};
-use tollgate_protocol::{AccountView, Decline, Event, Refusal, Topics};
+use tollgate_protocol::{AccountView, Decline, Event, OutputKey, Refusal, Topics};
 use tollgate_wire::market::{Connections, Reach};
 
 use super::gateway::{Failed, Gateway};
@@ -136,7 +136,7 @@ impl Users {
             _ => planned(),
         };
         let delivered = result.as_ref().ok().filter(|_| wish.is_contested());
-        let delivered_root = delivered.map(|it| *it.output_key.root(&it.output).as_bytes());
+        let delivered_root = delivered.map(|it| *it.output_key().root(&it.output).as_bytes());
         let ending = ending(&result);
         recorder.note(Note::Purchased(Purchased {
             ticket,
@@ -148,11 +148,11 @@ impl Users {
         }));
         recorder.record(move || {
             let got = match result {
-                Ok(Bought { server, output, output_key, receipt, .. }) => json!({
+                Ok(Bought { server, output, salt, receipt, .. }) => json!({
                     "result": "bought",
                     "server": server,
                     "delivered_len": output.len(),
-                    "delivered_root": output_key.root(&output).to_string(),
+                    "delivered_root": OutputKey::of(salt).root(&output).to_string(),
                     "receipt": describe::receipt(&receipt),
                 }),
                 Err(Failed::Rejected(why)) => json!({ "result": "rejected", "why": why }),

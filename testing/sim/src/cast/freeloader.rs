@@ -33,7 +33,7 @@ impl Actor {
             nonce: purchase.nonce,
             server: listing.server,
             model: scenario.manifest.root(),
-            task: scenario.orders(purchase).1,
+            task: scenario.orders(purchase).swap_remove(0).1,
             tariff: listing.tariff,
             expires_at: client.overview().await.now.after(ORDER_LIFETIME_MS),
             audit: false,

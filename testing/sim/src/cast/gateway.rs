@@ -61,7 +61,7 @@ impl Actor {
                 history.learn_receipt(&bought.receipt);
                 let tokens =
                     Vec::from_iter(std::iter::from_fn(|| streamed.try_recv().ok()).flatten());
-                let (ids, _) = world.scenario.orders(&errand.purchase);
+                let ids = world.scenario.ids(&errand.purchase);
                 let is_audited = errand.purchase.audit.is_some();
                 let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
                 history.story.count_many("audited purchases", is_audited.into());
@@ -73,7 +73,7 @@ impl Actor {
                 let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
                     .contains(&bought.receipt.id)
                     && (is_passed || !is_audited)
-                    && bought.receipt.output_root == bought.output_key.root(&bought.output)
+                    && bought.receipt.output_root == bought.output_key().root(&bought.output)
                     && text.is_some_and(|text| !is_streamed || tokens == text);
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }

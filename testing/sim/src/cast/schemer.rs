@@ -9,7 +9,10 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AnswerNo, AnswerRef, Filing, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root, Salt, Sampling, Scope, Status, Task, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Filing, Lengths, LogTime, Order, PendingMove, Receipt, Refusal, Root,
+    Salt, Sampling, Scope, Status, Task, Transaction,
+};
 use tollgate_vm::tokens_root;
 
 use super::accomplices::contradiction;
@@ -121,7 +124,14 @@ impl Schemer {
             shortened_by: 0,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
-        let claim = Filing::new(self.client.cluster(), &order, manifest, &prompt, &output, self.made_up_root());
+        let claim = Filing::new(
+            self.client.cluster(),
+            &order,
+            manifest,
+            &prompt,
+            &output,
+            self.made_up_root(),
+        );
         let mut filed = self.server.claim(&claim).await;
         while let Err(Refusal::OverCap { needed }) = filed {
             // Another of its claims may have needed more meanwhile.

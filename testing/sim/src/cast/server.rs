@@ -96,8 +96,8 @@ impl Runner for Dripper {
             }
             let Forgery { output, cache_root, trace, .. } = run;
             let mut trace = Box::new(trace);
-let cache_children = trace.cache_children();
-let finished = Finished { output, cache_root, cache_children, trace };
+            let cache_children = trace.cache_children();
+            let finished = Finished { output, cache_root, cache_children, trace };
             let _ = progress.send(Progress::Finished(finished));
         });
         true

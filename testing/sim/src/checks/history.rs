@@ -86,7 +86,8 @@ impl History {
             Vec::from_iter((least..=task.max_tokens).flat_map(|max_tokens| {
                 let task = &Task { max_tokens, ..task.clone() };
                 let run = tollgate_adversary::Assignment { engine, task, prompt }.truth();
-                let (len, output) = (run.output.len() as u32, tollgate_vm::tokens_root(&run.output));
+                let (len, output) =
+                    (run.output.len() as u32, tollgate_vm::tokens_root(&run.output));
                 // The orders differ only in their salts, which change neither the output nor the cache.
                 orders.iter().map(move |(id, task)| {
                     let task = &Task { max_tokens, ..task.clone() };
@@ -371,7 +372,9 @@ impl History {
                         "{no}, for {due:?}"
                     );
                     self.learn_number(claim.id, no);
-if claim.lengths.prompt >= 1000 { self.story.count("long claims"); }
+                    if claim.lengths.prompt >= 1000 {
+                        self.story.count("long claims");
+                    }
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
                 Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),

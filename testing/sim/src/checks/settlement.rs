@@ -52,7 +52,7 @@ pub fn check_books(
         );
     }
     for (number, errand) in world.scenario.errands.iter().enumerate() {
-        let (ids, _) = world.scenario.orders(&errand.purchase);
+        let ids = world.scenario.ids(&errand.purchase);
         let is_paid = |it: &&AnswerView| ids.contains(&it.receipt.id) && !it.is_refunded();
         let paid = Vec::from_iter(answers.iter().filter(is_paid).map(|it| it.receipt.answer));
         let told = history.refunds_told.get(&number);

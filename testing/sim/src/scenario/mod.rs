@@ -205,7 +205,12 @@ impl Scenario {
         })
     }
 
-    /// The ids that the answers to `purchase` may have, each with its task.
+    /// The ids that the answers to `purchase` may have.
+    pub fn ids(&self, purchase: &Purchase) -> Vec<AnswerId> {
+        self.orders(purchase).into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// The same, each with its task.
     pub fn orders(&self, purchase: &Purchase) -> Vec<(AnswerId, Task)> {
         let task = Task {
             prompt_len: purchase.prompt.len() as u32,

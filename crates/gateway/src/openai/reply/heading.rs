@@ -67,7 +67,7 @@ impl Ending {
 
     /// `body` with the server's name, the receipt and any audit.
     pub fn with_receipt(&self, mut body: Value) -> Value {
-        let Bought { receipt, signed, countersigned, server, output, output_key, audit, .. } =
+        let Bought { receipt, signed, countersigned, server, output, salt, audit, .. } =
             &self.bought;
         let signatures = Vec::from_iter(signed.iter().chain(countersigned).flat_map(encode));
         body["provider"] = self.provider.as_str().into();
@@ -81,7 +81,8 @@ impl Ending {
         body["receipt"] = json!({
             "server": server,
             "tokens": output,
-            "output_key": hex::encode(output_key.0),
+            "output_key": hex::encode(self.bought.output_key().0),
+            "salt": hex::encode(salt.0),
             "root": receipt.root.to_string(),
             "price": receipt.price,
             "claimed_at_ms": receipt.claimed_at,

@@ -137,11 +137,7 @@ async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_clai
     let [_, follower, ..] = bench.roles();
     let full = Batch::ROOM / encode(&bench.claim(0)[0]).len();
     let flood = |server: &Party, claims: usize| {
-        let transactions =
-            vec![
-                header_of(bench.test_market.claim(server.key(), 0));
-                claims
-            ];
+        let transactions = vec![header_of(bench.test_market.claim(server.key(), 0)); claims];
         let served = Arc::new(AtomicUsize::new(0));
         let (counted, acks) =
             (served.clone(), follower.submit(server.identity(), transactions, 10_000));

@@ -1,6 +1,8 @@
 //! Which queued batches log time waits for, at the leader and at followers.
 
-use tollgate_protocol::{AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, Salt, SignedBatch, SignedTokens};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, Answers, Credits, Equivocation, Refusal, Salt, SignedBatch, SignedTokens,
+};
 
 use super::*;
 

@@ -13,7 +13,10 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Party};
 use tollgate_judge::host::{MemoryFiles, Pool};
 use tollgate_judge::{Boot, Config, Host, Replica, Role};
-use tollgate_protocol::{AnswerNo, AssertionNo, Batch, Dissection, Economics, Filing, GameParams, Genesis, Identity, LogTime, Move, PayloadId, Transaction, encode};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, Batch, Dissection, Economics, Filing, GameParams, Genesis, Identity,
+    LogTime, Move, PayloadId, Transaction, encode,
+};
 use tollgate_wire::{Ack, Dial, Judge, PayloadList, ReplicaId, Response, Submission, Unavailable};
 
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
@@ -236,8 +239,9 @@ impl Node {
         let payloads = payloads_of(&transactions);
         let batch =
             Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { transactions })));
-        let submissions =
-            (0..copies as u64).map(move |id| Submission::new(id, None, batch.clone()).with_payloads(payloads.clone()));
+        let submissions = (0..copies as u64).map(move |id| {
+            Submission::new(id, None, batch.clone()).with_payloads(payloads.clone())
+        });
         self.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
     }
 

@@ -136,7 +136,6 @@ async fn claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota() {
     assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
 }
 
-
 #[tokio::test(start_paused = true)]
 async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no_other_signer() {
     let bench = Bench::new().await;
@@ -225,4 +224,3 @@ async fn a_flooder_that_is_past_its_credit_on_many_sessions_delays_only_itself()
         assert!(node.now().since(before) > 9500);
     }
 }
-

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use futures::executor::block_on;
 use tollgate_adversary::Arena;
 use tollgate_model::{Model, Weights};
-use tollgate_protocol::{Credits, Effect, Filing, GameParams, KeptClaim, LogTime, Page, Payload, Root, Salt, Sampling, Task};
+use tollgate_protocol::{
+    Credits, Effect, Filing, GameParams, KeptClaim, LogTime, Page, Payload, Root, Salt, Sampling,
+    Task,
+};
 use tollgate_vm::tokens_root;
 
 use super::*;
@@ -26,7 +29,7 @@ fn backlog() -> (Arena, Vec<Fingerprint>, Vec<Arc<Payload>>) {
     let file = |at_ms| {
         arena.wait_until(LogTime(at_ms));
         let (receipt, payload) = claim(&mut arena);
-(Fingerprint::of(&receipt), payload)
+        (Fingerprint::of(&receipt), payload)
     };
     let (filed, payloads) = (0..ANSWERS).map(file).unzip();
     arena.wait_until(LogTime(LAST_PRUNED.0 + KEPT_MS));
@@ -49,7 +52,14 @@ fn claim(arena: &mut Arena) -> (Receipt, Arc<Payload>) {
         salt: Salt::NONE,
     };
     let order = arena.order(server.key(), &task);
-    let Filing { claim, payload } = Filing::new(arena.genesis.cluster, &order, &arena.manifest, &tokens, &tokens, Root::from([0; 32]));
+    let Filing { claim, payload } = Filing::new(
+        arena.genesis.cluster,
+        &order,
+        &arena.manifest,
+        &tokens,
+        &tokens,
+        Root::from([0; 32]),
+    );
     match arena.transact(&server, claim.into()) {
         Ok(Effect::Claimed(receipt)) => (*receipt, payload),
         other => panic!("{other:?}"),

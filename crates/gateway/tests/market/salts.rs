@@ -1,0 +1,122 @@
+//! What the salt of a purchase hides, and purchases from before there were salts.
+
+use futures::StreamExt;
+use tollgate_gateway::buyer::{Bought, Failure, Purchase};
+use tollgate_model::Replay;
+use tollgate_player_runtime::PlayerRuntime;
+use tollgate_protocol::{AnswerId, AnswerRef, Delivery, PassLock, Salt, encode};
+use tollgate_vm::tokens_root;
+use tollgate_wire::{LogPart, LogRequest};
+
+use crate::audits::audited;
+use crate::square::{PLENTY, PRICE, PROMPT, Square, purchase, run, task};
+
+impl Square {
+    /// Makes `purchase` as a gateway did before there were salts.
+    async fn buy_unsalted(&self, purchase: &Purchase) -> AnswerId {
+        let listing = &purchase.servers[0];
+        let order = self.order(&purchase.user, listing, |order| {
+            order.nonce = purchase.nonce;
+            order.audit = purchase.audit.is_some();
+        });
+        let sent: Vec<_> = self.seller(listing).sell(order, PROMPT.to_vec()).collect().await;
+        let Some(Delivery::Receipt(receipt)) = sent.last() else { panic!("{sent:?}") };
+        receipt.body.id
+    }
+
+    /// The whole log up to now, as a stranger reads it.
+    async fn public_log(&self) -> Vec<u8> {
+        let last_entry = self.party(PLENTY).await.key();
+        // A leader ends the stream.
+        for replica in (0..5).cycle() {
+            let judge = self.judge.cluster().dial(replica).await.unwrap();
+            let mut parts = judge.log(LogRequest::Entries { after: 0 });
+            let mut log = vec![];
+            while let Some(LogPart::Entries(records)) = parts.next().await {
+                log.extend(records.into_iter().flat_map(|record| record.commands));
+                if holds(&log, &last_entry.0) {
+                    return log;
+                }
+            }
+        }
+        unreachable!("the cycle has no end")
+    }
+
+    /// What a reader finds of all that the right guess of `purchase` leads to, its nonce included.
+    async fn confirmed(&self, purchase: &Purchase, bought: &Bought) -> Vec<&'static str> {
+        let view = self.client.answer(AnswerRef::Id(bought.receipt.id)).await.unwrap();
+        let public = [self.public_log().await, encode(&view.receipt)].concat();
+
+        let (engine, run) = run(&self.model, &task(), &PROMPT);
+        let mut replay = Replay::of_run(&engine, run);
+        let children = replay.cache_children();
+        let user = purchase.user.key();
+        let id = AnswerId::of(self.client.cluster(), user, purchase.nonce, view.model, &task());
+        let packed = Vec::from_iter(bought.output.iter().map(|&token| token as u8));
+        let guesses = [
+            ("prompt", encode(&PROMPT)),
+            ("output", encode(&bought.output)),
+            ("packed output", packed),
+            ("sampling", encode(&task().sampling)),
+            ("nonce", encode(&purchase.nonce)),
+            ("salt", encode(&purchase.user.salt(self.client.cluster(), purchase.nonce))),
+            ("prompt's root", encode(&task().prompt_root)),
+            ("cache's root", encode(&replay.cache_root())),
+            ("cache's child", encode(&children[0])),
+            ("id", encode(&id)),
+            ("output's root", encode(&tokens_root(&bought.output))),
+            ("first root", encode(&self.manifest.image.start_root(&task()))),
+            ("last root", encode(&replay.root())),
+            ("lock", encode(&PassLock::new(Salt::NONE, &children))),
+        ];
+        guesses.into_iter().filter(|(_, bytes)| holds(&public, bytes)).map(|it| it.0).collect()
+    }
+}
+
+fn holds(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|window| window == part)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_with_the_public_log_and_the_right_guess_confirms_nothing_of_an_audited_answer() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let _auditor =
+        PlayerRuntime::prosecute(&square.client, vec![square.auditor().await], square.setup());
+
+    let server = square.server("server", |_| {}).await;
+    let salted = Purchase { retry_for: std::time::Duration::MAX, ..audited(&user, &[&server]) };
+    let bought = square.buyer.buy(salted.clone()).await.unwrap();
+    assert_eq!(bought.output, square.truth());
+    assert_eq!(square.confirmed(&salted, &bought).await, [""; 0]);
+
+    // The same reader does succeed where there is no salt and no lock.
+    let unsalted = audited(&user, &[&square.plain_server("plain").await]);
+    square.buy_unsalted(&unsalted).await;
+    let bought = square.buyer.buy_again(unsalted.clone()).await.unwrap();
+    assert_eq!(
+        square.confirmed(&unsalted, &bought).await,
+        ["prompt's root", "cache's child", "id", "output's root", "first root", "last root"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_of_a_purchase_from_before_salts_gets_its_answer_and_pays_once() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let first = purchase(&user, &[&square.plain_server("plain").await]);
+    let id = square.buy_unsalted(&first).await;
+
+    let upgraded = square.rogue("upgraded", async |deal| {
+        vec![Delivery::Declined(deal.claim(&deal.truth).await.unwrap_err().into())]
+    });
+    let upgraded = vec![upgraded.await];
+    for servers in [upgraded.clone(), vec![]] {
+        let bought = square.buyer.buy_again(Purchase { servers, ..first.clone() }).await.unwrap();
+        assert_eq!((bought.receipt.id, &bought.output), (id, &square.truth()));
+        assert_eq!(bought.output_key().root(&bought.output), bought.receipt.output_root);
+    }
+    let another = Purchase { prompt: vec![9], servers: upgraded, ..first };
+    assert_eq!(square.buyer.buy_again(another).await, Err(Failure::Spent { by: id }));
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
