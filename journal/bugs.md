@@ -16,8 +16,7 @@ challenger's winnings now go to its stake. Test: rules `a_watcher_with_the_least
 **Tiny unfinished claims could fill a replica's memory.** The room for them was counted in tokens, four million, and a
 claim of two tokens can be left unfinished too. Two million of those, at several hundred bytes each, would have been
 over the judge's 1 GiB, for no cost to one bonded server; only their minute of life and the speed of signature checks
-stood in the way. They now count in whole chunks, so one server gets 8,192. Test: rules
-`a_flood_of_the_smallest_unfinished_claims_is_held_to_some_thousands`.
+stood in the way. They were then counted in whole chunks, so one server got 8,192. [A claim now has no pieces](claim-split.md).
 
 **A true step proof could be made to wait off the clock.** A replica holds a proof back while another for the same step
 is on its way. A bad proof sent in one batch with a stake goes to the slowest lane, which ticks do not wait for, so
