@@ -12,7 +12,7 @@ use tollgate_protocol::{Genesis, Head, encode};
 use tollgate_rules::{FORMAT, GENESIS, GRACE, check_genesis};
 
 use crate::backup::{BackupRows, damaged};
-use crate::steps::State;
+use crate::steps::{Payloads, State};
 
 /// The grace is the cluster's allowance, but at most this. No answer becomes final while it lasts.
 const LONGEST_GRACE_MS: u64 = 10 * 60_000;
@@ -88,6 +88,11 @@ impl Conversion {
     /// The whole first state.
     pub fn rows(&self) -> io::Result<Rows> {
         self.state.rows()
+    }
+
+    /// The payload of every answer whose tokens are kept, in order of their numbers.
+    pub fn payloads(&self) -> io::Result<Payloads> {
+        self.state.payloads()
     }
 }
 

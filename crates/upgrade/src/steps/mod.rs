@@ -18,6 +18,7 @@ use std::io;
 use bytes::Bytes;
 use tollgate_judge_state::host::Rows;
 use tollgate_rules::FORMAT;
+use tollgate_segments::{Id, Packed};
 use tollgate_wire::Row;
 
 use self::spill::Source;
@@ -35,8 +36,11 @@ struct Step {
 /// In order. The last leads to [`FORMAT`].
 const STEPS: [Step; 2] = [
     Step { from: 30, to: 35, convert: rules_30::convert },
-    Step { from: 35, to: 37, convert: rules_35::convert },
+    Step { from: 35, to: 38, convert: rules_35::convert },
 ];
+
+/// Each answer's number with its payload's id and stored form, in ascending order.
+pub type Payloads = Box<dyn Iterator<Item = io::Result<(u64, Id, Packed)>> + Send>;
 
 const _: () = assert!(STEPS[STEPS.len() - 1].to == FORMAT, "new rules need a step from the last");
 
@@ -46,6 +50,8 @@ pub struct State {
     pub singles: BTreeMap<Bytes, Bytes>,
     /// The other tables, in order of table and key.
     others: Source,
+    /// Gives none until a step has taken the tokens out of the rows.
+    payloads: Box<dyn Fn() -> io::Result<Payloads> + Send + Sync>,
 }
 
 impl State {
@@ -57,7 +63,8 @@ impl State {
             (singles, others) if singles == expected => Ok(others),
             _ => Err(io::Error::other("the backup has been replaced meanwhile")),
         };
-        Ok(Self { singles, others: Box::new(others) })
+        let payloads = Box::new(|| Ok(Box::new(std::iter::empty()) as Payloads));
+        Ok(Self { singles, others: Box::new(others), payloads })
     }
 
     /// Removes a single value that every judge has.
@@ -85,6 +92,11 @@ impl State {
             )));
         };
         STEPS[first..].iter().try_fold(self, |state, step| (step.convert)(state))
+    }
+
+    /// The payload of every answer whose tokens are kept.
+    pub fn payloads(&self) -> io::Result<Payloads> {
+        (self.payloads)()
     }
 
     /// All the rows, in order of table and key.

@@ -10,7 +10,7 @@ use crate::steps::frozen::{
 };
 use crate::steps::rewriter::Rewriter;
 
-/// A single value, an account, an answer, a purchase or an answer's tokens.
+/// A single value or an account.
 pub fn convert(row: Row) -> io::Result<Row> {
     if row.table != Table::Accounts as u8 {
         return Ok(row);

@@ -3,20 +3,23 @@
 //! The game has changed, so each dispute is read whole and given to [`Rules::import`]. That changes
 //! accounts, whose table comes first. So one pass converts the disputes into temporary files, and the
 //! rows are then put together from those, the accounts in memory, and a further pass for the answers.
+//! The tokens leave the rows, and become payloads.
 
 mod disputes;
 mod fields;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use tollgate_judge_state::host::Rows;
-use tollgate_protocol::{Genesis, encode};
-use tollgate_rules::{FIRST_GAMES, FORMAT, GENESIS, Rules, Store, Table};
+use tollgate_protocol::{Genesis, Query, Reply, encode};
+use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, Rules, Store, Table};
 use tollgate_wire::Row;
 
 use self::disputes::Disputes;
@@ -31,6 +34,9 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
     state.put(GENESIS, encode(&(FORMAT, &genesis)));
     let first_games = state.singles.get(FIRST_GAMES).cloned().unwrap_or_default();
+    let first_tokens = state.singles.get(FIRST_TOKENS).cloned().unwrap_or_default();
+    // Claims of which some pieces had come. None had a receipt.
+    state.singles.remove(&b"drafts"[..]);
 
     let mut store = Scratch::default();
     let mut old_games = BTreeMap::new();
@@ -53,15 +59,22 @@ pub fn convert(mut state: State) -> io::Result<State> {
         rules.store_mut().take_games(&key).iter().try_for_each(|row| spill(&mut new_games, row))?;
     }
     rules.save();
+    let Reply::Models(manifests) = rules.query(&Query::Models) else { unreachable!() };
+    let keys = rules.account_holders().collect();
+    let context =
+        Arc::new(tokens::Context { cluster: genesis.cluster, keys, manifests, first_tokens });
 
     let (singles, held): (Vec<_>, Vec<_>) =
         std::mem::take(rules.store_mut()).into_rows().partition(|row| row.table == SINGLES);
     let mut sources: Vec<Source> = new_games.into_values().map(Spill::finish).try_collect()?;
     sources.push(Box::new(move || Ok(Box::new(held.clone().into_iter().map(Ok)))));
-    sources.push(Box::new(move || Ok(between_accounts_and_games((state.others)()?))));
+    let old = Arc::new(state.others);
+    let old_rows = old.clone();
+    sources.push(Box::new(move || Ok(between_accounts_and_games(old_rows()?))));
     Ok(State {
         singles: singles.into_iter().map(|row| (row.key, row.value)).collect(),
         others: Box::new(move || merge(&sources)),
+        payloads: Box::new(move || tokens::payloads(context.clone(), &old)),
     })
 }
 
@@ -74,7 +87,7 @@ fn spill(tables: &mut BTreeMap<u8, Spill>, row: &Row) -> io::Result<()> {
 
 fn between_accounts_and_games(rows: Rows) -> Rows {
     let rows = rows.take_while(|row| !matches!(row, Ok(Row { table: LIVE_DISPUTES.., .. })));
-    Box::new(rows.filter_ok(|row| row.table > ACCOUNTS).map(|row| fields::convert(row?)))
+    Box::new(rows.filter_ok(|row| row.table > ACCOUNTS).filter_map_ok(tokens::remove_from))
 }
 
 /// An error comes before any row.

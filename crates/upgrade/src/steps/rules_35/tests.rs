@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tollgate_protocol::*;
-use tollgate_rules::{GENESIS, MemoryStore, Rules, Store, Table};
+use tollgate_rules::{GENESIS, LiveAnswers, MemoryStore, Rules, Store, Table};
 use tollgate_wire::Row;
 
 use crate::steps::State;
@@ -65,7 +65,14 @@ fn convert(rows: Vec<(u8, Vec<u8>, Vec<u8>)>) -> (Rules<MemoryStore>, GameParams
         store.put(Table::ALL[usize::from(row.table)], &row.key, row.value);
     }
     let (_, genesis): (u32, Genesis) = borsh::from_slice(&new.singles[GENESIS]).unwrap();
-    (Rules::open(store, &genesis).unwrap(), genesis.settings)
+    let rules = Rules::open(store, &genesis).unwrap();
+
+    let LiveAnswers { late, recent } = rules.live_answers();
+    let live = late.into_iter().chain((recent.start.0..recent.end.0).map(AnswerNo));
+    let named = live.map(|answer| (answer.0, rules.kept_claim(answer).unwrap().payload_id.0));
+    let made = new.payloads().unwrap().map(Result::unwrap).map(|(answer, id, _)| (answer, id));
+    assert_eq!(Vec::from_iter(made), Vec::from_iter(named));
+    (rules, genesis.settings)
 }
 
 fn assert_kept(rules: &Rules<MemoryStore>, answer: AnswerNo, status: Status, games: &[OldGame]) {
