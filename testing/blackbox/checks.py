@@ -72,7 +72,7 @@ class Record:
         self.purchases = {p["n"]: p for p in of["purchase"]}
         self.attempts = grouped(of["attempt"], "n")
         self.claims = {c["id"]: c for c in of["claim"]}
-        self.references = {(r["n"], r["seed"], r["limit"]): r for r in of["reference"]}
+        self.references = {(r["n"], r["seed"], r["salt"], r["limit"]): r for r in of["reference"]}
         self.reads = grouped(of["read"] + of["census"], "id")
         self.receipts = [{**a["receipt"], "id": a["ids"][-1], "back": a["back"], "attempt": a} for a in of["attempt"] if a["receipt"]]
         self.timed = [e for e in of["read"] + of["census"] + of["clock"] if "now" in e]
@@ -112,7 +112,7 @@ class Record:
     def whole_run(self, claim):
         """The reference at the request's own limit."""
         purchase = self.purchases.get(claim["n"])
-        return purchase and self.references.get((claim["n"], claim["seed"], purchase["body"]["max_tokens"]))
+        return purchase and self.references.get((claim["n"], claim["seed"], claim["salt"], purchase["body"]["max_tokens"]))
 
     def full_limit(self, claim):
         return self.purchases[claim["n"]]["body"]["max_tokens"]
@@ -132,7 +132,7 @@ class Record:
     def reference(self, id):
         claim = self.claims.get(id)
         if claim and self.is_ended_early(claim):
-            return self.references.get((claim["n"], claim["seed"], claim["limit"]))
+            return self.references.get((claim["n"], claim["seed"], claim["salt"], claim["limit"]))
         return claim and self.whole_run(claim)
 
     def is_right(self, answer):

@@ -364,7 +364,7 @@ class Clients:
                 challenger.consider(transcript["no"], transcript["server"], transcript["closes"])
         tag = re.search(rb"#(\d+)#", bytes(min(t, 255) for t in transcript["prompt"][:40]))
         self.note("claim", source=source, back=now(), n=tag and int(tag[1]), seed=transcript["task"]["sampling"]["seed"],
-                  limit=transcript["task"]["max_tokens"],
+                  limit=transcript["task"]["max_tokens"], salt=transcript["task"]["salt"],
                   **{key: transcript[key] for key in ("no", "id", "server", "output", "root", "closes")})
 
     def fill_in(self, judge):

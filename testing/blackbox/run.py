@@ -29,10 +29,10 @@ from scenarios import ALONE, LIMITS, OPEN_BUGS, SCENARIOS, Stage
 from wire import field
 
 
-def reference(purchase, seed, limit):
+def reference(purchase, seed, salt, limit):
     """What `tollgate run` makes of the same request, with this `max_tokens`."""
     body = {**purchase["body"], "max_tokens": limit}
-    args = ["--prompt", purchase["prompt"], "--seed", seed] + ["--raw"] * ("prompt" in body) + ["--ignore-eos"] * ("ignore_eos" in body)
+    args = ["--prompt", purchase["prompt"], "--seed", seed, "--salt", salt] + ["--raw"] * ("prompt" in body) + ["--ignore-eos"] * ("ignore_eos" in body)
     for name in "max_tokens temperature top_k min_p presence_penalty frequency_penalty repetition_penalty".split():
         args += [f"--{name.replace('_', '-')}={body[name]}"] if name in body else []
     args += [f"--logit-bias={token}={bias}" for token, bias in body.get("logit_bias", {}).items()]
@@ -40,7 +40,7 @@ def reference(purchase, seed, limit):
     args += ["--regex", body["structured_outputs"]["regex"]] if "structured_outputs" in body else []
     got = json.loads(subprocess.run([BINARY, "--json", "run", "--model", "tiny", "--threads", "1", *map(str, args)],
                                     capture_output=True, check=True).stdout)
-    return {"n": purchase["n"], "seed": seed, "limit": limit, **{key: got[key] for key in ("text", "tokens", "prompt_tokens", "root")}}
+    return {"n": purchase["n"], "seed": seed, "salt": salt, "limit": limit, **{key: got[key] for key in ("text", "tokens", "prompt_tokens", "root")}}
 
 
 def record(name, seed, directory):
@@ -55,7 +55,7 @@ def record(name, seed, directory):
                 purchases[fields["n"]] = fields
             if kind == "claim" and fields["n"]:
                 asked = purchases[fields["n"]]["body"]["max_tokens"]
-                runs.update((fields["n"], fields["seed"], limit) for limit in (asked, min(asked, max(fields["limit"], 1))))
+                runs.update((fields["n"], fields["seed"], fields["salt"], limit) for limit in (asked, min(asked, max(fields["limit"], 1))))
 
     def play():
         script, setup = {**SCENARIOS, **ALONE, **LIMITS, **OPEN_BUGS}[name]

@@ -47,7 +47,7 @@ SCHEMA = {
     "Interval": "1 node ?int, 2 start int, 3 end int",
     "TranscriptPage": "1 items *Transcript, 2 next ?int",
     "Transcript": "1 no int, 2 id hex, 3 server hex, 5 task Task, 6 prompt ints, 7 output ints, 8 root hex, 9 closes int",
-    "Task": "1 prompt_len int, 3 sampling Sampling, 5 max_tokens int",
+    "Task": "1 prompt_len int, 3 sampling Sampling, 5 max_tokens int, 7 salt hex",
     "Sampling": "3 seed int",
     "DutyPage": "1 items *Duty, 2 next ?int",
     "Duty": "1 no int, 2 interval Interval, 7 prove Nothing, 8 deadline ?int, 11 audit Nothing, 14 assertion int, 15 reply Nothing",

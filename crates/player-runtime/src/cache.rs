@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerNo, PassLock, Transcript};
+use tollgate_protocol::{AnswerNo, Transcript};
 
 /// Why a trace is kept. Those that come first here give way first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,7 +14,7 @@ use tollgate_protocol::Topics;
 use tollgate_wire::REPLICAS;
 
 use crate::replicas::Replicas;
-use crate::test_market::{OUTPUT, PROMPT, identity};
+use crate::test_market::identity;
 use crate::{Market, Times, beside};
 
 /// Clear of the other scenarios' numbers.

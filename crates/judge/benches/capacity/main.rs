@@ -46,7 +46,7 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 
 use crate::replicas::Replicas;
-use crate::test_market::{OUTPUT, PROMPT, TestMarket};
+use crate::test_market::TestMarket;
 use tollgate_allocator as _;
 
 const SERVERS: u32 = 400;

@@ -17,7 +17,7 @@ use tollgate_wire::REPLICAS;
 
 use crate::replicas::Replicas;
 use crate::storm::Ear;
-use crate::test_market::{OUTPUT, PROMPT, TestMarket};
+use crate::test_market::TestMarket;
 use crate::{Market, SERVERS, etcd};
 
 const WATCHERS: usize = 50;

@@ -12,7 +12,7 @@ use tollgate_client::{Client, Feed, Listener, News, Party};
 use tollgate_protocol::{AnswerNo, Event, Outcome, Refusal, Side, Topics, Transaction};
 
 use crate::replicas::Replicas;
-use crate::test_market::{OUTPUT, PROMPT, TestMarket};
+use crate::test_market::TestMarket;
 use crate::{Market, SERVERS, Times};
 
 const WATCHERS: u32 = 50;
