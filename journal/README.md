@@ -46,6 +46,8 @@ and [rejoining](rejoining.md).
 | [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
+| [claim-split](claim-split.md) | A claim is a public header, and a payload that is named by what the header states |
+| [salt](salt.md) | No public hash confirms a guess: the salt, masked outputs, and passes that reveal nothing |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
 | [speed-of-long-batches](speed-of-long-batches.md) | A cap that lets a server sell all the time, and is safe for short answers |

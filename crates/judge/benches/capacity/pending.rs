@@ -196,8 +196,8 @@ impl Shop {
     }
 
     async fn read_back(&self, solo: &Solo, no: u64) {
-        let (claim, ..) = self.claim(no);
-        let answer = AnswerRef::Id(claim.order.id(self.cluster));
+        let Filing { claim, .. } = self.claim(no);
+        let answer = AnswerRef::Id(claim.id());
         let reply = solo.query(Query::Answer { answer, games_from: 0 }).await.unwrap();
         let Reply::Answer(Some(view)) = reply else { panic!("answer {no} is lost") };
         assert_eq!((view.receipt.answer.0, view.receipt.root), (no, claim.root));

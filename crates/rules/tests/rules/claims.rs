@@ -188,7 +188,10 @@ fn a_claim_needs_a_live_order_for_this_server_and_a_known_model() {
     let mut room = Harness::new();
     let order = room.order(task());
     let unknown = Order { model: Root::from([7; 32]), ..order.clone() };
-    assert_eq!(room.refusal(SERVER, &claim_of(unknown, &OUTPUT)), Refusal::UnknownModel);
+    let mut manifest = TOY.manifest.clone();
+    manifest.image.root = unknown.model;
+    let unknown = filing(&manifest, unknown, &PROMPT, &OUTPUT, &Run::honest());
+    assert_eq!(refusal_of(&mut room, unknown), Refusal::UnknownModel);
     assert!(matches!(
         room.refusal(RIVAL, &claim_of(order.clone(), &OUTPUT)),
         Refusal::Malformed(_)
