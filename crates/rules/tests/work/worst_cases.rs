@@ -5,7 +5,7 @@ use std::ops::Range;
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Batch, Bisection, Credits, Dissection, Economics, Effect, Entropy,
     Equivocation, Filing, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, PassLock, Permit,
-    Root, SignedTokens, Status, Task, Transaction, encoded_len,
+    Root, SignedTokens, Status, Task, Transaction, Transcript, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
@@ -15,7 +15,7 @@ use crate::harness::{
     CLUSTER, Harness, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER, filing,
 };
 use crate::made_up::{Charade, Place};
-use crate::toy::{OUTPUT, PROMPT, Run, SALT, TOY, pass_under, task};
+use crate::toy::{OUTPUT, PROMPT, Run, SALT, TOY, task};
 
 /// Makes a transaction or a tick of the named kind, once, and measures its checks.
 pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut(&mut Inspector));
@@ -286,7 +286,8 @@ impl WorstCases<'_> {
             self.room.must(OPERATOR, Transaction::Issue { to: party.key(), total: plenty });
             self.room.must(party, Transaction::Stake { total: plenty });
         }
-        let (answer, manifest) = self.longest_claim();
+        let (transcript, manifest) = self.longest_claim();
+        let answer = transcript.answer;
         let seat = Transaction::Seat { version: 1, model: manifest.root(), is_taken: true };
         self.room.must(WATCHER, seat);
         self.room.challenge(WATCHER, answer);
@@ -299,7 +300,8 @@ impl WorstCases<'_> {
         self.draw();
         self.restart();
         let children = Run::honest().cache_children();
-        self.transact("forced audit's pass", WATCHER, pass_under(PassLock::NONE, answer, children));
+        let opening = Transcript { pass_lock: PassLock::NONE, ..transcript }.pass(children);
+        self.transact("forced audit's pass", WATCHER, opening);
     }
 
     fn draw(&mut self) {
@@ -324,7 +326,7 @@ impl WorstCases<'_> {
     }
 
     /// As many tokens as any model may have, on the largest graph.
-    fn longest_claim(&mut self) -> (AnswerNo, Manifest) {
+    fn longest_claim(&mut self) -> (Transcript, Manifest) {
         let mut manifest = TOY.manifest.clone();
         manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
         manifest.name = "big".into();
@@ -349,11 +351,12 @@ impl WorstCases<'_> {
         });
         let answer = AnswerNo(self.room.overview().counts.claimed);
         self.precheck_and_transact("longest claim", SERVER, claim.into());
-        (answer, manifest)
+        let kept = self.room.rules.kept_claim(answer).unwrap();
+        (kept.join((*payload).clone()), manifest)
     }
 
     /// Every challenger heads for a place of its own, and the server makes up its roots.
-    fn scatter(&mut self, (answer, manifest): (AnswerNo, Manifest)) {
+    fn scatter(&mut self, (Transcript { answer, .. }, manifest): (Transcript, Manifest)) {
         self.besiege(answer);
         let mut charade =
             Charade::new(Bisection::new(&manifest.graph, GameParams::MAX_ARITY), answer);
