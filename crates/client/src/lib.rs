@@ -37,6 +37,7 @@ mod queues;
 mod relayed;
 mod rollback_check;
 mod routes;
+mod sample;
 mod stats;
 mod timings;
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LateServer, LogTime,
-    Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply, Scope,
-    Signed, Staffing, Transcript,
+    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, ClaimNote, GameHistory, LateServer,
+    LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply,
+    Scope, Signed, Staffing, Transcript,
 };
 use tollgate_wire::ReplicaId;
 
@@ -281,6 +281,11 @@ impl Client {
     /// The transcripts of all those `answers` that exist and have not been pruned.
     pub async fn transcripts_of(&self, answers: Vec<AnswerNo>) -> Vec<Transcript> {
         all_pages(Scope::Only(answers), |scope| self.transcripts(scope)).await
+    }
+
+    /// One page of the notes of claims, `from` one on.
+    pub async fn claim_notes(&self, from: AnswerNo) -> Page<ClaimNote> {
+        ask!(self, Query::ClaimNotes(from) => ClaimNotes)
     }
 
     /// One page of the answers that have been overturned, `from` one on.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, AssertionNo, AuditView, Credits, Economics, Fingerprint, GameParams,
-    Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView,
-    SequenceNo, Side, Span, Speed, Staffing, Status, Total, Transcript, Verdict, Work,
+    AnswerId, AnswerNo, AssertionNo, AuditView, ClaimNote, Credits, Economics, Fingerprint,
+    GameParams, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, Receipt, Root,
+    SeatView, SequenceNo, Side, Span, Speed, Staffing, Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -51,8 +51,11 @@ pub enum Query {
     /// The transcripts that have not been pruned, in log order. That of a settled answer whose window
     /// closed more than the retention ago is given only to a scope that names it.
     Transcripts(Scope),
+    /// The notes of the claims whose transcripts would be listed from this one on. A page's `next` is the
+    /// number to go on from.
+    ClaimNotes(AnswerNo),
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
-    /// transcripts that starts there, and its `next` is the number to go on from.
+    /// notes or transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
     /// The contests, on this answer and later ones, whose server has been [late](crate::Event::ServerLate)
     /// and is still in play. A page's `next` is the number to go on from.
@@ -79,6 +82,7 @@ pub enum Reply {
     Purchase(PurchaseView),
     GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
+    ClaimNotes(Page<ClaimNote>),
     Overturned(Page<AnswerNo>),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
@@ -103,6 +107,7 @@ impl Query {
             | Self::Answer { .. }
             | Self::GameHistory { .. }
             | Self::Transcripts(_)
+            | Self::ClaimNotes(_)
             | Self::Overturned(_)
             | Self::LateServers(_)
             | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,

@@ -1,11 +1,11 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
-    GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
-    Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView, Query, Receipt,
-    RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing, Tariff,
-    Transcript, Turn, Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, ClaimNote, Counts, Economics,
+    FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths,
+    Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView,
+    Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing,
+    Tariff, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -92,6 +92,7 @@ messages! {
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
+    Page<ClaimNote> => ClaimNotePage { items, next }
     Page<AnswerNo> => AnswerPage { items, next }
     Page<LateServer> => LateServerPage { items, next }
     Page<PendingMove> => DutyPage { items, next }
@@ -118,6 +119,7 @@ impl Convert<proto::Query> for Query {
                 challenger: challenger.to_proto(),
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
+            Self::ClaimNotes(from) => Kind::ClaimNotes(from.0),
             Self::Overturned(from) => Kind::Overturned(from.0),
             Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
@@ -146,6 +148,7 @@ impl Convert<proto::Query> for Query {
                 Self::GameHistory { answer: get(answer)?, challenger: get(challenger)? }
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
+            Kind::ClaimNotes(from) => Self::ClaimNotes(get(from)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
@@ -170,6 +173,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
+            Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
@@ -189,6 +193,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
+            Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),
