@@ -1,6 +1,6 @@
 //! Taking claims from a mirror, without trusting it.
 //!
-//! The claims' tokens are nearly all of what a watcher costs the judge. So they come from a mirror, and
+//! The feed costs the judge a little for each claim and each watcher. So claims may come from a mirror, and
 //! wait here until the judge's [hash of all claims](tollgate_protocol::Overview::claims_hash) has
 //! confirmed them. Nothing else that the mirror says is used, not even the time.
 //!
@@ -71,8 +71,8 @@ enum Fault {
 }
 
 impl Client {
-    /// Every claim, by way of `relay` while that serves, and every overturning. All of it is the
-    /// judge's word. An overturning may come ahead of its claim.
+    /// Every claim and every overturning. Claims come as summaries while `relay` serves, and otherwise as
+    /// notes. All of it is the judge's word. An overturning may come ahead of its claim.
     pub fn claims_via(&self, relay: Arc<Relay>) -> Feed {
         let client = self.clone();
         self.spawn_feed(|reader| async move {
@@ -119,7 +119,7 @@ impl Follower {
     }
 
     async fn follow_judge(&self) {
-        let mut feed = self.client.feed(claims());
+        let mut feed = self.client.feed(Topics { claim_notes: true, ..Topics::default() });
         loop {
             self.tell(feed.next().await).await;
         }
@@ -128,7 +128,8 @@ impl Follower {
     async fn follow_mirror(&self) -> Result<std::convert::Infallible, Fault> {
         let subscribing = async {
             let mirror = self.relay.mirror.dial(0).await.ok()?;
-            let mut event_batches = mirror.feed(None, Topics { resting: true, ..claims() });
+            let mut event_batches =
+                mirror.feed(None, Topics { claims: true, resting: true, ..Topics::default() });
             event_batches.next().await.map(|_| event_batches)
         };
         let event_batches = timeout(self.patience, subscribing).await.ok().flatten();
@@ -162,10 +163,6 @@ impl Follower {
         // A reader that has gone has aborted this task too.
         let _ = self.reader.send(news).await;
     }
-}
-
-fn claims() -> Topics {
-    Topics { claims: true, ..Topics::default() }
 }
 
 /// What a mirror has sent since the last confirmation.

@@ -88,7 +88,7 @@ fn run(Job { model, tokens, rerun }: Job, most_positions: usize) {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Sampling, Task};
+    use tollgate_protocol::{Salt, Sampling, Task};
 
     use super::*;
 
@@ -103,6 +103,7 @@ mod tests {
             sampling,
             stop: vec![],
             max_tokens,
+            salt: Salt::NONE,
         };
         (Model::tiny().into(), Tokens { task, prompt, output: vec![1, 1] })
     }

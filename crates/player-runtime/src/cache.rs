@@ -149,7 +149,7 @@ mod tests {
             output: trace.output().to_vec(),
             root: trace.cache_root(),
             window_closes_at: LogTime(0),
-            pass_lock: PassLock::NONE,
+            pass_lock: tollgate_protocol::PassLock::NONE,
         };
         (transcript, trace)
     }

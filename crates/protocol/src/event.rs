@@ -9,15 +9,17 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, ClaimSummary, LogTime, PartyKey,
-    SequenceNo, Side, Status,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, ClaimNote, ClaimSummary,
+    LogTime, PartyKey, SequenceNo, Side, Status,
 };
 
 /// Something that an entry in the log brought about.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Event {
-    /// A claim is filed, and its window is open.
+    /// A claim is complete, and its window is open.
     Claimed(Arc<ClaimSummary>),
+    /// One or more claims of an entry, in short. The feed makes this from the rules' events.
+    Noted(Arc<[ClaimNote]>),
     /// A challenge has opened a contest, or a move has made a new assertion.
     Asserted {
         /// The answer.
@@ -119,10 +121,11 @@ pub enum Event {
 }
 
 impl Event {
-    /// The answer that it is about.
+    /// The answer that it is about, or the first of them.
     pub fn answer(&self) -> AnswerNo {
         match *self {
             Self::Claimed(ref claim) => claim.answer,
+            Self::Noted(ref notes) => notes.first().map_or(AnswerNo(0), |note| note.answer),
             Self::Demanded { answer, .. }
             | Self::Asserted { answer, .. }
             | Self::ServerLate { answer, .. }
@@ -144,9 +147,11 @@ impl Event {
             | Self::Dismissed { server, .. }
             | Self::Cleared { server, .. }
             | Self::Settled { server, .. } => Some(server),
-            Self::Claimed(_) | Self::Called { .. } | Self::Refunded { .. } | Self::Audit { .. } => {
-                None
-            }
+            Self::Claimed(_)
+            | Self::Noted(_)
+            | Self::Called { .. }
+            | Self::Refunded { .. }
+            | Self::Audit { .. } => None,
         }
     }
 }
@@ -154,8 +159,10 @@ impl Event {
 /// The part of the feed that a party wants. The default is heartbeats alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topics {
-    /// Every claim.
+    /// The summary of every claim.
     pub claims: bool,
+    /// A note of every claim, which is all that a watcher needs to draw its sample.
+    pub claim_notes: bool,
     /// What a challenger needs: every assertion, demand, call, dismissal, clearing and overturning.
     pub games: bool,
     /// Narrows `games`, unless it is empty. These parties are sent only their own demands and dismissals. They
@@ -187,6 +194,7 @@ impl Topics {
             *self;
         let audits = audits || !self.auditors.is_empty();
         let is_wider = claims
+            || self.claim_notes
             || self.late_servers
             || games
             || settlements
@@ -201,6 +209,7 @@ impl Topics {
     pub fn include(&self, event: &Event) -> bool {
         match event {
             Event::Claimed(_) => self.claims,
+            Event::Noted(_) => self.claim_notes,
             Event::Asserted { .. } | Event::Cleared { .. } => {
                 self.games || self.include_for_servers(event)
             }

@@ -54,7 +54,7 @@ pub use batch::Batch;
 pub use bisection::{Bisection, Interval};
 pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{CHUNK_TOKENS, Claim, Equivocation, Filing, Receipt, SignedTokens};
-pub use claim_summary::ClaimSummary;
+pub use claim_summary::{ClaimNote, ClaimSummary, Prefix};
 pub use economics::Economics;
 pub use event::{Event, Topics};
 pub use fingerprint::{Cut, Fingerprint};

@@ -1,7 +1,7 @@
 //! An answer with its tokens, as the judge gives it to those who may read them.
 
 use borsh::BorshSerialize;
-use tollgate_vm::{Image, MAX_TOKENS};
+use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS};
 
 use crate::{
     AnswerId, AnswerNo, ClaimSummary, Lengths, LogTime, OutputKey, PartyKey, PassLock, PassProof,
@@ -45,7 +45,9 @@ impl Transcript {
     pub fn summary(&self, image: &Image) -> Option<ClaimSummary> {
         let Self { answer, id, server, model, ref task, root, pass_lock, window_closes_at, .. } =
             *self;
-        let is_possible = self.output.len() <= MAX_TOKENS && task.has_input(&self.prompt);
+        let is_possible = self.output.len() <= MAX_TOKENS
+            && task.stop.len() <= MAX_STOP_TOKENS
+            && task.has_input(&self.prompt);
         is_possible.then(|| ClaimSummary {
             answer,
             id,

@@ -14,7 +14,7 @@ use tollgate_rules::{MemoryStore, Rules};
 use crate::harness::{
     CLUSTER, Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, USER, WATCHER, claim,
 };
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{OUTPUT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
 pub const VOLUNTEER: Party = Party(6);
@@ -94,10 +94,7 @@ impl Script {
             Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true },
         );
         script.sell_and_draw(&honest, true);
-        script.transact(
-            WATCHER,
-            Transaction::Pass { answer: passed, children: honest.cache_children() },
-        );
+        script.transact(WATCHER, honest.pass(passed));
         script.sell_and_draw(&lie, true);
         script.transact(WATCHER, Transaction::challenge(failed));
         while script.round(failed, &lie, (WATCHER, &honest)) {}
@@ -116,10 +113,7 @@ impl Script {
             Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true },
         );
         script.sell_and_draw(&honest, false);
-        script.transact(
-            WATCHER,
-            Transaction::Pass { answer: AnswerNo(0), children: honest.cache_children() },
-        );
+        script.transact(WATCHER, honest.pass(AnswerNo(0)));
         script
     }
 
@@ -190,12 +184,16 @@ impl Script {
         script.make_move(SERVER, answer, &honest);
         script.time_out(RIVAL, answer);
         script.draw();
-        script.transact(WATCHER, Transaction::Pass { answer, children: honest.cache_children() });
+        script.transact(WATCHER, honest.pass(answer));
         script.wait(2 * SETTINGS.challenge_window_ms);
         let id = script.room.answer(answer).receipt.id;
         let tokens = SignedTokens { id, start: OUTPUT.len() as u32, tokens: vec![1] };
-        let evidence =
-            Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, tokens), &OUTPUT);
+        let evidence = Equivocation::find(
+            answer,
+            &SERVER.identity().sign(CLUSTER, tokens),
+            &OUTPUT,
+            task().salt,
+        );
         script.transact(USER, Transaction::Contradict(evidence.unwrap().into()));
         let view = script.room.answer(answer);
         assert_eq!((view.status, view.refunded_by), (Status::Final, Some(SERVER.key())));
@@ -229,7 +227,7 @@ impl Script {
 
     fn sell_and_draw(&mut self, run: &Run, audit: bool) {
         let order = Order { audit, ..self.room.order(task()) };
-        self.transact(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
+        self.transact(SERVER, claim(order, &OUTPUT, run));
         self.draw();
     }
 
@@ -244,7 +242,7 @@ impl Script {
     }
 
     pub fn sell(&mut self, run: &Run) {
-        let piece = claim(self.room.order(task()), &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0);
+        let piece = claim(self.room.order(task()), &OUTPUT, run);
         self.transact(SERVER, piece);
     }
 

@@ -7,9 +7,8 @@ use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_protocol::{
     BadPayload, BusyCause, By, Credits, Decline, Delivery, OutputKey, Receipt, Refusal, Status,
-    Token, Transaction,
+    Token,
 };
-use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
 
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, Square, eventually, purchase};
@@ -209,7 +208,7 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
     let square = Square::open().await;
     let user = square.party(PLENTY).await;
     let forger = square.rogue("forger", async |deal| {
-        let (cluster, claim) = (deal.party.client().cluster(), deal.claim_of(&deal.truth));
+        let (cluster, claim) = (deal.party.client().cluster(), deal.claim_of(&deal.truth).claim);
         let receipt = Receipt {
             id: deal.order.id(cluster),
             answer: Default::default(),

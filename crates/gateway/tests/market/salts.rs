@@ -6,7 +6,7 @@ use tollgate_model::Replay;
 use tollgate_player_runtime::PlayerRuntime;
 use tollgate_protocol::{AnswerId, AnswerRef, Delivery, PassLock, Salt, encode};
 use tollgate_vm::tokens_root;
-use tollgate_wire::{LogPart, LogRequest};
+use tollgate_wire::{Dial, LogPart, LogRequest};
 
 use crate::audits::audited;
 use crate::square::{PLENTY, PRICE, PROMPT, Square, purchase, run, task};

@@ -27,7 +27,7 @@ async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_r
     for replica in 0..5 {
         let (key, cluster) = (square.judge.secrets(replica).identity(), square.client.cluster());
         let thief = square.rogue("thief", move |deal| {
-            let claim = deal.claim_of(&deal.falsehood());
+            let claim = deal.claim_of(&deal.falsehood()).claim;
             let receipt = Receipt {
                 id: deal.order.id(cluster),
                 answer: AnswerNo(0),

@@ -155,6 +155,7 @@ pub(super) fn size(event: &Event) -> usize {
     size_of::<Event>()
         + match event {
             Event::Claimed(claim) => size_of_val(&**claim),
+            Event::Noted(notes) => size_of_val(&**notes),
             Event::Asserted { assertion, .. } => size_of_val(&*assertion.dissection),
             _ => 0,
         }

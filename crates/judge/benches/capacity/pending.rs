@@ -19,8 +19,7 @@ use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
     AnswerNo, AnswerRef, Batch, ClusterId, Credits, Effect, Filing, LogTime, LoggedBatch, Manifest,
-    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Token,
-    Transaction,
+    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Transaction,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;

@@ -16,7 +16,7 @@ use tollgate_wire::{
 };
 
 use crate::judges::{ALL, Judges};
-use crate::traffic::{OUTPUT, PROMPT, Traffic};
+use crate::traffic::Traffic;
 use crate::{patiently, until};
 
 /// Sends `bytes` to one replica and no other. None means that it hung up.

@@ -223,7 +223,7 @@ impl Parties {
         transaction(&self.watcher, Transaction::challenge(answer)).await?;
         self.history().record_stage(answer, Stage::Challenged);
         let bisection = Bisection::new(&MANIFEST.graph, self.client.genesis().settings.arity);
-        let interval = bisection.whole(claim.lengths());
+        let interval = bisection.whole(claim.claim.lengths());
         let picked = bisection.segment(interval, 1).unwrap();
         for (party, reply_to, segment, interval) in
             [(&self.server, 1, 0, interval), (&self.watcher, 2, 1, picked)]

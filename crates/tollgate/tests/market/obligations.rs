@@ -125,7 +125,7 @@ fn a_watcher_leaves_the_seat_that_its_key_has_for_another_model() {
         let former = register_another_model(&client, dir).await;
         let watcher = client.party(read_key(&dir.join("me.key")).unwrap());
         watcher.stake(Credits(5_000_000)).await.unwrap();
-        watcher.seat(former.root, true).await.unwrap();
+        watcher.seat(former.root(), true).await.unwrap();
     });
     let seats = || run(dir, "operator audits").unwrap()["models"][1]["seats"].clone();
     assert_eq!(seats(), 1);

@@ -18,7 +18,6 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Bisection, By, Funds, GameView,
     OutputKey, PartyKey, Root, Status,
 };
-use tollgate_vm::tokens_root;
 
 use super::READS_AT_ONCE;
 use super::Run;

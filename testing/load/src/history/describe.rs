@@ -2,9 +2,8 @@
 
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AccountView, AnswerRef, AuditView, Batch, ClusterId, Dissection, Effect, Event, GameView,
-    Interval, Move, Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, Transaction,
-    encoded_len,
+    AccountView, AnswerRef, AuditView, Batch, Dissection, Effect, Event, GameView, Interval, Move,
+    Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, Transaction, encoded_len,
 };
 use tollgate_wire::{Cursor, EventBatch, Response, Unavailable};
 
@@ -28,7 +27,7 @@ pub fn merge(mut object: Value, more: Value) -> Value {
     object
 }
 
-pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Value {
+pub fn batch(sent: Moment, bytes: &[u8], fate: &Fate) -> Value {
     let batch = Batch::decode(bytes).ok();
     let mut outcomes = match fate {
         Fate::Answered(Response::Outcomes(outcomes)) => outcomes.iter(),
@@ -41,7 +40,7 @@ pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Val
         let parts = whole.parts().map_or_else(|| vec![whole.clone()], Vec::from_iter);
         for (place, part) in parts.iter().enumerate() {
             let got = if let Some(Ok(Effect::Each(each))) = got { each.get(place) } else { got };
-            transactions.push(merge(transaction(cluster, part), got.map_or(Value::Null, outcome)));
+            transactions.push(merge(transaction(part), got.map_or(Value::Null, outcome)));
         }
     }
     let response = match fate {
@@ -60,7 +59,7 @@ pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Val
     merge(line, response)
 }
 
-fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
+fn transaction(transaction: &Transaction) -> Value {
     let fields = match transaction {
         Transaction::Claim(claim) => json!({
             "act": "claim",
@@ -147,6 +146,7 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::UnknownAnswer => "unknown_answer",
         Refusal::Expired => "expired",
         Refusal::Superseded { .. } => "superseded",
+        Refusal::BadPayload(_) => "bad_payload",
         Refusal::WrongRoot => "wrong_root",
         Refusal::Late => "late",
         Refusal::GameOver => "game_over",
@@ -254,6 +254,7 @@ fn game(game: &GameView) -> Value {
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
     let all = [
         ("claims", topics.claims),
+        ("claim_notes", topics.claim_notes),
         ("games", topics.games),
         ("settlements", topics.settlements),
         ("refunds", topics.refunds),
@@ -280,6 +281,10 @@ pub fn event_batch(topics: &[&str], after: Option<Cursor>, event_batch: &EventBa
 fn event(event: &Event) -> Value {
     match event {
         Event::Claimed(it) => json!({ "event": "claimed", "answer": it.answer, "id": it.id }),
+        Event::Noted(notes) => {
+            let notes = Vec::from_iter(notes.iter().map(|it| (it.answer, it.id.0)));
+            json!({ "event": "noted", "answer": event.answer(), "notes": notes })
+        }
         Event::Asserted { answer, assertion: it, .. } => json!({
             "event": "asserted", "answer": answer, "assertion": it.no.0, "parent": it.parent.0,
             "segment": it.segment, "side": it.side.to_string(), "interval": interval(it.interval),

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use tollgate_protocol::{Batch, ClusterId, Identity, Query, Reply, Topics};
+use tollgate_protocol::{Batch, Identity, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, Pace, ReplicaId,
     Submission, Unavailable,
@@ -37,7 +37,6 @@ pub struct Tap {
 #[derive(Clone)]
 struct Clerk {
     client: Arc<str>,
-    cluster: ClusterId,
     recorder: Recorder,
     clock: Clock,
 }
@@ -45,8 +44,7 @@ struct Clerk {
 impl Tap {
     /// `client` is what the history calls this process.
     pub fn new(cluster: Cluster, client: &str, recorder: Recorder, clock: Clock) -> Self {
-        let clerk =
-            Clerk { client: client.into(), cluster: cluster.genesis.cluster, recorder, clock };
+        let clerk = Clerk { client: client.into(), recorder, clock };
         Self {
             directory: cluster.into(),
             clerk,
@@ -132,8 +130,7 @@ struct Unanswered {
 
 impl Unanswered {
     fn record(&self, (sent, batch): (Moment, Bytes), fate: Fate) {
-        let cluster = self.clerk.cluster;
-        self.clerk.record(self.replica, move || describe::batch(cluster, sent, &batch, &fate));
+        self.clerk.record(self.replica, move || describe::batch(sent, &batch, &fate));
     }
 
     fn record_all(&self, fate: &Fate) {

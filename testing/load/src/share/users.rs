@@ -201,9 +201,9 @@ impl Users {
         result.map_err(|failure| match failure {
             Failure::Contradicted
             | Failure::Overturned
-            | Failure::Declined(Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))) => {
-                Failed::Rejected(failure.to_string())
-            }
+            | Failure::Declined(Decline::Refused(
+                Refusal::WrongRoot | Refusal::BadPayload(_) | Refusal::Malformed(_),
+            )) => Failed::Rejected(failure.to_string()),
             _ => Failed::Unserved(failure.to_string()),
         })
     }

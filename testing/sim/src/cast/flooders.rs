@@ -99,7 +99,14 @@ impl Actor {
                     let play = self.world.rng.choose(&[Play::Prompt, Play::Prompt, Play::Scatter]);
                     mob.enrol(party.key(), claim.answer, play);
                 }
-                player_runtime.challenge(claim, (0..parties.len() as u32).map(PartyNo).collect());
+                let everyone = (0..parties.len() as u32).map(PartyNo).collect();
+                let fetched = super::challengers::fetch(client.clone(), claim.answer);
+                let player_runtime = player_runtime.clone();
+                tokio::spawn(async move {
+                    if let Some(transcript) = fetched.await {
+                        player_runtime.challenge(transcript, everyone);
+                    }
+                });
             }
         }
     }
@@ -128,7 +135,7 @@ impl Junk {
                 // It is signed for another cluster, which takes a whole check to find out.
                 let excerpt =
                     Identity::from_secret([0; 32]).sign(ClusterId(<_>::default()), excerpt);
-                Transaction::Contradict(Box::new(Equivocation { answer, excerpt, chunk: None }))
+                Transaction::Contradict(Box::new(Equivocation { answer, excerpt, leaf: None }))
             }
         }
     }

@@ -68,7 +68,7 @@ impl Actor {
                             .lock()
                             .story
                             .count("tokens signed past a shortened claim");
-                        let evidence = Box::new(Equivocation { answer, excerpt, chunk: None });
+                        let evidence = Box::new(Equivocation { answer, excerpt, leaf: None });
                         let framing = Transaction::Contradict(evidence);
                         return drop(client.party(user.clone()).transact(framing).await);
                     }

@@ -8,7 +8,6 @@ use tollgate_client::Client;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
 use tollgate_protocol::{AuditStatus, Token};
-use tollgate_vm::tokens_root;
 
 use super::{Actor, sleep_ms};
 use crate::checks::require;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tollgate_adversary::{Assignment, Forger, Forgery};
 use tollgate_model::Engine;
+use tollgate_player::Trace;
 use tollgate_player_runtime::{PlayerRuntime, Speeds, Workers};
 use tollgate_protocol::{Identity, Side, Task};
 use tollgate_server::{Config, Finished, Job, Limits, Next, Progress, Provider, Runner, Server};

@@ -54,7 +54,7 @@ fn answer(run: &Run, is_wrong: bool, status: Status) -> (Ticket, AnswerView) {
         answer: AnswerNo(0),
         root: model,
         output_len: output.len() as u32,
-        output_root: tokens_root(&output),
+        output_root: OutputKey::of(run.cast.salt(run.cluster.genesis.cluster, &wish)).root(&output),
         price: Credits(1),
         claimed_at: LogTime(0),
         window_closes_at: LogTime(1),
@@ -99,7 +99,7 @@ async fn an_output_lie_may_become_final_only_if_its_claim_and_its_delivery_were_
         let run = run(lie);
         let (ticket, mut view) = answer(&run, true, Status::Final);
         let right = view.receipt.output_root;
-        let root = |is_right| if is_right { right } else { tokens_root(&[]) };
+        let root = |is_right| if is_right { right } else { tollgate_vm::tokens_root(&[]) };
         view.receipt.output_root = root(is_claim_right);
         let purchase = Purchased {
             ticket,
