@@ -7,7 +7,7 @@
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AnswerId, AnswerNo, Receipt};
+use tollgate_protocol::{AnswerId, AnswerNo, LogTime, Receipt, Root};
 use tollgate_wire::Cluster;
 
 use crate::clock::Moment;
@@ -118,6 +118,8 @@ pub struct Purchased {
     pub ticket: Ticket,
     pub id: AnswerId,
     pub due: Moment,
+    /// When the first tokens reached the user, if it had them streamed.
+    pub first_token: Option<Moment>,
     pub ended: Moment,
     pub ending: Ending,
     /// Of the tokens that the user accepted, if it did.
@@ -147,15 +149,28 @@ pub struct Filed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
     pub answer: AnswerNo,
+    pub window_closes_at: LogTime,
+    output_digest: u64,
     digest: u64,
 }
 
 impl Stub {
     pub fn of(receipt: &Receipt) -> Self {
-        let digest = blake3::hash(&tollgate_protocol::encode(receipt));
-        let digest = u64::from_le_bytes(std::array::from_fn(|at| digest.as_bytes()[at]));
-        Self { answer: receipt.answer, digest }
+        Self {
+            answer: receipt.answer,
+            window_closes_at: receipt.window_closes_at,
+            output_digest: shorten(receipt.output_root.as_bytes()),
+            digest: shorten(blake3::hash(&tollgate_protocol::encode(receipt)).as_bytes()),
+        }
     }
+
+    pub fn has_output(&self, output_root: Root) -> bool {
+        self.output_digest == shorten(output_root.as_bytes())
+    }
+}
+
+fn shorten(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
 }
 
 /// A share's running totals, since time 0 or its restart.
@@ -165,6 +180,8 @@ pub struct Spent {
     pub replays: u64,
     /// The positions that its checks and games have run.
     pub replayed_positions: u64,
+    /// From the judge, on all its connections.
+    pub received_bytes: u64,
     pub batches: u64,
     /// Batches sent again because of a failover.
     pub resent_batches: u64,

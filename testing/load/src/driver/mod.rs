@@ -18,6 +18,7 @@ mod sampler;
 mod surge;
 mod tally;
 mod timing;
+mod tokens;
 mod transfer;
 mod viewer;
 mod violations;
@@ -120,6 +121,7 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     run.monitor.lock().forget_cpu();
     run.phase.send_modify(|phase| phase.zero = Some(zero));
     tasks.spawn(run.clone().sample_reads());
+    tasks.spawn(run.clone().sample_tokens());
     tasks.spawn(run.clone().follow_audits());
     let (sightings, seen) = watch::channel(Default::default());
     mirror.inspect(|&at| _ = tasks.spawn(run.clone().watch_mirror(at, sightings)));
@@ -183,6 +185,11 @@ impl Run {
             tap,
         };
         Ok((Arc::new(run), operator, listen))
+    }
+
+    /// A client that may read every answer's tokens. The history does not have its reads.
+    fn reader(&self) -> Client {
+        Client::connect(&self.tap.cluster())
     }
 
     fn violate(&self, kind: Broken, what: impl Into<String>) {

@@ -32,6 +32,10 @@ struct Status {
     #[serde(flatten)]
     measures: Measures,
     log_bytes: u64,
+    #[serde(default)]
+    sent_bytes: u64,
+    #[serde(default)]
+    disk_bytes: u64,
     cpu_ms: u64,
     resident_bytes: Option<u64>,
     peak_resident_bytes: Option<u64>,
@@ -82,6 +86,10 @@ pub struct JudgeReport {
     #[serde(flatten)]
     pub timing: TimingReport,
     pub log_bytes: u64,
+    /// By any one process.
+    pub sent_bytes: u64,
+    /// The most at any moment.
+    pub disk_bytes: u64,
     /// The highest term: more than 1 means that the leader changed.
     pub term: u64,
 }
@@ -155,6 +163,8 @@ impl Monitor {
         worst.peak_rss_mib = peaks.into_iter().flatten().reduce(f64::max);
         worst.largest_check_bytes = worst.largest_check_bytes.max(status.largest_check_bytes);
         worst.log_bytes = worst.log_bytes.max(status.log_bytes);
+        worst.sent_bytes = worst.sent_bytes.max(status.sent_bytes);
+        worst.disk_bytes = worst.disk_bytes.max(status.disk_bytes);
         worst.term = worst.term.max(status.term);
         self.timing.handle(replica, status.measures.clone());
         self.latest.insert(replica, (Instant::now(), status));

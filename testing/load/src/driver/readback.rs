@@ -12,7 +12,6 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
 use tollgate_adversary::{Assignment, Lie};
-use tollgate_client::Client;
 use tollgate_model::Engine;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Bisection, By, Funds, GameView,
@@ -37,6 +36,8 @@ pub struct Findings {
     pub overturned: u64,
     pub finals: u64,
     pub games: u64,
+    /// All the claims that the judge holds, the backlog's too.
+    pub claimed: u64,
     pub audits: Audits,
     pub gains: Gains,
 }
@@ -122,15 +123,18 @@ impl Run {
             }
         }
         // The history accounts for all but the sample by their prices, so it must not see them read.
-        let untapped = Client::connect(&self.tap.cluster());
+        let untapped = self.reader();
         let census = Census::take(&backlog.answers, |query| untapped.query(query));
         let ledger = async {
             self.read_unacknowledged().await;
             self.record_ledger(backlog).await;
+            self.read_tokens_back().await;
+            untapped.overview().await.counts.claimed
         };
         let rest = async { tokio::join!(census, ledger, self.read_gains()) };
         match timeout(BULK_PATIENCE, rest).await {
-            Ok((census, (), gains)) => {
+            Ok((census, claimed, gains)) => {
+                findings.claimed = claimed;
                 self.record_census(census);
                 findings.gains = gains;
             }

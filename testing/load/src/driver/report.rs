@@ -37,7 +37,13 @@ pub struct Report {
     clearing_s: Spread,
     receipt_ms: Spread,
     storm_receipt_ms: Spread,
+    surge_receipt_ms: Spread,
     purchase_ms: Spread,
+    first_token_ms: Spread,
+    paid: u64,
+    delivered: usize,
+    fresh_tokens: u64,
+    watcher_received_bytes: u64,
     reconnect_s: Spread,
     longest_outage_s: Figure,
     longest_freeze_s: Figure,
@@ -62,6 +68,7 @@ struct Answers {
     overturned: u64,
     r#final: u64,
     backlog: u64,
+    read_back: u64,
 }
 
 impl Run {
@@ -100,6 +107,15 @@ impl Run {
         let shares = tally.spending();
         let players =
             || shares.iter().filter(|(share, _)| is_server_or_watcher(**share)).map(|it| it.1);
+        let watchers =
+            shares.iter().filter(|it| matches!(it.0, Share::Watcher(_) | Share::Watchers(_)));
+        let first_tokens = ordinary()
+            .filter_map(|it| it.first_token.map(|at| Wait { from: it.due, until: Some(at) }));
+        let delivered =
+            || tally.purchases.values().filter(|it| matches!(it.ending, Ending::Bought(_)));
+        let made_up = tally.surge_receipts.keys().map(|&index| Ticket::Surge(index));
+        let made_up = made_up.filter(|_| self.plan.workload.has_made_up_surge());
+        let stored = delivered().map(|it| it.ticket).chain(made_up);
         Report {
             violations: tally.violations.list(),
             answers: self.count_answers(tally, findings),
@@ -121,7 +137,13 @@ impl Run {
             clearing_s: Spread::of(fights().filter_map(|it| clearing(it, zero)).map(Wait::seconds)),
             receipt_ms: Spread::of(receipts.iter().copied().map(ms)),
             storm_receipt_ms: Spread::of(in_storm.copied().map(ms)),
+            surge_receipt_ms: Spread::of(tally.surge_receipts.values().copied().map(ms)),
             purchase_ms: Spread::of(purchases.map(ms)),
+            first_token_ms: Spread::of(first_tokens.map(ms)),
+            paid: self.count_paid(tally, findings.claimed),
+            delivered: delivered().count(),
+            fresh_tokens: stored.map(|ticket| self.plan.fresh_tokens(ticket)).sum(),
+            watcher_received_bytes: watchers.map(|it| it.1.received_bytes).max().unwrap_or(0),
             reconnect_s: Spread::of(self.reconnections(tally, zero, ended).map(Wait::seconds)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
             longest_freeze_s: Figure(freeze_s),
@@ -137,6 +159,15 @@ impl Run {
         }
     }
 
+    /// The claims that purchases led to, but for the lies that their users rejected.
+    fn count_paid(&self, tally: &Tally, claimed: u64) -> u64 {
+        let rejected =
+            tally.purchases.values().filter(|it| matches!(it.ending, Ending::Rejected(_)));
+        let rejected = rejected.filter(|it| tally.stubs.contains_key(&it.id)).count();
+        let others = self.plan.workload.backlog + (tally.surge_receipts.len() + rejected) as u64;
+        claimed.saturating_sub(others)
+    }
+
     fn count_answers(&self, tally: &Tally, findings: Findings) -> Answers {
         let fights = || tally.fights.values();
         let refused_outright = tally.filings.values().filter(|filed| filed.stub.is_none()).count();
@@ -149,6 +180,7 @@ impl Run {
             overturned: findings.overturned,
             r#final: findings.finals,
             backlog: self.plan.workload.backlog,
+            read_back: tally.read_back,
         }
     }
 
@@ -290,7 +322,12 @@ impl fmt::Display for Report {
         writeln!(f, "clearing, s        {}", self.clearing_s)?;
         writeln!(f, "receipt, ms        {}", self.receipt_ms)?;
         writeln!(f, "  in a storm       {}", self.storm_receipt_ms)?;
+        if self.surge_receipt_ms.count > 0 {
+            writeln!(f, "  of the surge     {}", self.surge_receipt_ms)?;
+        }
+        writeln!(f, "first token, ms    {}", self.first_token_ms)?;
         writeln!(f, "whole purchase, ms {}", self.purchase_ms)?;
+        writeln!(f, "purchases          {} paid, {} delivered", self.paid, self.delivered)?;
         writeln!(f, "reconnection, s    {}", self.reconnect_s)?;
         writeln!(f, "longest outage     {:.2} s", self.longest_outage_s.0)?;
         writeln!(f, "longest freeze     {:.2} s", self.longest_freeze_s.0)?;

@@ -15,6 +15,7 @@ use tollgate_model::{Engine, Kernels};
 use tollgate_protocol::{Filing, Identity, Root, Token};
 
 use super::Run;
+use super::figures::Wait;
 use crate::clock::Moment;
 use crate::control::Stub;
 use crate::history::Tap;
@@ -46,10 +47,11 @@ impl Run {
         let servers = self.servers(&taps);
         let mut claims = JoinSet::new();
         for index in 0..surge.claims() {
-            self.clock.sleep_until(zero + surge.due(index)).await;
+            let due = zero + surge.due(index);
+            self.clock.sleep_until(due).await;
             // When this falls behind it never sleeps, and the driver's task has more to do.
             tokio::task::coop::consume_budget().await;
-            claims.spawn(self.clone().claim(index, servers.clone(), sale.clone()));
+            claims.spawn(self.clone().claim(index, due, servers.clone(), sale.clone()));
         }
         while let Some(claimed) = claims.join_next().await {
             claimed??;
@@ -90,6 +92,7 @@ impl Run {
     async fn claim(
         self: Arc<Self>,
         index: u64,
+        due: Moment,
         servers: Arc<[Party]>,
         sale: Option<Arc<Sale>>,
     ) -> Result<()> {
@@ -109,7 +112,12 @@ impl Run {
             server.claim(&claim).await
         };
         let receipt = receipt.context("the judge refused a claim of the surge")?.body;
-        self.tally.lock().acknowledge(receipt.id, Stub::of(&receipt));
+        let stub = Stub::of(&receipt);
+        let question = if sale.is_some() { Ticket::Surge(0) } else { ticket };
+        let mut tally = self.tally.lock();
+        tally.acknowledge(receipt.id, stub);
+        tally.unread.insert(stub.answer, (question, stub));
+        tally.surge_receipts.insert(index, Wait { from: due, until: Some(self.clock.now()) });
         Ok(())
     }
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tollgate_protocol::{AnswerId, AnswerNo, AuditStatus};
 
-use super::figures::Wait;
+use super::figures::{Spread, Wait};
 use super::monitor::Usage;
+use super::tokens::Unread;
 use super::transfer::Transfers;
 use super::violations::{Broken, Violations};
 use crate::clock::Moment;
@@ -22,12 +23,18 @@ pub struct Tally {
     pub done_buying: u32,
     /// How many of the surge's claims have been handed to their clients.
     pub surged: u64,
+    /// Each of those that has a receipt, by its number: from falling due until then.
+    pub surge_receipts: BTreeMap<u64, Wait>,
     pub timeline: Vec<Beat>,
+    latest_receipts_ms: Vec<f64>,
     pub purchases: BTreeMap<Ticket, Purchased>,
     pub filings: BTreeMap<AnswerId, Filed>,
     /// Every receipt that a user or a server has got, in the order heard.
     pub acknowledged: Vec<AnswerId>,
     pub stubs: BTreeMap<AnswerId, Stub>,
+    pub unread: Unread,
+    /// How many answers' tokens have been read back.
+    pub read_back: u64,
     pub fights: BTreeMap<Ticket, Fight>,
     unsettled: BTreeSet<Ticket>,
     /// The contested answer whose games ended last.
@@ -46,6 +53,8 @@ pub struct Beat {
     pub acknowledged: usize,
     pub unsettled: usize,
     pub cut_off: usize,
+    /// Of the claims that servers have had acknowledged since the last beat.
+    pub receipt_ms: Spread,
     #[serde(flatten)]
     pub usage: Usage,
 }
@@ -119,6 +128,8 @@ impl Tally {
             Note::Violation(what) => self.violations.add(Broken::Party, what),
             Note::Filed(filed) => {
                 filed.stub.into_iter().for_each(|stub| self.acknowledge(filed.id, stub));
+                let waited_ms = filed.answered.since(filed.ready).as_secs_f64() * 1e3;
+                self.latest_receipts_ms.extend(filed.stub.map(|_| waited_ms));
                 // A claim may be filed again, after a restart or by another server.
                 let first = self.filings.entry(filed.id).or_insert(filed);
                 if first.stub.is_none() {
@@ -128,6 +139,7 @@ impl Tally {
             Note::Purchased(purchase) => {
                 if let Ending::Bought(stub) = purchase.ending {
                     self.acknowledge(purchase.id, stub);
+                    self.unread.insert(stub.answer, (purchase.ticket, stub));
                 }
                 let ticket = purchase.ticket;
                 self.purchases.insert(ticket, purchase);
@@ -199,6 +211,7 @@ impl Tally {
             total.cpu_s += spent.cpu_s;
             total.replays += spent.replays;
             total.replayed_positions += spent.replayed_positions;
+            total.received_bytes += spent.received_bytes;
             total.batches += spent.batches;
             total.resent_batches += spent.resent_batches;
             total.busy_claims += spent.busy_claims;
@@ -221,6 +234,7 @@ impl Tally {
             acknowledged,
             unsettled,
             cut_off,
+            receipt_ms: Spread::of(self.latest_receipts_ms.drain(..)),
             usage,
         });
         let away = if cut_off > 0 { format!(", {cut_off} cut off") } else { String::new() };

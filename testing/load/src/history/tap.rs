@@ -32,6 +32,15 @@ pub struct Tap {
     clerk: Clerk,
     streams: Arc<Mutex<Vec<Weak<Unanswered>>>>,
     is_closed: Arc<AtomicBool>,
+    traffic: Arc<Mutex<Traffic>>,
+}
+
+/// The bytes that have come from the judge.
+#[derive(Default)]
+struct Traffic {
+    /// Each connection, with its count when it was last read.
+    open: Vec<(Weak<dyn Judge>, u64)>,
+    received_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -50,6 +59,7 @@ impl Tap {
             clerk,
             streams: Arc::default(),
             is_closed: Arc::default(),
+            traffic: Arc::default(),
         }
     }
 
@@ -85,6 +95,17 @@ impl Tap {
         }
     }
 
+    /// What all its connections have received. One that has closed counts as it stood at the call before.
+    pub fn received_bytes(&self) -> u64 {
+        let Traffic { open, received_bytes } = &mut *self.traffic.lock();
+        open.retain_mut(|(judge, counted)| {
+            let Some(bytes) = judge.upgrade().map(|it| it.received_bytes()) else { return false };
+            *received_bytes += bytes - std::mem::replace(counted, bytes);
+            true
+        });
+        *received_bytes
+    }
+
     fn streams(&self) -> Vec<Arc<Unanswered>> {
         self.streams.lock().iter().filter_map(Weak::upgrade).collect()
     }
@@ -96,7 +117,10 @@ impl Dial for Tap {
     }
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let (judge, tap) = (self.directory.dial(replica), self.clone());
+        let traffic = self.traffic.clone();
+        let count = move |judge: &_| traffic.lock().open.push((Arc::downgrade(judge), 0));
+        let judge = self.directory.dial(replica).inspect_ok(count).boxed();
+        let tap = self.clone();
         if !tap.clerk.recorder.keeps_history() {
             return judge;
         }

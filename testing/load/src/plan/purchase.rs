@@ -68,12 +68,19 @@ impl Wish {
         matches!(self.ticket, Ticket::Storm { .. })
     }
 
+    /// Every eighth ordinary purchase is streamed, so that its first token can be timed.
+    pub fn is_streamed(&self) -> bool {
+        matches!(self.ticket, Ticket::Ordinary(index) if index % 8 == 0)
+    }
+
     /// For a claim that the driver files itself. It never expires, however long that takes.
     pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root, tariff: Tariff) -> Order {
         let (nonce, task, expires_at) = (ticket.nonce(), self.task.clone(), LogTime(u64::MAX));
         Order { nonce, server, model, task, tariff, expires_at, audit: false, shortened_by: 0 }
     }
 }
+
+type Numbering = fn(u64) -> Ticket;
 
 struct Outline {
     server: u32,
@@ -103,10 +110,10 @@ impl Plan {
         (Outline { server, user, prompt_len, max_tokens }, random)
     }
 
-    /// The user and the prompt of a purchase that is in a conversation. Those of storms and the backlog are in none.
-    fn converse(&self, ticket: Ticket, vocabulary: u32) -> Option<(u32, Vec<Token>)> {
+    /// A purchase's turn, and how its series is numbered. Those of storms and the backlog are in no conversation.
+    fn turn(&self, ticket: Ticket) -> Option<(Turn, Numbering)> {
         let share = self.workload.repeat_share;
-        let (conversations, numbered, index): (_, fn(u64) -> Ticket, _) = match ticket {
+        let (conversations, numbered, index): (_, Numbering, _) = match ticket {
             Ticket::Ordinary(index) if share > 0.0 => {
                 (&self.ordinary_conversations, Ticket::Ordinary, index)
             }
@@ -115,10 +122,23 @@ impl Plan {
             }
             _ => return None,
         };
-        let Turn { user, pieces } = conversations.lock().turn(index, share, |index| {
+        let turn = conversations.lock().turn(index, share, |index| {
             let (outline, _) = self.outline(numbered(index));
             (outline.user, outline.prompt_len)
         });
+        Some((turn, numbered))
+    }
+
+    /// How many of a purchase's tokens repeat nothing that its user has sent before.
+    pub fn fresh_tokens(&self, ticket: Ticket) -> u64 {
+        let (Outline { prompt_len, max_tokens, .. }, _) = self.outline(ticket);
+        let own_piece = self.turn(ticket).and_then(|(turn, _)| turn.pieces.last().copied());
+        (own_piece.map_or(prompt_len, |piece| piece.len) + max_tokens).into()
+    }
+
+    /// The user and the prompt of a purchase that is in a conversation.
+    fn converse(&self, ticket: Ticket, vocabulary: u32) -> Option<(u32, Vec<Token>)> {
+        let (Turn { user, pieces }, numbered) = self.turn(ticket)?;
         let pieces = pieces.iter().map(|piece| {
             tokens(&mut self.generator("turn", numbered(piece.source)), piece.len, vocabulary)
         });

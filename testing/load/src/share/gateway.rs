@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -30,6 +30,7 @@ use tollgate_protocol::{AnswerId, AnswerRef, PartyKey, Receipt, Signed, Token};
 
 use super::Stage;
 use super::files::Files;
+use crate::clock::Moment;
 use crate::plan::{Member, Wish};
 
 const STARTUP_PATIENCE: Duration = Duration::from_secs(600);
@@ -39,6 +40,7 @@ const REQUESTS_AT_ONCE: usize = 1000;
 const KEYS_AT_ONCE: usize = 32;
 /// The wait before a retry, if the gateway names none.
 const PAUSE: Duration = Duration::from_millis(500);
+const EVENT_START: &str = "data: ";
 
 /// Why a purchase has no answer, in words.
 pub enum Failed {
@@ -104,13 +106,18 @@ impl Gateway {
     }
 
     /// Asks for each of `servers` in turn, and retries what an SDK would, but without end.
-    pub async fn buy(&self, wish: &Wish, servers: &[Listing]) -> Result<Bought, Failed> {
-        // SDKs send no key. One is needed only to foresee the id, or to change the server.
-        let is_named = wish.is_contested() || servers.len() > 1;
+    pub async fn buy(
+        &self,
+        wish: &Wish,
+        servers: &[Listing],
+        first_token: &OnceLock<Moment>,
+    ) -> Result<Bought, Failed> {
+        // SDKs send no key. One is needed only to foresee the id, to change the server, or to take a broken stream up.
+        let is_named = wish.is_contested() || servers.len() > 1 || wish.is_streamed();
         let _place = self.places.acquire().await;
         self.stage.begin_purchase(wish).await;
         for listing in servers.iter().cycle() {
-            match self.ask(wish, listing.server, is_named).await {
+            match self.ask(wish, listing.server, is_named, first_token).await {
                 Ok(Reply::Break(result)) => return result,
                 Ok(Reply::Continue(pause)) => sleep(pause).await,
                 Err(error) => {
@@ -122,13 +129,21 @@ impl Gateway {
         Err(Failed::Unserved("it has no server".to_owned()))
     }
 
-    async fn ask(&self, wish: &Wish, server: PartyKey, is_named: bool) -> Result<Reply> {
+    async fn ask(
+        &self,
+        wish: &Wish,
+        server: PartyKey,
+        is_named: bool,
+        first_token: &OnceLock<Moment>,
+    ) -> Result<Reply> {
+        let is_streamed = wish.is_streamed() && first_token.get().is_none();
         let body = json!({
             "model": self.stage.manifest.name,
             "prompt": wish.prompt,
             "max_tokens": wish.task.max_tokens,
             "seed": wish.task.sampling.seed,
             "ignore_eos": true,
+            "stream": is_streamed,
             "provider": { "only": [server] },
         });
         let mut request = Request::post(&self.url)
@@ -142,7 +157,16 @@ impl Gateway {
         }
         let response = self.http.request(request.body(body.to_string().into())?).await?;
         let (head, body) = response.into_parts();
-        let body = body.collect().await?.to_bytes();
+        let body = if is_streamed && head.status.is_success() {
+            let timed = body.inspect_frame(|frame| {
+                if frame.data_ref().is_some_and(|it| it.starts_with(EVENT_START.as_bytes())) {
+                    first_token.get_or_init(|| self.stage.clock.now());
+                }
+            });
+            last_chunk(&timed.collect().await?.to_bytes())?
+        } else {
+            body.collect().await?.to_bytes()
+        };
         if head.status.is_success() {
             return Ok(Reply::Break(self.read(&body).await.map_err(|why| {
                 Failed::Unserved(format!("the gateway's completion is unsound: {why:#}"))
@@ -191,6 +215,15 @@ impl Gateway {
             countersigned: None,
             audit: None,
         })
+    }
+}
+
+/// The event that has the receipt, in a stream that has come to its proper end.
+fn last_chunk(stream: &Bytes) -> Result<Bytes> {
+    let mut events = str::from_utf8(stream)?.lines().filter_map(|it| it.strip_prefix(EVENT_START));
+    match (events.next_back(), events.next_back()) {
+        (Some("[DONE]"), Some(chunk)) => Ok(stream.slice_ref(chunk.as_bytes())),
+        (last, _) => anyhow::bail!("its stream ended with {last:?}"),
     }
 }
 

@@ -113,6 +113,7 @@ impl Link {
                 cpu_s: cpu_s() - cpu_before_s,
                 replays: runs,
                 replayed_positions: positions,
+                received_bytes: self.tap.received_bytes(),
                 batches: stats.iter().map(|it| it.batches).sum(),
                 resent_batches: stats.iter().map(|it| it.unanswered).sum(),
                 busy_claims: busy(TrafficClass::Claims),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -125,9 +125,12 @@ impl Users {
         let wish = plan.wish(ticket, manifest.vocabulary);
         let user = briefing.cast.identity(Member::User(wish.user)).key();
         let sent = clock.now();
+        let first_token = OnceLock::new();
         let result = match &self.outlet {
-            Outlet::Buyer(buyer) => self.buy_directly(buyer, &wish).await,
-            Outlet::Gateway(gateway) => gateway.buy(&wish, &self.servers(wish.server)).await,
+            Outlet::Buyer(buyer) => self.buy_directly(buyer, &wish, &first_token).await,
+            Outlet::Gateway(gateway) => {
+                gateway.buy(&wish, &self.servers(wish.server), &first_token).await
+            }
         };
         let ended = clock.now();
         let planned = || briefing.cast.id(self.stage.client.cluster(), manifest.root(), &wish);
@@ -142,6 +145,7 @@ impl Users {
             ticket,
             id,
             due,
+            first_token: first_token.into_inner(),
             ended,
             ending,
             delivered_root,
@@ -176,9 +180,15 @@ impl Users {
     }
 
     /// A buyer gives up on a judge that is away for long, but a workload's users never do.
-    async fn buy_directly(&self, buyer: &Buyer, wish: &Wish) -> Result<Bought, Failed> {
+    async fn buy_directly(
+        &self,
+        buyer: &Buyer,
+        wish: &Wish,
+        first_token: &OnceLock<Moment>,
+    ) -> Result<Bought, Failed> {
         self.stage.begin_purchase(wish).await;
         let user = self.stage.briefing.cast.identity(Member::User(wish.user));
+        let (stream, mut streamed) = tokio::sync::mpsc::unbounded_channel();
         let purchase = Purchase {
             nonce: wish.ticket.nonce_of(&user),
             user,
@@ -191,13 +201,22 @@ impl Users {
             early_end: Default::default(),
             servers: self.servers(wish.server),
             retry_for: self.stage.plan.workload.limit_s.0,
-            stream: None,
+            stream: wish.is_streamed().then_some(stream),
             audit: None,
         };
-        let mut result = buyer.buy(purchase.clone()).await;
-        while result == Err(Failure::JudgeAway) {
-            result = buyer.buy_again(purchase.clone()).await;
-        }
+        let buying = async move {
+            let mut result = buyer.buy(purchase.clone()).await;
+            while result == Err(Failure::JudgeAway) {
+                result = buyer.buy_again(purchase.clone()).await;
+            }
+            result
+        };
+        let timing = async {
+            while streamed.recv().await.is_some() {
+                first_token.get_or_init(|| self.stage.clock.now());
+            }
+        };
+        let (result, ()) = tokio::join!(buying, timing);
         result.map_err(|failure| match failure {
             Failure::Contradicted
             | Failure::Overturned

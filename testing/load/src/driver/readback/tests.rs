@@ -102,6 +102,7 @@ async fn an_output_lie_may_become_final_only_if_its_claim_and_its_delivery_were_
         let root = |is_right| if is_right { right } else { tollgate_vm::tokens_root(&[]) };
         view.receipt.output_root = root(is_claim_right);
         let purchase = Purchased {
+            first_token: None,
             ticket,
             id: view.receipt.id,
             due: Moment(0),
