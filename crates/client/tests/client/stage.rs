@@ -341,6 +341,7 @@ pub fn claim(root: Root, window_closes_at: LogTime) -> Transcript {
         sampling: Sampling::GREEDY,
         stop: vec![],
         max_tokens: 1,
+        salt: Salt::NONE,
     };
     Transcript {
         answer: AnswerNo(0),
@@ -351,6 +352,7 @@ pub fn claim(root: Root, window_closes_at: LogTime) -> Transcript {
         prompt: vec![0],
         output: vec![0],
         root,
+        pass_lock: PassLock::NONE,
         window_closes_at,
     }
 }
@@ -429,15 +431,23 @@ pub fn piece(server: &Party) -> Transaction {
             sampling,
             stop: vec![],
             max_tokens: 1,
+            salt: Salt::NONE,
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
         audit: false,
         shortened_by: 0,
     };
-    let order = server.identity().sign(CLUSTER, order);
-    let claim = Claim { order, output_len: 1, output_root: root, cache_root: root, root };
-    Transaction::Claim(Box::new(ClaimPart { claim, chunks: vec![] }))
+    Transaction::from(Claim {
+        order: server.identity().sign(CLUSTER, order).header(CLUSTER),
+        depths: tollgate_vm::Depths { program: 0, weights: 0, cache: 0, scratch: 0 },
+        vocabulary: 1,
+        output_len: 1,
+        output_root: root,
+        start_root: root,
+        root,
+        pass_lock: PassLock::NONE,
+    })
 }
 
 struct Collector(mpsc::UnboundedSender<Transaction>);

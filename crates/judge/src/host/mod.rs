@@ -7,9 +7,11 @@ pub(crate) mod os;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
+use tollgate_protocol::GameParams;
 use tollgate_segments::Store;
 use tollgate_wire::Relocation;
 
@@ -58,7 +60,12 @@ impl Host {
             Machine::open(&config.genesis, config.id, config.log_retention_bytes, local, halt)?;
         let salt = blake3::derive_key("tollgate 2 segment salt", &self.draw_secret);
         let salt = u64::from_le_bytes(*salt.first_chunk().expect("a key is longer")) ^ self.boot.0;
-        let sizes = tollgate_segments::Config { salt, ..<_>::default() };
+        // Tokens then stay on the disk for at most about twice as long as the rules keep them.
+        let GameParams { challenge_window_ms, retention_ms, .. } = config.genesis.settings;
+        let lifetime = Duration::from_millis(challenge_window_ms.saturating_add(retention_ms));
+        let usual = tollgate_segments::Config::default();
+        let segment_age = lifetime.clamp(usual.recent_age, usual.segment_age);
+        let sizes = tollgate_segments::Config { salt, segment_age, ..usual };
         let store = Store::open(self.payloads.clone(), sizes, self.log.state().last.index);
         Ok(machine.with_payloads(store.map_err(|error| Stopped::disk(&error))?))
     }

@@ -46,7 +46,7 @@ pub fn counting_model() -> (Manifest, Program) {
         image,
         graph,
         vocabulary: VOCABULARY,
-        context: 2048,
+        context: 1 << 17,
         floor,
         tokenizer: None,
     };
@@ -122,6 +122,13 @@ impl TestMarket {
     /// A claim of [`PROMPT`] and [`OUTPUT`].
     pub fn claim(&self, server: PartyKey, nonce: u64) -> Filing {
         self.claim_of(&self.user, server, nonce, &self.task, &PROMPT, &OUTPUT)
+    }
+
+    /// The same with another prompt.
+    pub fn claim_on(&self, server: PartyKey, nonce: u64, prompt: &[Token]) -> Filing {
+        let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
+        let task = Task { prompt_len, prompt_root, ..self.task.clone() };
+        self.claim_of(&self.user, server, nonce, &task, prompt, &OUTPUT)
     }
 
     pub fn claim_of(

@@ -25,8 +25,8 @@ async fn a_leader_that_hands_over_with_chores_left_does_not_propose_them_in_a_lo
     let settings = GameParams { challenge_window_ms: 2000, ..GameParams::default() };
     let bench = Bench::with(Genesis { settings, ..genesis() }).await;
     // Their payments fall due together, and take many entries.
-    let claims = (0..6000).flat_map(|nonce| bench.claim(nonce)).collect();
-    assert!(bench.server.transact_all(claims).await.iter().all(Result::is_ok));
+    let file = |nonce| bench.server.file(bench.test_market.claim(bench.server.key(), nonce));
+    assert!(futures::future::join_all((0..6000).map(file)).await.iter().all(Result::is_ok));
     let [leader, heir, ..] = bench.roles();
     let due = leader.now().after(settings.challenge_window_ms);
     // The entry in flight comes back long before the heir's call for votes does.

@@ -1,6 +1,7 @@
 //! What depends on timing or on a failing machine. The clock is tokio's paused one, so "a second
 //! later" is exact and costs nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Party};
 use tollgate_judge::host::{MemoryFiles, Pool};
@@ -20,7 +22,7 @@ use tollgate_protocol::{
 use tollgate_wire::{Ack, Dial, Judge, PayloadList, ReplicaId, Response, Submission, Unavailable};
 
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
-use crate::test_market::{OUTPUT, PROMPT, TestMarket, identity};
+use crate::test_market::{TestMarket, identity};
 
 mod admission;
 mod boasting;
@@ -34,6 +36,7 @@ mod handover;
 mod hosts;
 mod links;
 mod partitions;
+mod payloads;
 mod pipeline;
 mod readings;
 mod recovery;
@@ -159,11 +162,16 @@ impl Bench {
     }
 
     async fn with(genesis: Genesis) -> Self {
+        Self::keeping(RETENTION_BYTES, genesis).await
+    }
+
+    async fn keeping(log_retention_bytes: u64, genesis: Genesis) -> Self {
         let (switch, mut nodes) = (Switch::default(), vec![]);
         let delays = Delays::default();
         for id in 0..5 {
             nodes.push(
-                boot_at(
+                boot_keeping(
+                    log_retention_bytes,
                     genesis.clone(),
                     delays.clone(),
                     &switch,
@@ -191,6 +199,11 @@ impl Bench {
 
     fn unplug(&self, id: ReplicaId) {
         self.switch.send_modify(|plugged| _ = plugged.remove(&id));
+    }
+
+    fn replug(&self, id: usize) {
+        let replica = self.nodes[id].replica.clone();
+        self.switch.send_modify(|plugged| _ = plugged.insert(id as ReplicaId, replica));
     }
 
     /// Puts every replica on a site of its own.

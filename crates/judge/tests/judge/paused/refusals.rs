@@ -74,6 +74,29 @@ async fn accepted_transactions_are_held_to_no_quota() {
     assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
 }
 
+/// Each payload has 200 KB, so a quota of 8 MiB has room for about 42.
+#[tokio::test(start_paused = true)]
+async fn a_refused_claims_payload_counts_against_the_quota_and_an_accepted_ones_does_not() {
+    let bench = Bench::new().await;
+    bench.server.declare(Speed::new(1 << 20)).await.unwrap();
+    let filing = |nonce| bench.filing(nonce, 100_000);
+    let misfit = |nonce| Filing { payload: filing(nonce + 1).payload, ..filing(nonce) };
+    let unfunded = |nonce| {
+        let Filing { payload, .. } = filing(nonce);
+        let (user, server, task) = (identity(7), bench.server.key(), &payload.context.task);
+        bench.test_market.claim_of(&user, server, nonce, task, &payload.prompt, &payload.output)
+    };
+    let answered = async |node: &Node, batches| {
+        submit_each(node, bench.server.identity(), batches).take_until(sleep(SECOND)).count().await
+    };
+    for (node, refused) in bench.nodes.iter().zip([misfit(1000), unfunded(2000)]) {
+        let answered = answered(node, vec![vec![header_of(refused)]; 60]).await;
+        assert!((40..46).contains(&answered), "{answered}");
+    }
+    let accepted = (0..60).map(|nonce| vec![header_of(filing(nonce))]).collect();
+    assert_eq!(answered(&bench.nodes[2], accepted).await, 60);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_party_of_an_earlier_release_may_withdraw_and_is_told_to_upgrade_before_it_risks_anything()
  {
@@ -116,9 +139,10 @@ fn submit_each(
     signer: &Identity,
     batches: Vec<Vec<Transaction>>,
 ) -> BoxStream<'static, Ack> {
-    let submission = |(id, transactions)| {
+    let submission = |(id, transactions): (_, Vec<_>)| {
+        let payloads = payloads_of(&transactions);
         let batch = encode(&signer.sign_batch(genesis().cluster, Batch { transactions })).into();
-        Submission::new(id, None, batch)
+        Submission::new(id, None, batch).with_payloads(payloads)
     };
     let submissions = Vec::from_iter((0..).zip(batches).map(submission));
     node.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())

@@ -33,11 +33,6 @@ impl Bench {
         sleep(5 * SECOND).await;
     }
 
-    fn replug(&self, id: usize) {
-        let replica = self.nodes[id].replica.clone();
-        self.switch.send_modify(|plugged| _ = plugged.insert(id as ReplicaId, replica));
-    }
-
     /// Asserts that `ids` commit again, and have the same rows.
     async fn assert_recovered(&self, ids: [usize; 3]) {
         timeout(15 * SECOND, self.sell(1)).await.expect("the judge does not recover");

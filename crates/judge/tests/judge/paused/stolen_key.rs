@@ -48,7 +48,7 @@ fn forgeries(bench: &Bench) -> [SignedBatch; 2] {
 fn forward(batch: &SignedBatch, command: Vec<u8>) -> Kind {
     let (flow, transactions) = ((1u8, 0u64), batch.body.transactions.len() as u64);
     let checked = (flow, batch.body.full_cost(), transactions, command, batch.secret);
-    Kind::Forward(Forward { id: 0, batch: encode(&checked).into() })
+    Kind::Forward(Forward { id: 0, batch: encode(&checked).into(), riders: vec![] })
 }
 
 fn forward_whole(batch: &SignedBatch) -> Kind {
@@ -75,6 +75,7 @@ impl Node {
             previous: wire(last),
             entries: vec![proto::Entry { position, commands: commands.into() }],
             committed: position,
+            riders: vec![],
         }
     }
 }
@@ -110,6 +111,25 @@ async fn a_leader_logs_nothing_from_a_follower_but_one_batch_that_it_has_checked
     }
     assert!(leader.now().since(before) < 5000);
     assert!(leader.answers(Caller::Replica(thief.id), forward_whole(&sound)).await);
+    bench.assert_unharmed().await;
+}
+
+/// Nobody could check such an answer, so a server in league with the thief would be paid for nothing.
+#[tokio::test(start_paused = true)]
+async fn no_replica_logs_a_claim_without_its_payload_though_the_thief_calls_it_committed() {
+    let bench = Bench::new().await;
+    let [leader, thief, follower, ..] = bench.roles();
+    let claim = Batch { transactions: bench.claim(0) };
+    let batch = bench.server.identity().sign_batch(genesis().cluster, claim);
+    let ask = async |node: &Node, kind| {
+        let requests = stream::iter([Request { kind: Some(kind), ..Request::default() }]).boxed();
+        node.replica.exchange(Caller::Replica(thief.id), requests).count().await
+    };
+    ask(leader, forward_whole(&batch)).await;
+    assert_eq!(bench.client.overview().await.counts.claimed, 0);
+
+    let append = follower.append(thief.id, transactions(batch.for_the_log()));
+    assert_eq!(ask(follower, Kind::Append(append)).await, 0);
     bench.assert_unharmed().await;
 }
 

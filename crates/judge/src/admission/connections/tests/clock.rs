@@ -46,8 +46,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     let test_market = TestMarket::open(&client, bench.judge.operator()).await;
     let (server, watcher) =
         (test_market.party(&client, 1).await, test_market.party(&client, 2).await);
-    let receipt =
-        server.claim(&test_market.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
+    let receipt = server.claim(&test_market.claim(server.key(), 0)).await.unwrap();
     open_game(&watcher, receipt.body.answer).await;
     let parties = Vec::from_iter((0..MEMORY_BYTES / CONNECTION_BYTES).map(|_| new_identity()));
     bench.bond(&parties).await;
@@ -99,8 +98,7 @@ async fn log_time_stands_still_while_there_is_no_memory_for_all_parties_that_are
     let client = Client::connect(bench.judge.cluster());
     let test_market = TestMarket::open(&client, bench.judge.operator()).await;
     let server = test_market.party(&client, 0).await;
-    let receipt =
-        server.claim(&test_market.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
+    let receipt = server.claim(&test_market.claim(server.key(), 0)).await.unwrap();
     let challenge = async |number| {
         let party = test_market.party(&client, number as u32).await;
         open_game(&party, receipt.body.answer).await;

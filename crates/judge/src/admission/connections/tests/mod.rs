@@ -35,7 +35,7 @@ use tollgate_wire::{
 use tonic::body::Body;
 use tower::ServiceExt;
 
-use self::test_market::{OUTPUT, PROMPT, TestMarket};
+use self::test_market::TestMarket;
 use super::*;
 use crate::LocalJudge;
 use crate::admission::Session;

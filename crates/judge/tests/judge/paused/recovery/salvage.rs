@@ -170,7 +170,7 @@ async fn a_survivor_that_has_heard_of_commits_beyond_its_log_leads_after_a_salva
     let replica = hosts[leader].id;
     let vote =
         Some(proto::Vote { term: hosts[leader].replica.status().term, replica, elected: true });
-    let kind = Some(Kind::Append(proto::Append { vote, previous, committed, entries: vec![] }));
+    let kind = Some(Kind::Append(proto::Append { vote, previous, committed, ..<_>::default() }));
     let heartbeat = stream::iter([proto::Request { kind, ..<_>::default() }]).boxed();
     let mut answers = hosts[survivor].replica.exchange(Caller::Replica(replica), heartbeat);
     answers.next().await.unwrap().unwrap();

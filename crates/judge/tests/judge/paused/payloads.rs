@@ -1,0 +1,303 @@
+//! Claims' tokens: checked and flushed before a receipt, and kept through lost disks and damage.
+
+use tollgate_judge::host::{Files, Link, LogDisk};
+use tollgate_judge::{Disk, Peers};
+use tollgate_protocol::{
+    BadPayload, Effect, MAX_TOKENS, Payload, Query, Refusal, Reply, Scope, Token,
+};
+
+use super::*;
+
+/// Too long to ride with its claim.
+const LONG: usize = 6000;
+
+type Sales = Vec<(AnswerNo, Filing)>;
+
+impl Bench {
+    /// A claim whose prompt is like no other's.
+    pub(super) fn filing(&self, nonce: u64, prompt_len: usize) -> Filing {
+        let token = |place| ((nonce + 1) * place as u64 % 31_013) as Token;
+        self.test_market.claim_on(
+            self.server.key(),
+            nonce,
+            &Vec::from_iter((0..prompt_len).map(token)),
+        )
+    }
+
+    /// Sells short and long answers by turns.
+    async fn sell_many(&self, nonces: std::ops::Range<u64>) -> Sales {
+        let mut sales = vec![];
+        for nonce in nonces {
+            let filing = self.filing(nonce, [50, LONG][nonce as usize % 2]);
+            let receipt = timeout(20 * SECOND, self.server.claim(&filing)).await;
+            sales.push((receipt.expect("the judge serves").unwrap().body.answer, filing));
+        }
+        sales
+    }
+
+    /// Starts replica `id` again, on what a power cut leaves of its disk or on an empty one.
+    async fn reboot(&mut self, id: usize, keeps_disk: bool) {
+        self.unplug(id as ReplicaId);
+        let node = &mut self.nodes[id];
+        node.replica.stop();
+        sleep(MOMENT / 10).await;
+        let (log, state) = (node.log.after_power_cut(), Arc::new(node.state.copy()));
+        state.payloads.crash(id as u64);
+        let (log, state) = if keeps_disk { (log, state) } else { <_>::default() };
+        *node = boot(&self.switch, node.id, log, state).await;
+    }
+
+    async fn disk_mark(&self, id: usize) -> Disk {
+        let (switch, own) = (self.switch.clone(), id as ReplicaId);
+        let record = Mutex::default();
+        let peers: Peers = crate::memory::operator(&switch, &genesis(), identity(0), &record).peers;
+        peers.report(own).await.unwrap().disk
+    }
+
+    /// Waits until no log reaches back to the present.
+    async fn purge_logs(&self) {
+        let last = self.roles()[0].log.state().last;
+        until(|| self.nodes.iter().all(|node| node.log.state().purged > last)).await;
+    }
+}
+
+impl Node {
+    async fn read(&self, answer: AnswerNo) -> Result<Option<[Vec<Token>; 2]>, Unavailable> {
+        let query = Query::Transcripts(Scope::Only(vec![answer]));
+        let Reply::Transcripts(mut page) = self.replica.query(query).await? else { panic!() };
+        Ok(page.items.pop().map(|it| [it.prompt, it.output]))
+    }
+
+    async fn assert_reads(&self, sales: &Sales) {
+        for (answer, Filing { payload, .. }) in sales {
+            let tokens = [payload.prompt.clone(), payload.output.clone()];
+            assert!(self.read(*answer).await == Ok(Some(tokens)), "{answer:?} at {}", self.id);
+        }
+    }
+
+    /// It reads every token back, and asks no peer for any.
+    async fn assert_holds(&self, sales: &Sales) {
+        self.until_whole().await;
+        let fetched = self.reading("payloads_fetched");
+        self.assert_reads(sales).await;
+        assert_eq!(self.reading("payloads_fetched"), fetched);
+    }
+
+    async fn until_serving(&self) {
+        until(|| matches!(self.replica.status().role, Role::Leader | Role::Follower)).await;
+    }
+
+    async fn until_whole(&self) {
+        self.until_serving().await;
+        until(|| !self.replica.status().is_refilling).await;
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
+            sleep(MOMENT / 10).await;
+        }
+    };
+    timeout(300 * SECOND, waiting).await.expect("it never came about");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_that_do_not_fit_their_header_are_refused_and_the_rest_of_the_batch_is_not() {
+    let bench = Bench::new().await;
+    let spoiled = |nonce, spoil: fn(&mut Payload)| {
+        let mut filing = bench.filing(nonce, 50);
+        spoil(Arc::make_mut(&mut filing.payload));
+        filing
+    };
+    let mut too_long = bench.filing(4, 50);
+    too_long.claim.output_len = MAX_TOKENS as u32 + 1;
+    let cases = [
+        (spoiled(0, |it| it.prompt[7] += 1), Some(BadPayload::WrongPrompt.into())),
+        (spoiled(1, |it| it.output[7] += 1), Some(Refusal::WrongRoot)),
+        (bench.filing(2, 50), None),
+        (spoiled(3, |it| it.output[7] = 1 << 20), Some(BadPayload::OutsideVocabulary.into())),
+        (too_long, Some(BadPayload::OverLimit.into())),
+        (spoiled(5, |it| it.output.truncate(3)), Some(BadPayload::StopRule.into())),
+    ];
+    let batches = bench.client.stats().batches;
+    let outcomes = cases.iter().map(|(filing, _)| bench.server.file(filing.clone()));
+    for (outcome, (_, refusal)) in futures::future::join_all(outcomes).await.iter().zip(&cases) {
+        assert_eq!(outcome.as_ref().err(), refusal.as_ref());
+    }
+    assert_eq!(bench.client.stats().batches, batches + 1);
+    bench.nodes[0].assert_holds(&vec![(AnswerNo(0), cases[2].0.clone())]).await;
+
+    let bare = bench.server.transact(bench.filing(6, 50).claim.into()).await;
+    assert!(bare.unwrap_err().to_string().contains("one payload for each claim"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_longest_prompt_is_checked_in_steps_that_are_within_the_limit() {
+    let bench = Bench::new().await;
+    bench.server.declare(tollgate_protocol::Speed::new(1 << 20)).await.unwrap();
+    let filing = bench.filing(0, MAX_TOKENS - crate::test_market::OUTPUT.len());
+    let sales = vec![(bench.server.claim(&filing).await.unwrap().body.answer, filing)];
+    for node in &bench.nodes {
+        node.assert_holds(&sales).await;
+        assert!(node.reading("metered_check_us") < 1000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_replica_appends_a_claim_before_it_has_flushed_the_payload() {
+    let bench = Bench::new().await;
+    let [leader, taker, others @ ..] = bench.roles();
+    for (nonce, stalled) in (0..).zip([&others[..], &others, &[leader], &[leader]]) {
+        let claim = header_of(bench.filing(nonce, [50, LONG][nonce as usize % 2]));
+        let log_bytes = |node: &&Node| node.log.size_bytes();
+        let before = Vec::from_iter(stalled.iter().map(log_bytes));
+        stalled.iter().for_each(|node| node.cpu.stall(Pool::Flush));
+        let mut acks = taker.submit(bench.server.identity(), vec![claim.clone()], 1);
+        assert!(timeout(MOMENT, acks.next()).await.is_err());
+        for (now, before) in stalled.iter().map(log_bytes).zip(before) {
+            assert!(now < before + encode(&claim).len() as u64);
+        }
+        stalled.iter().for_each(|node| node.cpu.resume());
+        let Response::Outcomes(outcomes) = acks.next().await.unwrap().response else { panic!() };
+        assert!(matches!(outcomes[..], [Ok(Effect::Claimed(_))]));
+        sleep(MOMENT).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_pass_the_claims_whose_payloads_the_leader_is_still_checking() {
+    let bench = Bench::new().await;
+    let [leader, taker, ..] = bench.roles();
+    leader.cpu.stall(Pool::Payloads);
+    let claim = header_of(bench.filing(0, LONG));
+    let mut claims = taker.submit(bench.server.identity(), vec![claim], 50);
+    assert!(timeout(MOMENT, claims.next()).await.is_err());
+    let moved =
+        timeout(MOMENT / 10, taker.submit(bench.server.identity(), picks(), 1).next()).await;
+    assert!(moved.unwrap().unwrap().entry.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_pushes_do_not_reach_fetches_the_payloads() {
+    let bench = Bench::new().await;
+    let [leader, taker, others @ ..] = bench.roles();
+    let (from, spared) = (taker.id, leader.id);
+    bench.lose(move |it| it.link == Link::Payloads && it.from == from && it.to != spared);
+    let filing = bench.filing(0, LONG);
+    let mut acks = taker.submit(bench.server.identity(), vec![header_of(filing.clone())], 1);
+    assert!(timeout(MOMENT, acks.next()).await.unwrap().unwrap().entry.is_some());
+    for node in others {
+        node.assert_holds(&vec![(AnswerNo(0), filing.clone())]).await;
+        assert_eq!(node.reading("payloads_fetched"), 1);
+    }
+    assert_eq!(leader.reading("payloads_fetched"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_that_only_three_acknowledged_survive_a_power_cut_that_destroys_two_of_those() {
+    for survivor in 0..2 {
+        let mut bench = Bench::new().await;
+        let ids = bench.roles().map(|node| node.id as usize);
+        ids[3..].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+        let sales = bench.sell_many(0..4).await;
+        bench.nodes.iter().for_each(|node| node.replica.stop());
+        for (place, id) in ids.into_iter().enumerate() {
+            bench.reboot(id, place == survivor || place >= 3).await;
+        }
+        bench.sell_many(4..5).await;
+        sleep(SECOND).await;
+        for node in &bench.nodes {
+            node.assert_holds(&sales).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_outlive_every_disk_that_first_held_them_if_two_are_replaced_at_a_time() {
+    let mut bench = Bench::new().await;
+    let mut sales = bench.sell_many(0..6).await;
+    for (round, pair) in (1..).zip([[0, 1], [2, 3], [4, 0]]) {
+        bench.purge_logs().await;
+        for id in pair {
+            bench.reboot(id, false).await;
+        }
+        sales.extend(bench.sell_many(10 * round..10 * round + 2).await);
+        for id in pair {
+            bench.nodes[id].until_whole().await;
+            assert!(bench.nodes[id].reading("snapshots_installed") > 0);
+        }
+    }
+    bench.nodes.iter().for_each(|node| node.replica.stop());
+    for id in 0..5 {
+        bench.reboot(id, true).await;
+    }
+    for node in &bench.nodes {
+        node.assert_holds(&sales).await;
+        assert_eq!(node.reading("payloads_refilled"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refilling_replica_helps_to_commit_but_is_not_whole_until_it_has_every_payload() {
+    let mut bench = Bench::new().await;
+    let mut sales = bench.sell_many(0..6).await;
+    bench.purge_logs().await;
+    let [.., down, also_down, new] = bench.roles().map(|node| node.id as usize);
+    bench.reboot(new, false).await;
+    let node = &bench.nodes[new];
+    node.cpu.stall(Pool::Segments);
+    node.until_serving().await;
+    [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+    sales.extend(bench.sell_many(6..8).await);
+    assert!(node.replica.status().is_refilling);
+    assert_eq!(bench.disk_mark(new).await, Disk::Blank);
+
+    node.cpu.resume();
+    node.assert_holds(&sales).await;
+    assert_eq!(bench.disk_mark(new).await, Disk::Whole);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_is_never_served_and_is_repaired_whether_or_not_anybody_reads_it() {
+    let bench = Bench::new().await;
+    let sales = bench.sell_many(0..6).await;
+    sleep(MOMENT).await;
+    let [read, unread, ..] = bench.roles();
+    for node in [read, unread] {
+        assert!((0..3).all(|seed| node.state.payloads.flip_bit(seed).is_some()));
+    }
+    read.assert_reads(&sales).await;
+    assert!(read.reading("payloads_fetched") > 0);
+    until(|| unread.reading("payloads_refilled") > 0).await;
+    for node in [read, unread] {
+        node.assert_holds(&sales).await;
+    }
+}
+
+/// Windows close and tokens expire within a minute, and the log is never purged.
+async fn forgetful_bench() -> Bench {
+    let settings =
+        GameParams { challenge_window_ms: 40_000, retention_ms: 1000, ..GameParams::default() };
+    Bench::keeping(u64::MAX >> 8, Genesis { settings, ..genesis() }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_tokens_leave_the_disks_and_laggards_catch_up_without_them_from_the_last_holder() {
+    let bench = forgetful_bench().await;
+    let [leader, second, third, laggards @ ..] = bench.roles();
+    laggards.iter().for_each(|node| bench.unplug(node.id));
+    let sales = bench.sell_many(0..20).await;
+    let stored = || leader.state.payloads.list().unwrap().iter().map(|(_, len)| len).sum::<u64>();
+    assert!(stored() > 100_000);
+    until(|| stored() < 1000).await;
+
+    [second, third].iter().for_each(|node| bench.unplug(node.id));
+    laggards.iter().for_each(|node| bench.replug(node.id as usize));
+    let later = bench.sell_many(20..22).await;
+    for node in laggards {
+        node.assert_holds(&later).await;
+        assert_eq!(node.read(sales[1].0).await, Ok(None));
+        assert_eq!(node.reading("snapshots_installed"), 0);
+    }
+}
