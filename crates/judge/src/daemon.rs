@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
@@ -14,9 +14,10 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
 use crate::admission::connections::{PARTIES_MEMORY_BYTES, PartyPort};
 use crate::host::os::{
-    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_presence,
-    payload_files, report_footprint, serve_peers, touch_program,
+    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, disk_bytes,
+    keep_presence, payload_files, report_footprint, serve_peers, touch_program,
 };
+use crate::metrics::Metrics;
 use crate::recovery::backup::refuse_unfinished_restore;
 use crate::{Boot, Config, Host, Replica, Stopped, api::http};
 
@@ -192,6 +193,17 @@ fn prepare_memory() {
     }
 }
 
+/// Keeps the metrics of the whole process current.
+async fn measure_footprint(meters: Arc<Metrics>, data: PathBuf) {
+    loop {
+        meters.sent_bytes.set(tollgate_listener::sent_bytes());
+        let data = data.clone();
+        let listing = tokio::task::spawn_blocking(move || disk_bytes(&data));
+        meters.disk_bytes.set(listing.await.unwrap_or_default());
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
 fn run(
     setup: Setup,
     listeners: Listeners,
@@ -265,6 +277,7 @@ fn run(
     });
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
+    operators.spawn(measure_footprint(replica.machine.meters.clone(), data.clone()));
     let _ = started.send(replica.clone());
     let routes = http::routes(replica.clone(), &probes);
     operators.spawn(tollgate_listener::http::serve(for_http, routes, std::future::pending()));

@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
 use crate::scheduler::poll_turn;
+use crate::sent::count_sent;
 use crate::usage::Eviction;
 use crate::{Usage, unreceived};
 
@@ -100,7 +101,7 @@ impl AsyncRead for Connection {
 
 impl AsyncWrite for Connection {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        let polled = self.stream(cx)?.poll_write(cx, bytes);
+        let polled = count_sent(self.stream(cx)?.poll_write(cx, bytes));
         self.note_reset(polled)
     }
 
@@ -109,7 +110,7 @@ impl AsyncWrite for Connection {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Polled<usize> {
-        let polled = self.stream(cx)?.poll_write_vectored(cx, slices);
+        let polled = count_sent(self.stream(cx)?.poll_write_vectored(cx, slices));
         self.note_reset(polled)
     }
 

@@ -19,6 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{self, AlertDescription};
+use tollgate_listener::count_sent;
 use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
@@ -221,7 +222,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Polled<usize> {
         let Some(key) = self.key.take() else {
-            return ready!(self.poll_opened(cx))?.poll_write_vectored(cx, slices);
+            return count_sent(ready!(self.poll_opened(cx))?.poll_write_vectored(cx, slices));
         };
         let hello: Vec<u8> = slices.iter().flat_map(|slice| slice.iter().copied()).collect();
         self.opening = key.open_with(self.replica, &hello).into();

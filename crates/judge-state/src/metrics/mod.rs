@@ -92,6 +92,8 @@ meters! {
     payloads_refilled, true, "Answers whose missing or damaged payloads it has replaced";
     payloads_lost, false, "Live answers whose payloads no replica has";
     payload_disk_bytes, false, "Disk taken by payloads";
+    disk_bytes, false, "Disk taken by the state, the log and the payloads together";
+    sent_bytes, true, "Bytes that this process has sent to peers and parties";
     connections, true, "Connections accepted at the parties' port";
     handshakes, true, "TLS handshakes finished there";
     strangers_refused, true, "Connections without a stake that found the line for a handshake full, or lost their place in it";

@@ -54,6 +54,7 @@ pub fn files_under(directory: &Path) -> Vec<(PathBuf, Metadata)> {
     fs::read_dir(directory).into_iter().flatten().flatten().flat_map(files).collect()
 }
 
-fn disk_bytes(directory: &Path) -> u64 {
+/// The length of all files under `directory`.
+pub fn disk_bytes(directory: &Path) -> u64 {
     files_under(directory).iter().map(|(_, file)| file.len()).sum()
 }

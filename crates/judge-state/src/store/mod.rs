@@ -19,6 +19,6 @@ pub mod watermark;
 pub use self::directory::{
     FORMAT, claim_directory, create_directory, flush_directory, release_directory,
 };
-pub use self::footprint::{describe_footprint, report_footprint};
+pub use self::footprint::{describe_footprint, disk_bytes, report_footprint};
 pub use self::log::FileLog;
 pub use self::state::FileState;

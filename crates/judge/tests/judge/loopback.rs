@@ -17,7 +17,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::{Addresses, Dial, Directory, Judge, ReplicaId};
 
-use crate::test_market::{OUTPUT, PROMPT, TestMarket};
+use crate::test_market::{OUTPUT, TestMarket};
 
 struct Bench {
     judge: LocalJudge,
@@ -95,7 +95,7 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let bench = Bench::new().await;
     let (server, cluster) = (bench.server.identity(), bench.client.cluster());
     let filing = bench.test_market.claim(server.key(), 0);
-    let transactions = [filing.claim.clone().into()];
+    let transactions = [Transaction::challenge(AnswerNo(0))];
     let signed = |cluster, transactions: &[Transaction]| {
         encode(&server.sign_batch(cluster, Batch { transactions: transactions.to_vec() }))
     };
@@ -175,8 +175,8 @@ async fn a_damaged_log_keeps_its_replica_from_starting_and_says_what_to_do() {
         fs::read_dir(bench.judge.data(0).join("log")).unwrap().map(|file| file.unwrap().path());
     let file: PathBuf = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
     let mut bytes = fs::read(&file).unwrap();
-    let prompt = PROMPT.map(u32::to_le_bytes).concat();
-    let place = bytes.windows(prompt.len()).position(|window| window == prompt).unwrap();
+    let claim = encode(&bench.test_market.claim(bench.server.key(), 0).claim);
+    let place = bytes.windows(claim.len()).position(|window| window == claim).unwrap();
     bytes[place] ^= 1;
     fs::write(&file, bytes).unwrap();
     let why = bench.judge.restart(0).unwrap_err();

@@ -13,7 +13,8 @@ mod route;
 mod visitors;
 
 pub(crate) use tollgate_judge_state::store::{
-    FileLog, FileState, claim_directory, create_directory, release_directory, report_footprint,
+    FileLog, FileState, claim_directory, create_directory, disk_bytes, release_directory,
+    report_footprint,
 };
 pub(crate) use tollgate_judge_state::{Threads, cores, touch_program};
 
