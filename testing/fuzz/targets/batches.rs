@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::auditing::pass;
 use tollgate_fuzz::harness::*;
-use tollgate_fuzz::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Batch, Credits, Economics, Equivocation, GameParams, LogTime, Offer,
     Refusal, SignedTokens, Total, Transaction, encode,
@@ -65,7 +65,8 @@ fn seeds() -> Vec<Vec<u8>> {
     let order = room().order(task());
     let id = USER.identity().sign(CLUSTER, order.clone()).id(CLUSTER);
     let excerpt = SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1] });
-    let evidence = Box::new(Equivocation::find(AnswerNo(0), &excerpt, &OUTPUT).unwrap());
+    let evidence =
+        Box::new(Equivocation::find(AnswerNo(0), &excerpt, &OUTPUT, task().salt).unwrap());
     let (name, endpoint) = ("a".into(), "b".into());
     let offer = Offer { name, endpoint, model: order.model, tariff: order.tariff };
     let others = [

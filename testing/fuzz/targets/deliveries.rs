@@ -32,7 +32,7 @@ fn hear(mut stream: &[u8]) {
         match Message::decode(&bytes) {
             Some(Message::Delivery(Delivery::Excerpt(excerpt))) => {
                 let excerpt = SERVER.identity().sign(CLUSTER, excerpt.body);
-                let evidence = Equivocation::find(receipt.answer, &excerpt, &OUTPUT);
+                let evidence = Equivocation::find(receipt.answer, &excerpt, &OUTPUT, task().salt);
                 let is_evidence =
                     evidence.is_some_and(|it| it.holds(receipt.output_root, 3, false));
                 let was_true = OUTPUT.starts_with(&received.output);

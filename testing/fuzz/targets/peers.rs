@@ -167,8 +167,7 @@ impl Cluster {
             encode(&operator.sign_batch(self.genesis.cluster, Batch { transactions })).into();
         let follower = self.leader().map_or(0, |leader| (leader + 1) % REPLICAS);
         let judge = self.switch.borrow()[&follower].as_party(operator.key());
-        let mut acks =
-            judge.submit(stream::iter([Submission::new(0, None, batch)]).boxed());
+        let mut acks = judge.submit(stream::iter([Submission::new(0, None, batch)]).boxed());
         _ = timeout(MOMENT, acks.next()).await;
     }
 }

@@ -11,7 +11,7 @@ use serde_json::Value;
 use tollgate_constraints::{Constraint, Preferences, fits};
 use tollgate_fuzz::{join, split};
 use tollgate_model::{Engine, Model, Revision, Run, Shape, Weights};
-use tollgate_vm::{MAX_STEERING, Sampling, Salt, Task, tokens_root};
+use tollgate_vm::{MAX_STEERING, Salt, Sampling, Task, tokens_root};
 
 const REGEX: u8 = b'r';
 const SCHEMA: u8 = b's';
@@ -85,7 +85,9 @@ fn run(words: &[u32]) -> Option<()> {
         prompt_root: tokens_root(&input),
         sampling: Sampling { temperature_q16: 1 << 16, ..Sampling::GREEDY },
         stop: vec![256],
-        max_tokens: 3, salt: Salt::NONE };
+        max_tokens: 3,
+        salt: Salt::NONE,
+    };
     let mut run = Run::new(&TINY, task, input).ok()?;
     Engine::single_threaded(TINY.clone()).finish(&mut run);
     assert!(run.output().iter().all(|&token| token < VOCABULARY));

@@ -31,6 +31,7 @@ mod money;
 mod obligations;
 mod offers;
 mod operator;
+mod payloads;
 mod portions;
 mod properties;
 mod pruning;
