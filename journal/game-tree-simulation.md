@@ -75,9 +75,28 @@ One replica is wiped, two others have been cut off from a leader that keeps 16 K
 A quorum needs snapshots on two followers. One is refused 2.25 s after it arrives, where that usually takes 1.13. Probably a question to a witness was lost, so the second round heard something new, and the silent pair were waited for again.
 That code is older than the tree. The likely cure, untried, is to ask once more within the round (`state_sync/snapshot_quorum.rs`).
 
-## A standby that plays for a lie
+## A standby that seemed to play for a lie
 
 10,000 runs from seed 380000000, at `c78a0cbe`, had two violations: 380003736 and this one.
 
-Seed 380007210 is X42. A standby is wiped, comes back, enrols for a wrong answer, and loses by a step, so it has moved. It should have stayed silent. The lie falls.
-The likely cause, not confirmed, is that it enrols without waiting for a slow replay, and that a move needs the replay only as far as its last cut.
+Seed 380007210 is X42. A standby is wiped, comes back, enrols for a wrong answer, and "loses by a step". The lie falls.
+
+**The first guess was wrong.** It was that the standby moved before its replay had ended. But `Vouching::respond` finishes the replay before every move, and the run's counters show no move by the standby.
+
+**The cause.** A server can sign for its standby's game, so that it can take its games up again after a loss. Here the cheater missed a deadline, played its standby's game itself, and lost by a step.
+The simulator put every loss of that game down to the standby.
+
+What is real is that an early enrolment gives the cheater a second game. Three changes to the system were considered, and none was built:
+
+| Option | Why not |
+|---|---|
+| Enrol only after the replay | A standby may have all of its server's answers to replay, and enrolment closes at the deadline. Right answers would fall |
+| Let the server sign only once the standby has moved | An honest server that is back could not save an answer whose standby had died after enrolling |
+| Let a standby resign | A new transaction in the rules |
+
+None would shorten the worst case. A cheater can name a second key of its own as its standby at any time, and `tollgate quote` already gives that delay.
+
+**So the check was replaced, with a stricter one.** The simulator now records what the standby sends. Any move or proof of an honest standby for a wrong answer breaks `Fairness`, even if it is lost or refused, or the game ends by timeout.
+The old check saw only a game that reached its last step. A standby's game is put down to the server only if the answer is wrong and the standby has sent nothing.
+
+`a_standby_that_has_enrolled_for_a_lie_makes_no_move_whether_or_not_the_cheater_plays_on` stages the same events with no seed. The planted bug `standby-plays-for-a-lie` makes it fail, and is caught by the new check.

@@ -316,9 +316,8 @@ fn log_time_keeps_its_pace_when_a_question_about_a_snapshot_is_lost() {
     assert_seed_holds(370_004_281);
 }
 
-/// Open bug X42. The lie falls all the same, and the standby has nothing at risk.
+/// The cheater itself plays the game for which its standby has enrolled, and loses it by a step.
 #[test]
-#[should_panic = "standby has lost on #0 by step"]
 fn a_standby_that_enrols_before_its_replay_has_ended_makes_no_move_for_a_lie() {
     assert_seed_holds(380_007_210);
 }

@@ -157,6 +157,32 @@ fn a_standby_does_nothing_until_its_server_is_lost_and_then_saves_its_answer() {
     world.assert_idle();
 }
 
+/// The server can sign for its standby's game too, so a cheater that comes back plays that game itself.
+#[test]
+fn a_standby_that_has_enrolled_for_a_lie_makes_no_move_whether_or_not_the_cheater_plays_on() {
+    for (is_cheater_back, by) in [(false, By::Timeout), (true, By::Step)] {
+        let mut world = World::new(0);
+        world.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(key(STANDBY)) });
+        let answer = world.sell(false, false);
+        let watcher = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+        world.challenge(watcher, answer);
+        world.run_until(|world| world.rules.next_move(answer).is_some());
+        let deadline = world.rules.next_move(answer).unwrap().deadline;
+        // A standby that starts while its server is late enrols without waiting for its replay.
+        world.run_until(|world| deadline.since(world.rules.now()) < 1000);
+        let standby =
+            world.add(Role::Standby([key(SERVER)].into()), &[STANDBY], Vouching(HONEST.clone()));
+        world.run_until(|world| world.rules.now() > deadline);
+        if is_cheater_back {
+            world.add(Role::Servers, &[SERVER], liar(20, 9));
+        }
+        assert_eq!(world.settle(answer), Status::Overturned(By::Timeout));
+        assert!(matches!(world.processes[standby].sent[..], [Transaction::Volunteer { .. }]));
+        let standbys_game = games(&world, answer, SERVER)[0];
+        assert_eq!(standbys_game.verdict, Some(Verdict { winner: Side::Challenger, by }));
+    }
+}
+
 #[test]
 fn a_challenger_that_has_timed_out_starts_a_new_game_when_it_is_back() {
     let mut world = World::new(0);

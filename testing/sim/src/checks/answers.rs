@@ -15,6 +15,7 @@ impl History {
         self.learn_status(view.receipt.answer, view.status);
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
+        self.check_standby(scenario, view);
         self.check_refund(view);
         self.check_frontier(scenario, view);
         self.check_audit(scenario, asked, view);
@@ -41,6 +42,23 @@ impl History {
         require!(story, Linearizability, is_settled || !was_settled, "{no} is pending again");
         let checked = known.games.check_view(moments, standby, view);
         self.require_durable(no, checked);
+    }
+
+    /// An honest standby sends no move for a wrong answer.
+    fn check_standby(&mut self, scenario: &Scenario, view: &AnswerView) {
+        let no = view.receipt.answer;
+        let is_honest = matches!(scenario.standby, Some(Standby::Honest { .. }));
+        let backs_a_lie = self.answers[&no].has_standby_moved && !self.is_right(&view.receipt);
+        require!(self.story, Fairness, !(is_honest && backs_a_lie), "standby moved for lie {no}");
+    }
+
+    /// The party that answers for a game. A standby's game is listed under its server's key, and both can
+    /// sign its moves. On a wrong answer for which the standby has sent none, only the server has played.
+    fn player_of(&self, view: &AnswerView, game: &GameView) -> PartyKey {
+        let is_standbys = game.party == view.server
+            && (self.is_right(&view.receipt)
+                || self.answers[&view.receipt.answer].has_standby_moved);
+        self.standby().filter(|_| is_standbys).unwrap_or(game.party)
     }
 
     /// Only a challenger pays a refund, and an honest watcher's balance always covers one.
@@ -82,8 +100,7 @@ impl History {
         let bound = scenario.bisection().move_bound(view.lengths);
         require!(self.story, RoundBound, game.moves < bound, "{no}: {game:?} is past {bound}");
         if let Some(Verdict { by, .. }) = game.verdict.filter(|it| it.winner != game.side) {
-            let loser = self.standby().filter(|_| game.party == view.server).unwrap_or(game.party);
-            self.check_loss(scenario, view, (loser, game.side), by);
+            self.check_loss(scenario, view, (self.player_of(view, game), game.side), by);
         }
         let lets_it_stand =
             game.verdict.is_some_and(|it| game.side == Side::Server || it.winner == Side::Server);
@@ -167,8 +184,6 @@ impl History {
                             || away_since_claim(Node::STANDBY)
                                 > settings.standby_allowance_ms().max(spare_ms))
                 }
-                // It may enrol before its replay has ended, and makes no move for a lie.
-                (Node::STANDBY, _) if !self.is_right(&view.receipt) => true,
                 (_, Side::Server) => is_past(settings.standby_allowance_ms()),
                 (_, Side::Challenger) => is_past(0) && !self.is_within_allowance(scenario, node),
             };

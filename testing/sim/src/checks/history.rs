@@ -63,6 +63,8 @@ pub(super) struct Answer {
     /// Each audit that has been owed on it.
     pub draws: BTreeMap<SequenceNo, AuditView>,
     pub audit_end: Option<(AuditView, Moment)>,
+    /// Whether the standby has sent a move or a proof, whatever became of it.
+    pub has_standby_moved: bool,
     is_passed: bool,
     is_contradicted: bool,
 }
@@ -196,6 +198,13 @@ impl History {
         }
         let (known, _) = *settled.get_or_insert((status, self.present.moment));
         require!(self.story, Durability, known == status, "{no} was {known:?}, and is {status:?}");
+    }
+
+    pub(super) fn handle_sent_by_standby(&mut self, transaction: &Transaction) {
+        let is_move = matches!(transaction, Transaction::Move(_) | Transaction::Prove { .. });
+        if let Some(no) = transaction.answer().filter(|_| is_move) {
+            self.answers.entry(no).or_default().has_standby_moved = true;
+        }
     }
 
     /// The judge accepts a move once and calls any copy a repeat, unless it has forgotten the first.

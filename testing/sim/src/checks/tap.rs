@@ -101,6 +101,11 @@ impl Session {
         let mut history = self.world.history.lock();
         history.unanswered.insert((self.opened, *id), (self.world.now_ms(), self.ends));
         self.sent.lock().insert(*id, (history.horizon(), batch.clone()));
+        if self.ends.contains(&Node::STANDBY)
+            && let Ok(batch) = Batch::decode(batch)
+        {
+            batch.body.transactions.iter().for_each(|it| history.handle_sent_by_standby(it));
+        }
     }
 
     fn handle_ack(&self, Ack { id, response, .. }: &Ack) {
