@@ -10,7 +10,7 @@ All four lie outside the model check: in a query, in money, or in deadlines that
 | An accomplice enrols as a cheater's standby. The cheater then names an honest watcher as its standby | The lie became final beside that watcher | It falls |
 | A server is late on purpose, on right answers that its accomplice has challenged | 120,000 burned credits (calculated) locked 994,840 of a watcher's million in volunteer's bonds, and it could challenge 2 lies | 493,240 are locked, and it can challenge 216 |
 | A standby enrols as soon as the contest opens | The verdict came 104 s after the bound that `quote` gives | It comes within the bound |
-| A slow false volunteer also challenges its cheater's other lies | 2,479 s, where the bound is 675, for one bond of 8,360 | Open, as X40 |
+| A slow false volunteer also challenges its cheater's other lies | 2,479 s, where the bound is 675, for one bond of 8,360 | It comes within the bound (X40) |
 
 The tests are the player's `strangers` and the rules' `volunteer_abuse`.
 
@@ -43,8 +43,16 @@ A volunteer's half allowance dated from its enrolment, and grew back by a hundre
 The cap is checked at enrolment, and refuses no challenge. A volunteer at floor speed that then challenges 2,000 lies of a server 100 times as fast is given the time for all those moves in its defence too. It wins those games, so they cost it nothing.
 The delay grows with the ratio of the two speeds. No verdict changes, and an honest challenger has already refunded the buyer.
 
-Neither fix was built, since each harms an honest watcher, which works in the order of its sequence numbers. To cut a volunteer's deadline at the horizon lets a flood of lies take its bonds. To refuse a volunteer's challenges past the cap lets decoys shut it out.
-What is left to try is a second clock for defences, with a share of the party's speed set aside for it.
+| Option | Outcome |
+|---|---|
+| Cut a volunteer's deadline at the horizon | Not built. An honest watcher works in the order of its sequence numbers, so a flood of lies would take its bonds |
+| Refuse a volunteer's challenges past the cap | Not built. Decoys would shut it out |
+| A second clock for defences, with a share of the party's speed | Not built. Every player would have to interleave two orders, and a crowd shares its moves among keys |
+| **Demand those moves later** | While a volunteer's reference schedule reaches past the horizon, a move in one of its challenges gets a turn in place of a deadline. Turns come at half of its speed. At its turn the move is demanded like any other |
+
+The first three change what a deadline allows for. The last changes only when a clock starts, so the model check of the deadlines holds as it is, and no player changes.
+A move may still be made before its turn. The shipped watcher waits for the demand, so the games that it has beyond a horizon's worth go at half of its declared speed while it defends.
+What is left is the horizon itself: a slow volunteer's other games can add about that much to each of its moves, as a server's can. `quote` now says so.
 
 ## What held
 

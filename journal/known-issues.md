@@ -34,7 +34,6 @@ These bugs are open, wholly or in part, and each breaks a promise. Each test ass
 
 - **[W53](bug-W53-standby-dropped.md).** A standby that a new process has dropped is named again if the old process runs for 15 s more, and stays so until the next start. No verdict or credit is affected. The new process cannot tell that from a successor that has added a standby, and to drop that one lost right answers. Test: `a_standby_that_a_server_has_dropped_stays_dropped`.
 - **[X8](bug-X8-cheap-delay.md).** Delay is not always paid for. An accomplice in a seat adds up to two hours to its server's deadlines for one seat bond, which on `tiny` is under a hundredth of that time's price. Lies fall later, and no verdict changes. Two fixes were built: one refused an honest auditor's challenges, and a cheater escaped the other by unstaking. The judge cannot tell the two seats apart, so only a far larger bond can make the seat pay. Tests: `delay_costs_a_seat_what_it_costs_any_other_challenger`, `so_it_does_a_seat_that_has_no_other_stake`.
-- **[X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap).** A slow false volunteer that also challenges its cheater's other lies is given the time for those games in its defence. For one bond, a lie then falls later than `quote` says. No verdict changes.
 - **[X10](bug-X10-swamped-for-ever.md).** An audited answer can stay pending for far longer than the 7 days of [number 134](../testing/promises.md). A former seat that keeps half a week of games open is awaited for as long as it pays, some 30,240,000 credits each time. An honest watcher in a flood makes the same acts, so forgetting it would let lies through. The free ways are bounded, at about a week for each audit ahead. The operator can put that key out. Test: `an_audit_waits_a_bounded_time_though_a_former_seat_pays_to_stay_swamped`.
 - **[X13](bug-X13-stale-upstream.md#what-is-left).** A mirror that hears no replica of a new epoch can take entries from its upstream that a restore or a salvage has already undone. It shows the undone state, and stops with a warning once it hears the new epoch. This has no cure: it hears the same as a mirror behind a relay whose judge was never restored. Let each mirror reach the replicas. The fix for the other cases can also hold up a sound mirror that needs its upstream's snapshot from before a new epoch, for as long as it reaches only one or two replicas. That shows no wrong state. Tests: `a_mirror_that_reaches_no_replica_takes_no_undone_entry`, `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept`.
 - **[X19](bug-X19-silence-outlasts-a-goodbye.md).** If most bonded parties fall silent at one replica and then leave for good by another, that replica can still report them as silent. The clock then waits for the whole reserve, or until enough of them connect. That costs time and no verdict. The judge cannot tell which came last, so it holds the clock. A fix that let the goodbye win was tried, and ran the clock against parties that were cut off again. A safe one needs lines that name their process, which was not built. Test: `a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another`.

@@ -29,6 +29,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::Allowance;
 use tollgate_protocol::{GameParams, LogTime, Speed, Work};
 
+pub(crate) use self::schedule::Postponed;
 use self::schedule::{Lag, Schedule};
 use crate::effort::Effort;
 
@@ -105,6 +106,11 @@ impl Clock {
     /// The work of all the moves that are owed, at floor speed.
     pub fn owed_work(&self) -> Work {
         narrow(self.backlog.computing_us + self.backlog.delivery_us)
+    }
+
+    /// Whether what has been demanded of the party keeps it busy past the horizon, at its declared speed.
+    pub fn is_past_horizon(&self, settings: &GameParams, now: LogTime) -> bool {
+        self.owed_moves > 0 && self.schedule.is_busy_after(now.after(settings.horizon_ms))
     }
 
     /// The party comes to owe a move, for which it may draw on `allowance`. `stretch` is the

@@ -14,7 +14,7 @@ use tollgate_protocol::{
 
 use crate::auditor::Auditor;
 use crate::blocks::Blocks;
-use crate::clock::Clock;
+use crate::clock::{Clock, Postponed};
 use crate::numbers::{AccountNo, ModelNo};
 use crate::obligations::Obligations;
 use crate::raises::Raises;
@@ -52,6 +52,7 @@ pub(crate) struct Account {
     pub processes: Processes,
     /// The part of its locked stake that is the bonds of its open games as a volunteer.
     pub volunteer_bonds: Credits,
+    pub postponed: Postponed,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -79,6 +80,7 @@ impl Account {
             held_for_refunds: Credits::ZERO,
             processes: Processes::default(),
             volunteer_bonds: Credits::ZERO,
+            postponed: Postponed::default(),
             is_changed: false,
             is_reported: false,
         }

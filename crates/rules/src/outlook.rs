@@ -18,7 +18,8 @@ pub struct Outlook {
     /// If it makes every move at the last moment.
     pub stalling_ms: u64,
     /// If it then misses its last move, and its standby stalls through the game again. False volunteers
-    /// as fast as the server add the same, however many they are, and each loses a bond.
+    /// as fast as the server add the same, however many they are, and each loses a bond. Slower ones
+    /// lose larger bonds, and their other games can add about a horizon to each move.
     pub through_standby_ms: u64,
 }
 

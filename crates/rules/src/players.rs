@@ -52,12 +52,12 @@ pub(crate) struct Deposit {
     pub fees: u8,
 }
 
-/// A move whose clock is running.
+/// A move that a player must make.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Owed {
-    pub debt: Debt,
-    pub sequence: SequenceNo,
-    /// The deadline, or before that the time after which the server counts as late.
+    /// None while the demand is [put off](crate::clock::Postponed). The player may move all the same.
+    pub demand: Option<(Debt, SequenceNo)>,
+    /// The deadline. Before that it is the time after which the move is demanded, or the server counts as late.
     pub alarm: LogTime,
 }
 

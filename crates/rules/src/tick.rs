@@ -9,6 +9,7 @@ use crate::dispute::Dispute;
 use crate::paging::Pager;
 use crate::players::{Owed, Stance};
 use crate::state::State;
+use crate::tree_host::TreeHost;
 use crate::{Observer, Rules, Store};
 
 /// One step of the work that a dispute has deferred.
@@ -204,20 +205,28 @@ impl State {
         performed.inspect_err(|_| dispute.tasks.put_back(task))
     }
 
-    /// Expires the move whose alarm is longest overdue, or asks for volunteers because of it, or finds
-    /// that it had been made.
+    /// Expires the move whose alarm is longest overdue, or demands it, or asks for volunteers because
+    /// of it, or finds that it had been made.
     fn ring_overdue(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let Some(&stance @ Stance { debt: Some(owed), .. }) = dispute.stances.first_due()? else {
             dispute.stances.tighten_earliest();
             return Ok(());
         };
-        if owed.alarm == owed.debt.deadline {
+        let mut stance = stance;
+        let Some((debt, _)) = owed.demand else {
+            let player = dispute.player(stance.player)?.ok_or(Refusal::OutOfTurn)?;
+            let at = *dispute.assertion(stance.assertion)?;
+            let mut host = TreeHost { state: self, dispute };
+            stance.debt = Some(host.demand(&player, &at, host.effort(&player, &at)));
+            dispute.stances.put(stance);
+            return Ok(());
+        };
+        if owed.alarm == debt.deadline {
             return self.ask_tree(dispute, |tree, host| {
                 tree.expire(host, stance.player, stance.assertion)
             });
         }
-        let mut stance = stance;
-        stance.debt = Some(Owed { alarm: owed.debt.deadline, ..owed });
+        stance.debt = Some(Owed { alarm: debt.deadline, ..owed });
         dispute.stances.put(stance);
         if let Some(contest) = dispute.tree.contest()
             && !std::mem::replace(&mut dispute.is_server_late, true)

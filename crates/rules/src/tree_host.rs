@@ -6,8 +6,8 @@ use tollgate_game_tree::{
     Allowance, Assertion, Ending, Foul, Host, PlayerId, Reply, Settlement, Standing, Task, Tree,
 };
 use tollgate_protocol::{
-    AssertionNo, AssertionView, Bisection, By, DissectionHash, Event, Fingerprint, LogTime,
-    Refusal, Side,
+    AssertionNo, AssertionView, Bisection, By, Credits, DissectionHash, Event, Fingerprint,
+    LogTime, Refusal, Side,
 };
 
 use crate::clock::{AnswerAllowance, Debt};
@@ -78,6 +78,36 @@ impl TreeHost<'_> {
         let PlayerId { side, serial, .. } = player.id;
         (account(player.id), side, serial)
             == (self.dispute.answer.server, Side::Server, player.contest.0)
+    }
+
+    pub fn effort(&self, player: &Player, at: &Assertion) -> Effort {
+        let answer = &self.dispute.answer;
+        let manifest = self.state.manifest(answer.model);
+        Effort::of_move(&self.state.genesis.settings, manifest, answer.lengths, player.id.side, at)
+    }
+
+    /// Starts the clock of a move, and tells its player.
+    pub fn demand(&mut self, player: &Player, at: &Assertion, effort: Effort) -> Owed {
+        let debt = self.start_clock(player, at, effort);
+        let sequence = self.state.next_sequence();
+        let answer = &self.dispute.answer;
+        self.state.events.push(Event::Demanded {
+            answer: answer.no,
+            server: self.state.ledger[answer.server].key,
+            party: self.state.ledger[account(player.id)].key,
+            side: player.id.side,
+            is_standbys: player.id == standby_id(answer.server, player.contest),
+            assertion: at.no,
+            deadline: debt.deadline,
+            sequence,
+        });
+        // A volunteer must replay the answer first. The deadline counts that work twice, so a server
+        // that has its speed is not called late for it.
+        let warning_ms =
+            self.state.genesis.settings.late_warning_ms().saturating_add(effort.computing.ms());
+        let warning_ms = if self.is_server(player) { warning_ms } else { 0 };
+        let alarm = LogTime(debt.deadline.0.saturating_sub(warning_ms));
+        Owed { demand: Some((debt, sequence)), alarm }
     }
 
     fn start_clock(&mut self, player: &Player, at: &Assertion, effort: Effort) -> Debt {
@@ -210,45 +240,34 @@ impl Host for TreeHost<'_> {
 
     fn owe(&mut self, player: &Player, at: &Assertion) -> Owed {
         let (settings, now) = (self.state.genesis.settings, self.state.head.now);
-        let (model, lengths) = (self.dispute.answer.model, self.dispute.answer.lengths);
-        let side = player.id.side;
-        let effort = Effort::of_move(&settings, self.state.manifest(model), lengths, side, at);
-        let debt = self.start_clock(player, at, effort);
+        let effort = self.effort(player, at);
         // Neither the lead's other debts nor its allowance count, since it could choose those.
         if self.is_lead(player.id) {
             let due_at = now.after(settings.response_window_ms).after(effort.total().ms());
             self.dispute.backups.pace_lead(now, Some(due_at));
         }
-        let sequence = self.state.next_sequence();
-        let answer = &self.dispute.answer;
-        self.state.events.push(Event::Demanded {
-            answer: answer.no,
-            server: self.state.ledger[answer.server].key,
-            party: self.state.ledger[account(player.id)].key,
-            side,
-            is_standbys: player.id == standby_id(answer.server, player.contest),
-            assertion: at.no,
-            deadline: debt.deadline,
-            sequence,
-        });
-        // A volunteer must replay the answer first. The deadline counts that work twice, so a server
-        // that has its speed is not called late for it.
-        let warning_ms = settings.late_warning_ms().saturating_add(effort.computing.ms());
-        let warning_ms = if self.is_server(player) { warning_ms } else { 0 };
-        Owed { debt, sequence, alarm: LogTime(debt.deadline.0.saturating_sub(warning_ms)) }
+        let party = &mut self.state.ledger[account(player.id)];
+        let is_volunteers_challenge =
+            player.id.side == Side::Challenger && party.volunteer_bonds > Credits::ZERO;
+        if is_volunteers_challenge && party.clock.is_past_horizon(&settings, now) {
+            let alarm = party.postponed.next_turn(now, effort, party.clock.speed);
+            return Owed { demand: None, alarm };
+        }
+        self.demand(player, at, effort)
     }
 
     fn is_late(&self, owed: Owed) -> bool {
-        self.state.head.now > owed.debt.deadline
+        owed.demand.is_some_and(|(debt, _)| self.state.head.now > debt.deadline)
     }
 
-    fn settle(&mut self, player: &mut Player, Owed { debt, .. }: Owed, how: Settlement) {
+    fn settle(&mut self, player: &mut Player, owed: Owed, how: Settlement) {
         let (settings, now) = (self.state.genesis.settings, self.state.head.now);
         // A volunteer's deadlines hold only half an allowance, and say nothing of its account's.
         let draws_on_account = player.id.side == Side::Challenger || self.is_server(player);
         if self.is_lead(player.id) && how == Settlement::Met {
             self.dispute.backups.pace_lead(now, None);
         }
+        let Some((debt, _)) = owed.demand else { return };
         let clock = &mut self.state.ledger[account(player.id)].clock;
         match how {
             Settlement::Met if draws_on_account => clock.discharge(&settings, now, debt),

@@ -159,6 +159,7 @@ impl fmt::Display for Report {
             span(self.false_volunteers_add_s),
             self.false_volunteers_cost.0
         )?;
+        writeln!(f, "Slower ones lose more, and can add about a horizon to each of their moves.")?;
         write!(f, "False challengers can buy more time. The buyer is refunded with the challenge.")
     }
 }

@@ -33,7 +33,30 @@ pub(super) struct Lag {
     made_up_at_idle_us: u64,
 }
 
+/// The moves of a volunteer's challenges that are demanded later, because its schedule was full.
+///
+/// A defence's deadline allows for every move that was demanded before it. So a false volunteer could buy
+/// any delay by challenging its cheater's other lies, at no cost, since it wins those games. To refuse the
+/// challenges or to cut the deadline would harm an honest watcher. A move that has no clock yet harms nobody.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Postponed {
+    last_turn_us: u64,
+}
+
+impl Postponed {
+    /// When one more move will be demanded. They come at half of the party's speed, so the schedule drains.
+    pub fn next_turn(&mut self, now: LogTime, effort: Effort, speed: Speed) -> LogTime {
+        let time_us = speed.time_for(effort.computing).max(effort.delivery).0.saturating_mul(2);
+        self.last_turn_us = self.last_turn_us.max(micros(now.0)).saturating_add(time_us);
+        LogTime(self.last_turn_us / 1000)
+    }
+}
+
 impl Schedule {
+    pub fn is_busy_after(&self, time: LogTime) -> bool {
+        self.busy_until_us > micros(time.0)
+    }
+
     /// The server owes nothing, however soon that has come about.
     pub fn clear(&mut self, now: LogTime) {
         self.busy_until_us = self.busy_until_us.min(micros(now.0));

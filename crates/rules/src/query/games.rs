@@ -173,12 +173,13 @@ impl<S: Store> Rules<S> {
     ) -> Result<Option<PendingMove>, Refusal> {
         let at = dispute.assertion(stance.assertion)?;
         let parent = dispute.assertion(at.parent().ok_or(Refusal::OutOfTurn)?)?;
-        let Some(owed) = stance.debt.filter(|_| at.is_live() && parent.is_live()) else {
+        let demand = stance.debt.and_then(|owed| owed.demand);
+        let Some((debt, sequence)) = demand.filter(|_| at.is_live() && parent.is_live()) else {
             return Ok(None);
         };
         Ok(Some(PendingMove {
-            deadline: Some(owed.debt.deadline),
-            sequence: Some(owed.sequence),
+            deadline: Some(debt.deadline),
+            sequence: Some(sequence),
             ..pending_move(dispute, stance.player, at, self.turn_at(dispute, at)?)
         }))
     }

@@ -1,12 +1,12 @@
 //! A cheater that turns open defence against watchers' stakes, or against the bound on its own delay.
 
 use tollgate_protocol::{
-    AnswerNo, Credits, FloorSpeed, Fund, GameParams, Manifest, Query, Refusal, Reply, Speed,
-    Status, Transaction,
+    AnswerNo, By, Credits, FloorSpeed, Fund, GameParams, Manifest, Move, Query, Refusal, Reply,
+    Speed, Status, Transaction,
 };
 use tollgate_rules::{MemoryStore, Outlook, Quote};
 
-use crate::deadlines::{FLOOR, SLOW};
+use crate::deadlines::{FLOOR, SERVER_MS, SLOW};
 use crate::harness::*;
 use crate::toy::{LENGTHS, Run, TOY};
 use crate::volunteers::{VOLUNTEER, miss_deadline, volunteer};
@@ -97,10 +97,9 @@ fn a_standby_that_enrols_at_once_saves_up_no_allowance_while_its_server_stalls()
     assert!(took_ms <= most_ms, "{took_ms} ms, where the outlook is {most_ms}");
 }
 
-/// The cap is checked only at enrolment, and refuses no challenge. So a volunteer that then challenges the
-/// cheater's other lies, and wins those games, is given the time for them in its defence too. This is X40.
+/// The cap refuses no challenge, and a volunteer that challenges its cheater's other lies wins those games.
+/// It must not be given the time for all of them in its defence too.
 #[test]
-#[should_panic(expected = "a false volunteer has outlasted the outlook")]
 fn a_false_volunteer_gains_no_time_by_challenging_its_cheaters_other_lies() {
     const LIES: u64 = 2000;
     let mut room = room_with(GameParams { horizon_ms: 20_000, ..SLOW }, FLOOR);
@@ -115,8 +114,17 @@ fn a_false_volunteer_gains_no_time_by_challenging_its_cheaters_other_lies() {
         room.make_move(SERVER, answer, &lie);
     }
     miss_deadline(&mut room, SERVER, stalled);
-    others.iter().for_each(|&answer| _ = room.make_move(VOLUNTEER, answer, &honest));
+    // It need not wait for a demand, and the same move suits each of these lies.
+    let Some(Transaction::Move(made)) = room.next_move(VOLUNTEER, others[0], &honest) else {
+        panic!("the volunteer owes a move");
+    };
+    for &answer in &others {
+        room.must(VOLUNTEER, Transaction::Move(Move { answer, ..made.clone() }));
+    }
     miss_deadline(&mut room, VOLUNTEER, stalled);
+    while room.overview().counts.open_games > 0 {
+        room.wait(1000);
+    }
     assert_eq!(room.overview().counts.overturned, LIES);
     assert!(room.gain(VOLUNTEER) >= -(bond.0 as i64));
     let (took_ms, most_ms) = (room.rules.now().0, outlook(&room, LIES).through_standby_ms);
@@ -124,4 +132,44 @@ fn a_false_volunteer_gains_no_time_by_challenging_its_cheaters_other_lies() {
         took_ms <= most_ms,
         "a false volunteer has outlasted the outlook: {took_ms} ms of {most_ms}, for {bond}"
     );
+}
+
+/// A volunteer on a right answer, whose server is then lost, challenges far more lies than its cap holds.
+fn flooded_volunteer(honest: &Run, lie: &Run) -> (Harness, AnswerNo, Vec<AnswerNo>) {
+    let settings = GameParams { horizon_ms: 20_000, challenge_window_ms: 10_000_000, ..SLOW };
+    let mut room = room_with(settings, FLOOR);
+    let orphan = decoy(&mut room, honest);
+    room.must(VOLUNTEER, volunteer(orphan));
+    let lies = Vec::from_iter((0..100).map(|_| room.sell(lie)));
+    for &answer in &lies {
+        room.challenge(VOLUNTEER, answer);
+        room.make_move(SERVER, answer, lie);
+    }
+    assert!(room.account(VOLUNTEER).owed_moves < 50, "the other moves are demanded later");
+    (room, orphan, lies)
+}
+
+#[test]
+fn a_flooded_volunteer_of_exactly_its_speed_wins_its_defence_and_all_of_its_challenges() {
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let (mut room, orphan, lies) = flooded_volunteer(&honest, &lie);
+    while room.overview().counts.open_games > 0 {
+        let owed = lies.iter().chain([&orphan]).flat_map(|&it| room.pending_moves(VOLUNTEER, it));
+        let first = owed.filter_map(|it| Some((it.sequence?, it.answer))).min();
+        room.wait(SERVER_MS);
+        if let Some((_, answer)) = first {
+            room.make_move(VOLUNTEER, answer, &honest);
+            room.make_move(if answer == orphan { RIVAL } else { SERVER }, answer, &lie);
+        }
+    }
+    assert!(lies.iter().all(|&it| room.status(it) == Status::Overturned(By::Step)));
+    assert_eq!(room.status(orphan), Status::Pending);
+}
+
+#[test]
+fn a_volunteer_that_makes_none_of_its_postponed_moves_loses_each_of_those_games() {
+    let (mut room, _, lies) = flooded_volunteer(&Run::honest(), &Run::lying(6, 9));
+    room.restart();
+    room.wait(1_000_000);
+    assert_eq!(room.account(VOLUNTEER).record.challenges_lost, lies.len() as u64);
 }

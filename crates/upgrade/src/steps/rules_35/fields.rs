@@ -31,7 +31,7 @@ fn account(row: &mut Rewriter) -> io::Result<()> {
         })
     })?;
     // It holds nothing for late refunds, none of its processes has a number, and it is no volunteer.
-    row.add([0_u64; 4])
+    row.add([0_u64; 5])
 }
 
 /// Where each of the latest raises of three totals began, and its id.
