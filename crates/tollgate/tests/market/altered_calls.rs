@@ -21,14 +21,14 @@ fn next_post(listener: &TcpListener) -> Value {
 }
 
 /// The answer's id and its call's arguments, if it has a whole call that is valid JSON.
-fn buy_call(local: &Local, server: &str) -> Option<(String, Value)> {
+fn buy_call(local: &Local, server: &str, max_tokens: u32) -> Option<(String, Value)> {
     let account = json!({"type": "string", "pattern": "^[ -~]{80}$"});
     let parameters =
         json!({"type": "object", "properties": {"account": account}, "required": ["account"]});
     let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "Pay the rent"}],
         "tools": [{"type": "function", "function": {"name": "pay", "parameters": parameters}}],
-        "tool_choice": "required", "parallel_tool_calls": false, "max_tokens": 400, "seed": 1,
-        "provider": {"only": [server]}});
+        "tool_choice": "required", "parallel_tool_calls": false, "max_tokens": max_tokens,
+        "seed": 1, "provider": {"only": [server]}});
     let answer = local.api("chat/completions", Some(body));
     let arguments =
         answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"].as_str()?;
@@ -49,9 +49,12 @@ fn an_altered_argument_is_overturned_and_its_buyer_is_told_in_four_ways() {
     local.restart("gateway", &["--webhook", &url, "--webhook-secret", secret.to_str().unwrap()]);
 
     // The cheater changes one token at random. Some of its lies break the call, and the gateway catches others itself.
-    let (honest_id, honest) = buy_call(&local, "server-0").unwrap();
+    let (honest_id, honest) = buy_call(&local, "server-0", 400).unwrap();
+    // A request that repeats a failed one is its retry, and would meet the same lie for ever.
+    let mut limits = 400..;
     let (id, _) = eventually("a call has another account, and looks sound", || {
-        buy_call(&local, "cheater-0").filter(|(_, it)| it["account"].is_string() && *it != honest)
+        buy_call(&local, "cheater-0", limits.next()?)
+            .filter(|(_, it)| it["account"].is_string() && *it != honest)
     });
     assert_eq!(local.settled(&id)["status"], "overturned");
 
