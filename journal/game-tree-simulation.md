@@ -67,13 +67,21 @@ The simulator caught 20: 10 of the 12 for new rules, and 10 of the 13 old ones. 
 | `restarted-server-forgets`, `restarted-standby-forgets` | Probably watchers now save the answer. A server's timeout is checked only if its answer falls | A check of `Dismissed` for the server's own game, and standby runs with no volunteers |
 | `picks-in-the-order-heard` | Not known | |
 
-## An open violation
+## Two followers that need a snapshot
 
 `sim --seed 370004281 --runs 1` breaks `Pace`: log time gains under a second in 5,020 ms. No answer or verdict is wrong.
 One replica is wiped, two others have been cut off from a leader that keeps 16 KiB of log, and then the wiped one and the fifth cannot send for 4.9 s. This is X41. Seed 380003736 breaks the same check, and is not diagnosed.
 
 A quorum needs snapshots on two followers. One is refused 2.25 s after it arrives, where that usually takes 1.13. Probably a question to a witness was lost, so the second round heard something new, and the silent pair were waited for again.
-That code is older than the tree. The likely cure, untried, is to ask once more within the round (`state_sync/snapshot_quorum.rs`).
+That code is older than the tree (`state_sync/snapshot_quorum.rs`). Both seeds had one cause: whenever any witness said something new, the silent ones were waited out again, for a second each time.
+
+| Tried | 370004281 | 380003736 |
+|---|---|---|
+| A refusal stands if a witness has only gone from silent to lacking the entry; and a witness that was silent twice is left out of the next round | Holds | Still breaks |
+| The first of those; and a witness that has been waited out twice gets 100 ms for the next second, across snapshots | Holds | Holds |
+
+The first try exposed a race. One follower installed the leader's anchor a moment before the other, took the log, and so became a witness. The other then needed a new snapshot, and waited for the silent replica again.
+Asking a lost question twice, which was the first guess, would not have helped there: no question was lost.
 
 ## A standby that seemed to play for a lie
 

@@ -309,11 +309,10 @@ fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
     assert_seed_holds(880_000_153);
 }
 
-/// Open bug X41. A follower seems to wait for two silent witnesses twice, after one lost question.
 #[test]
-#[should_panic = "log time has gained under a second"]
 fn log_time_keeps_its_pace_when_a_question_about_a_snapshot_is_lost() {
     assert_seed_holds(370_004_281);
+    assert_seed_holds(380_003_736);
 }
 
 /// The cheater itself plays the game for which its standby has enrolled, and loses it by a step.

@@ -10,7 +10,7 @@
 //! its [anchor](crate::host::Anchor), if those still have the digest that a quorum had there. They do
 //! so only if nobody else holds the sender's latest entry, and a quorum may once have held that entry.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -33,7 +33,8 @@ use crate::{Position, ReplicaId};
 const PAUSE: Duration = Duration::from_millis(50);
 /// The pause before the round that settles that there is no witness. One that is catching up moves meanwhile.
 const RECHECK_PAUSE: Duration = Duration::from_secs(1);
-/// How long the second round lasts if it is only to confirm a refusal.
+/// How long the second round lasts if it is only to confirm a refusal. A witness that has just been
+/// waited out twice gets no longer either.
 const SHORT_ROUND: Duration = Duration::from_millis(100);
 /// For so long, a finding that there is no witness serves as the first round for the next snapshot.
 const FINDING_LIFETIME: Duration = Duration::from_secs(1);
@@ -59,12 +60,14 @@ pub(crate) struct Witness {
     has_witness: Arc<Mutex<Option<bool>>>,
     /// When it last found that there is no witness, and from what.
     unwitnessed: Arc<Mutex<Option<(Instant, Heard)>>>,
+    /// How often in a row each witness has been waited out, and when last.
+    silences: Arc<Mutex<BTreeMap<ReplicaId, (u32, Instant)>>>,
 }
 
 impl Witness {
     pub fn new(machine: Arc<Machine>, halt: Halt) -> Self {
-        let (replays, passed_to, has_witness, unwitnessed) = Default::default();
-        Self { machine, halt, replays, passed_to, has_witness, unwitnessed }
+        let (replays, passed_to, has_witness, unwitnessed, silences) = Default::default();
+        Self { machine, halt, replays, passed_to, has_witness, unwitnessed, silences }
     }
 
     /// Whether any witness held the entry of the last snapshot, if that was refused. A leader may reach
@@ -88,6 +91,28 @@ impl Witness {
             }
             testimony => Ok(testimony),
         }
+    }
+
+    /// What `peer` says of the rows at `position`, unless it is silent.
+    async fn question(
+        &self,
+        peers: &Peers,
+        peer: ReplicaId,
+        position: Position,
+    ) -> Option<Testimony> {
+        let (times, last_at) = self.silences.lock().get(&peer).copied().unzip();
+        let is_absent =
+            times >= Some(2) && last_at.is_some_and(|at| at.elapsed() < FINDING_LIFETIME);
+        let asked_at = Instant::now();
+        let answer =
+            timeout(if is_absent { SHORT_ROUND } else { ROUND }, peers.testify(peer, position));
+        let testimony = answer.await.ok().and_then(Result::ok);
+        if testimony.is_some() {
+            self.silences.lock().remove(&peer);
+        } else if asked_at.elapsed() >= ROUND {
+            self.silences.lock().insert(peer, (times.unwrap_or(0) + 1, Instant::now()));
+        }
+        testimony
     }
 
     fn testimony(&self, position: Position, last: Position, is_open: bool) -> Testimony {
@@ -249,7 +274,8 @@ impl Inquiry {
             // Only an anchor's rows can go in unwitnessed, so the silent need not delay this refusal.
             if arrival.has_anchors_digest.is_none() {
                 let _ = timeout(SHORT_ROUND, self.ask(hash)).await;
-                if self.heard == before {
+                let heard = Vec::from_iter(self.testimonies().flatten());
+                if decide(hash, &heard, is_open) == finding && !has_moved(&before, &self.heard) {
                     *self.own.unwitnessed.lock() = Some((Instant::now(), before));
                     return finding;
                 }
@@ -274,13 +300,15 @@ impl Inquiry {
     /// is asked again meanwhile, or each silent one would be waited out a second time.
     async fn ask(&mut self, hash: Option<Root>) {
         let (peers, position, until) = (self.peers.clone(), self.position, Instant::now() + ROUND);
+        let own = self.own.clone();
         let question = |nth: usize, peer, is_repeated| {
             let peers = peers.clone();
+            let own = own.clone();
             async move {
                 if is_repeated {
                     sleep(PAUSE).await;
                 }
-                (nth, peers.testify(peer, position).await.ok())
+                (nth, own.question(&peers, peer, position).await)
             }
         };
         let mut open = FuturesUnordered::new();
@@ -305,6 +333,11 @@ impl Inquiry {
     fn is_settled(&self, hash: Option<Root>) -> bool {
         hash.is_some_and(|hash| has_quorum(hash, &Vec::from_iter(self.testimonies().flatten())))
     }
+}
+
+/// Whether a witness has said two different things. One whose question was lost has said only one.
+fn has_moved(before: &Heard, after: &Heard) -> bool {
+    before.iter().zip(after).any(|it| matches!(it, ((_, Some(old)), (_, Some(new))) if old != new))
 }
 
 fn has_quorum(hash: Root, heard: &[Testimony]) -> bool {

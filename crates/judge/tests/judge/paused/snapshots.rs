@@ -373,6 +373,24 @@ async fn two_laggards_beside_two_silent_replicas_have_the_judge_commit_within_fo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_question_that_is_lost_between_two_laggards_has_the_silent_waited_out_no_further() {
+    let (bench, [holder, silent, also_silent, laggards @ ..]) = Bench::with_laggards(2).await;
+    let [silent, apart] =
+        [[silent, also_silent], laggards].map(|ids| ids.map(|id| id as ReplicaId));
+    let mended_at = tokio::time::Instant::now() + SECOND * 3 / 2;
+    bench.lose(move |it| {
+        let is_cut = tokio::time::Instant::now() < mended_at;
+        let ends = [it.from, it.to];
+        ends.iter().any(|id| silent.contains(id))
+            || (is_cut && ends.iter().all(|id| apart.contains(id)))
+    });
+    laggards.iter().for_each(|&id| bench.replug(id));
+    let last = bench.nodes[holder].log.state().last.index;
+    sleep(4 * SECOND).await;
+    assert!(bench.nodes[holder].replica.status().applied > last);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas() {
     let (bench, [.., silent, also_silent, laggard]) = Bench::with_laggards(1).await;
     let silent = [silent, also_silent].map(|id| id as ReplicaId);
