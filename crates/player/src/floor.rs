@@ -80,13 +80,21 @@ fn floor_speed(shape: &Shape) -> FloorSpeed {
     let ns = |count: usize, each_ps: u64| (count as u64 * each_ps).div_ceil(1000);
 
     let sampling_ns = ns(shape.vocabulary, SAMPLED_TOKEN_PS);
-    let position_ns = |weight_ps| ns(weights, weight_ps).max(sampling_ns) + ns(row, HASHED_BYTE_PS);
+    let attention_ns = |attended: usize| {
+        ns(attended * 2 * shape.query_width(), ATTENDED_VALUE_PS)
+            + ns(attended * shape.heads, ATTENDED_HEAD_PS)
+    };
+    // A layer with a short window costs each position the same. With a long one, that would allow short
+    // answers too much, so the layer counts as if it saw every position.
+    let windows = (0..shape.layers).map(|layer| shape.window(layer));
+    let short_windows = Vec::from_iter(windows.filter(|&window| window <= shape.context / 4));
+    let fixed_ns = ns(row, HASHED_BYTE_PS) + attention_ns(short_windows.iter().sum());
+    let position_ns = |weight_ps| ns(weights, weight_ps).max(sampling_ns) + fixed_ns;
     let decode_ns = position_ns(STREAMED_WEIGHT_PS);
     FloorSpeed {
         prefill_ns: position_ns(BATCHED_WEIGHT_PS),
         decode_ns,
-        attention_ns: ns(shape.layers * 2 * shape.query_width(), ATTENDED_VALUE_PS)
-            + ns(shape.layers * shape.heads, ATTENDED_HEAD_PS),
+        attention_ns: attention_ns(shape.layers - short_windows.len()),
         steer_ns: ns(shape.vocabulary, STEERED_TOKEN_PS),
         step_ns: STEP_NS,
         // Even the shortest replay reads the weights once, and a position is run again to look inside.
@@ -263,6 +271,21 @@ mod tests {
     fn a_narrow_model_is_allowed_time_for_sampling() {
         let floor = floor_speed(narrow().shape());
         assert!(floor.prefill_ns.min(floor.decode_ns) >= 8000 * SAMPLED_TOKEN_PS / 1000);
+    }
+
+    #[test]
+    fn work_grows_with_the_square_of_the_length_only_in_layers_that_see_far_back() {
+        let growth = |shape: &Shape| {
+            let work = |prompt| floor_speed(shape).work(Side::Server, Lengths::plain(prompt, 1), 0);
+            work(8000).0 as f64 / work(4000).0 as f64
+        };
+        let local = Shape { architecture: Shape::MICRO.architecture, layers: 1, ..Shape::TINY };
+        let global = Shape { layers: 1, ..Shape::TINY };
+        assert!(growth(&Shape::MICRO) <= 2.0 && growth(&local) <= 2.0);
+        assert!(growth(&global) > 2.5);
+        // The window itself is still allowed for.
+        let window_ns = floor_speed(&local).prefill_ns - floor_speed(&global).prefill_ns;
+        assert!(window_ns >= 64 * (floor_speed(&global).attention_ns - 2));
     }
 
     #[test]

@@ -138,9 +138,14 @@ impl Party {
         }
     }
 
-    /// As the operator, sees that a model is registered.
+    /// As the operator, sees that a model is registered. One that is keeps its floor speed, which an earlier
+    /// release may have worked out differently.
     pub async fn register(&self, manifest: Manifest) -> Result<(), Refusal> {
-        self.ensure(Transaction::Register(Box::new(manifest))).await
+        let register = |manifest| self.ensure(Transaction::Register(Box::new(manifest)));
+        let Err(refusal) = register(manifest.clone()).await else { return Ok(()) };
+        let mut models = self.client().models().await.into_iter();
+        let known = models.find(|it| it.root() == manifest.root() && it.floor != manifest.floor);
+        register(Manifest { floor: known.ok_or(refusal)?.floor, ..manifest }).await
     }
 
     /// As the operator, makes `change` to the terms, [once at most](Self::revise).

@@ -158,3 +158,15 @@ async fn an_older_process_names_its_standby_again_once_the_newer_has_stopped() {
     let is_named = async || account(&test_market).await.standby == OLD;
     test_market.until("it had named its standby", is_named).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_model_that_is_registered_again_keeps_its_floor_speed_and_may_differ_in_nothing_else() {
+    let test_market = TestMarket::new(GameParams::default(), vec![]).await;
+    let registered = test_market.client.models().await;
+    let mut newer = registered[0].clone();
+    newer.floor.attention_ns = 0;
+    test_market.operator.register(newer.clone()).await.unwrap();
+    newer.context -= 1;
+    test_market.operator.register(newer).await.unwrap_err();
+    assert_eq!(test_market.client.models().await, registered);
+}
