@@ -34,12 +34,14 @@ mod pool;
 mod priority_reads;
 mod query;
 mod queues;
+mod receipts;
 mod relayed;
 mod rollback_check;
 mod routes;
 mod stats;
 mod timings;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -49,7 +51,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tollgate_protocol::{
-    Batch, ClusterId, Effect, Genesis, Identity, LogTime, Outcome, Refusal, TrafficClass,
+    Batch, ClusterId, Effect, Genesis, Identity, LogTime, Outcome, ReceiptRoot, Refusal,
+    RootSignature, TrafficClass,
 };
 use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Response};
 
@@ -80,6 +83,8 @@ struct Shared {
     counters: Counters,
     reads: ReadScheduler,
     read_progress: ReadProgress,
+    /// The latest signatures of receipts that were found good, newest first.
+    checked_signatures: std::sync::Mutex<VecDeque<(ReceiptRoot, RootSignature)>>,
     runtime: Handle,
     connections: Arc<JoinSet<()>>,
 }
@@ -141,6 +146,7 @@ impl Client {
             counters,
             reads,
             read_progress,
+            checked_signatures: <_>::default(),
             runtime,
             connections,
         }))

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LateServer, LogTime,
-    Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Receipt, Reply, Scope,
-    Signed, Staffing, Transcript,
+    Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Reply, Scope, Staffing,
+    Transcript,
 };
 use tollgate_wire::ReplicaId;
 
@@ -43,43 +43,6 @@ impl Client {
     /// the back of the queue. Others are asked as well.
     pub async fn query(&self, query: Query) -> Reply {
         self.query_apart_from(&[], query).await.1
-    }
-
-    /// Whether a second replica agrees that `server` has made the claim with this `receipt`. The first is
-    /// its `signer`, if there is one, or else is asked too. So one stolen key proves nothing.
-    pub async fn bears_out(
-        &self,
-        receipt: &Receipt,
-        server: PartyKey,
-        signer: Option<ReplicaId>,
-    ) -> bool {
-        self.second_word(receipt, server, signer).await.is_some()
-    }
-
-    /// The same, and the receipt under the second replica's signature. That is not checked, since it is
-    /// only to be saved, and it is missing if that replica gave none.
-    pub async fn second_word(
-        &self,
-        receipt: &Receipt,
-        server: PartyKey,
-        signer: Option<ReplicaId>,
-    ) -> Option<Option<Signed<Receipt>>> {
-        let witness_apart_from = async |barred: &[ReplicaId]| {
-            let (answer, games_from) = (AnswerRef::Id(receipt.id), Query::NO_GAMES);
-            match self.query_apart_from(barred, Query::Answer { answer, games_from }).await {
-                (connection, Reply::Answer(Some(view))) => (view.receipt == *receipt
-                    && view.server == server)
-                    .then_some((connection.replica, view.signature)),
-                _ => None,
-            }
-        };
-        let first = match signer {
-            Some(signer) => signer,
-            None => witness_apart_from(&[]).await?.0,
-        };
-        let (second, signature) = witness_apart_from(&[first]).await?;
-        let signer = self.genesis().replicas[second as usize];
-        Some(signature.map(|signature| Signed { body: receipt.clone(), signer, signature }))
     }
 
     /// An answer as two replicas show it, so that one stolen key makes nobody pay again or give up.

@@ -4,7 +4,9 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use serde::Deserialize;
-use tollgate_protocol::{AnswerId, Credits, Genesis, LogTime, Receipt, Root, Signed, Token};
+use tollgate_protocol::{
+    AnswerId, CertifiedReceipt, Credits, Genesis, LogTime, PartyKey, Receipt, Root, Signed, Token,
+};
 use tollgate_vm::tokens_root;
 
 use crate::hex_value::Hex;
@@ -19,6 +21,7 @@ pub struct SavedReceipt {
 
 #[derive(Debug, Deserialize)]
 struct Fields {
+    server: Option<PartyKey>,
     tokens: Option<Vec<Token>>,
     root: Hex<Root>,
     price: Credits,
@@ -27,15 +30,45 @@ struct Fields {
     signed: Option<Hex<Signatures>>,
 }
 
-/// The receipt as one replica signed it, and straight after that as a second did.
 #[derive(Debug)]
-struct Signatures(Signed<Receipt>, Option<Signed<Receipt>>);
+enum Signatures {
+    Certified(CertifiedReceipt),
+    /// What the first release saved: the receipt as one replica signed it, and then as a second did. No
+    /// certified receipt has the length of either.
+    Separate(Vec<Signed<Receipt>>),
+}
 
 impl BorshDeserialize for Signatures {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (first, mut rest) = (Signed::deserialize_reader(reader)?, vec![]);
-        reader.read_to_end(&mut rest)?;
-        Ok(Self(first, (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()?))
+        let mut bytes = vec![];
+        reader.read_to_end(&mut bytes)?;
+        (borsh::from_slice(&bytes).map(Self::Certified))
+            .or_else(|_| borsh::from_slice::<[_; 2]>(&bytes).map(|it| Self::Separate(it.into())))
+            .or_else(|_| borsh::from_slice(&bytes).map(|it| Self::Separate(vec![it])))
+    }
+}
+
+impl Signatures {
+    /// The receipt, if every signature on it is a replica's.
+    fn receipt(&self, genesis: &Genesis) -> Option<&Receipt> {
+        match self {
+            Self::Certified(receipt) => receipt.holds(genesis).then_some(&receipt.body),
+            Self::Separate(all) => {
+                all.iter().all(|it| genesis.replica_that_signed(it).is_some()).then(|| &all[0].body)
+            }
+        }
+    }
+
+    /// Fails if they are for another server than the one `stated`, or one key could have made them all.
+    fn check_signers(&self, stated: Option<PartyKey>) -> Result<(), BadReceipt> {
+        match self {
+            Self::Certified(it) if stated.is_none_or(|server| server == it.server) => Ok(()),
+            Self::Certified(_) => Err(BadReceipt::Altered),
+            Self::Separate(all) => match &all[..] {
+                [a, b] if a.signer != b.signer && a.body == b.body => Ok(()),
+                _ => Err(BadReceipt::OneSigner),
+            },
+        }
     }
 }
 
@@ -55,20 +88,19 @@ pub enum BadReceipt {
     )]
     OneSigner,
     /// What people read in the file is not what was signed.
-    #[error("the judge signed another id, root, price, window or output than the file states")]
+    #[error(
+        "the judge signed another id, server, root, price, window or output than the file states"
+    )]
     Altered,
 }
 
 impl SavedReceipt {
-    /// What two replicas of the cluster with this `genesis` signed.
+    /// What the replicas of the cluster with this `genesis` signed.
     pub fn check(&self, genesis: &Genesis) -> Result<&Receipt, BadReceipt> {
-        let Fields { tokens, root, price, claimed_at_ms, window_closes_at_ms, signed } =
+        let Fields { server, tokens, root, price, claimed_at_ms, window_closes_at_ms, signed } =
             &self.receipt;
-        let Hex(Signatures(first, second)) = signed.as_ref().ok_or(BadReceipt::Unsigned)?;
-        if second.iter().chain([first]).any(|it| genesis.replica_that_signed(it).is_none()) {
-            return Err(BadReceipt::Signature);
-        }
-        let body = &first.body;
+        let Hex(signatures) = signed.as_ref().ok_or(BadReceipt::Unsigned)?;
+        let body = signatures.receipt(genesis).ok_or(BadReceipt::Signature)?;
         let stated = (self.id, root.0, *price, *claimed_at_ms, *window_closes_at_ms);
         let is_output = |tokens: &Vec<Token>| {
             tokens.len() == body.output_len as usize && tokens_root(tokens) == body.output_root
@@ -78,15 +110,12 @@ impl SavedReceipt {
         {
             return Err(BadReceipt::Altered);
         }
-        if !second.as_ref().is_some_and(|it| it.signer != first.signer && it.body == *body) {
-            return Err(BadReceipt::OneSigner);
-        }
-        Ok(body)
+        signatures.check_signers(*server).map(|()| body)
     }
 }
 
 #[test]
-fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
+fn a_saved_receipt_needs_three_signatures_or_two_if_the_first_release_saved_it() {
     use tollgate_protocol::{AnswerNo, ClusterId, Identity, encode};
 
     let keys = [1, 2, 3, 4, 5, 6].map(|it| Identity::from_secret([it; 32]));
@@ -99,23 +128,22 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
     };
     let (id, root, price, time) = (AnswerId([1; 32]), Root::from([2; 32]), Credits(3), LogTime(4));
     let output = [1, 2, 3, 4, 5, 6, 7];
-    let check_with = |signatures: &[(usize, u32)], tokens: &[Token]| {
-        let sign = |&(signer, output_len): &(usize, u32)| {
-            let receipt = Receipt {
-                id,
-                answer: AnswerNo(0),
-                root,
-                output_len,
-                output_root: tokens_root(&output),
-                price,
-                claimed_at: time,
-                window_closes_at: time,
-            };
-            encode(&keys[signer].sign(genesis.cluster, receipt))
-        };
-        let signed = borsh::from_slice(&Vec::from_iter(signatures.iter().flat_map(sign))).unwrap();
+    let receipt = |output_len| Receipt {
+        id,
+        answer: AnswerNo(0),
+        root,
+        output_len,
+        output_root: tokens_root(&output),
+        price,
+        claimed_at: time,
+        window_closes_at: time,
+    };
+    let server = keys[5].key();
+    let check_bytes = |signed: &[u8], tokens: &[Token]| {
+        let signed = borsh::from_slice(signed).unwrap();
         let (root, signed) = (Hex(root), Some(Hex(signed)));
         let receipt = Fields {
+            server: Some(server),
             tokens: Some(tokens.to_vec()),
             root,
             price,
@@ -124,6 +152,23 @@ fn a_saved_receipt_needs_the_signatures_of_two_replicas() {
             signed,
         };
         SavedReceipt { id, receipt }.check(&genesis).map(drop)
+    };
+    let certified = |signers: [usize; 3], server| {
+        let signers = signers.map(|it| &keys[it]);
+        encode(&CertifiedReceipt::signed_by(signers, genesis.cluster, receipt(7), server))
+    };
+    assert_eq!(check_bytes(&certified([0, 1, 2], server), &output), Ok(()));
+    assert_eq!(check_bytes(&certified([0, 1, 2], server), &[1]), Err(BadReceipt::Altered));
+    assert_eq!(
+        check_bytes(&certified([0, 1, 2], keys[0].key()), &output),
+        Err(BadReceipt::Altered)
+    );
+    assert_eq!(check_bytes(&certified([0, 1, 1], server), &output), Err(BadReceipt::Signature));
+
+    let check_with = |signatures: &[(usize, u32)], tokens: &[Token]| {
+        let sign =
+            |&(by, length): &(usize, u32)| encode(&keys[by].sign(genesis.cluster, receipt(length)));
+        check_bytes(&Vec::from_iter(signatures.iter().flat_map(sign)), tokens)
     };
     let check = |signatures: &[(usize, u32)]| check_with(signatures, &output);
     assert_eq!(check(&[(0, 7), (3, 7)]), Ok(()));

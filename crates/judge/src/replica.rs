@@ -23,8 +23,10 @@ use crate::clock::Pause;
 use crate::clock::ticker::most_in_flight_ms;
 use crate::clock_driver::{self, ClockDriver, ConnectionMonitor, PortProbes};
 use crate::consensus::append_validation::AppendValidation;
+use crate::consensus::peer::others;
 use crate::consensus::raft::{self, Leadership, Raft};
 use crate::consensus::reads::{Asker, Reads};
+use crate::consensus::receipts::Receipts;
 use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
@@ -139,9 +141,9 @@ impl Replica {
         let transfers = raft::Transfers::default();
         let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
         let monitor = Monitor::new(id, machine.clone(), votes);
-        let raft =
-            raft::start(id, &host, machine.clone(), transfers.clone(), monitor.clone(), &halt)
-                .await?;
+        let state = (machine.clone(), Receipts::new(&config, peers.clone()));
+        let raft = raft::start(id, &host, state.clone(), transfers.clone(), monitor.clone(), &halt)
+            .await?;
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
@@ -152,7 +154,7 @@ impl Replica {
         let admission = Arc::new(Admission::new(
             &config,
             &host,
-            machine.clone(),
+            state,
             rejoin.clone(),
             leadership.clone(),
             clock.clone(),
@@ -258,6 +260,7 @@ impl Replica {
             lag,
             self.leadership.clone(),
         ));
+        others(self.id).for_each(|peer| halt.spawn(self.admission.receipts.clone().follow(peer)));
         halt.spawn(self.term_limit.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });

@@ -92,6 +92,6 @@ impl Solo {
             }
             self.writing = Some(tokio::spawn(self.machine.clone().write(checkpoint)));
         }
-        Ok(effects.into_iter().flatten().flatten().collect())
+        Ok(effects.into_iter().flat_map(|entry| entry.effects).flatten().collect())
     }
 }

@@ -14,6 +14,7 @@ mod audience;
 mod audit;
 mod batch;
 mod bisection;
+mod certificate;
 mod chain;
 mod claim;
 mod claims_hash;
@@ -49,6 +50,9 @@ pub use audit::{
 };
 pub use batch::Batch;
 pub use bisection::{Bisection, Interval};
+pub use certificate::{
+    Certificate, CertifiedReceipt, RECEIPT_SIGNERS, ReceiptRoot, ReceiptTree, RootSignature,
+};
 pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{Claim, ClaimPart, Equivocation, Receipt, SignedTokens};
 pub use claims_hash::ClaimSummary;

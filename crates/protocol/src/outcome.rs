@@ -5,20 +5,20 @@ use std::io;
 use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AssertionNo, ClusterId, Identity, Receipt, Refusal, Signed};
+use crate::{AssertionNo, CertifiedReceipt, ClusterId, Identity, Receipt, Refusal};
 
 /// What became of one transaction, as a party gets it.
-pub type Outcome = Result<Effect<Signed<Receipt>>, Refusal>;
+pub type Outcome = Result<Effect<CertifiedReceipt>, Refusal>;
 
-/// A transaction has taken effect. The rules make bare receipts, and a replica signs them on the
-/// way out.
+/// A transaction has taken effect. The rules make bare receipts, and they get their signatures
+/// on the way out.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Effect<R: Clone = Receipt> {
     /// There is nothing more to say.
     Accepted,
     /// The piece is held, and others are still missing. Held pieces lapse after a minute.
     Partial,
-    /// The claim is complete. Every retry gets the same receipt, though another replica may sign it.
+    /// The claim is complete. Every retry gets the same receipt, though under other signatures.
     Claimed(Box<R>),
     /// A challenge or a move has made its player back an assertion. Each move that it then owes is
     /// [demanded](crate::Event::Demanded) of it.
@@ -67,19 +67,36 @@ fn read_parts<R: Clone + BorshDeserialize>(
 }
 
 impl Effect {
-    /// Signs the receipt, if there is one.
-    pub fn seal(self, cluster: ClusterId, replica: &Identity) -> Effect<Signed<Receipt>> {
-        match self {
+    /// Its receipt, if it is a claim's.
+    pub fn receipt(&self) -> Option<&Receipt> {
+        if let Self::Claimed(receipt) = self { Some(receipt) } else { None }
+    }
+
+    /// The same effect, with what `certify` makes of its receipt. None if that fails.
+    pub fn certify(
+        self,
+        certify: &mut impl FnMut(Receipt) -> Option<CertifiedReceipt>,
+    ) -> Option<Effect<CertifiedReceipt>> {
+        Some(match self {
             Self::Accepted => Effect::Accepted,
             Self::Partial => Effect::Partial,
-            Self::Claimed(receipt) => Effect::Claimed(Box::new(replica.sign(cluster, *receipt))),
+            Self::Claimed(receipt) => Effect::Claimed(Box::new(certify(*receipt)?)),
             Self::Backed { assertion, ahead } => Effect::Backed { assertion, ahead },
             Self::Following { challenge, ahead } => Effect::Following { challenge, ahead },
             Self::Each(parts) => {
-                let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, replica));
-                Effect::Each(parts.into_iter().map(seal).collect())
+                let part = |part: Result<Self, _>| match part {
+                    Ok(effect) => effect.certify(certify).map(Ok),
+                    Err(refusal) => Some(Err(refusal)),
+                };
+                Effect::Each(parts.into_iter().map(part).collect::<Option<_>>()?)
             }
-        }
+        })
+    }
+
+    /// Signs any receipt with one key in every role, as a stand-in for the judge does.
+    pub fn seal(self, cluster: ClusterId, key: &Identity) -> Effect<CertifiedReceipt> {
+        let mut sign = |it| Some(CertifiedReceipt::signed_by([key; 3], cluster, it, key.key()));
+        self.certify(&mut sign).expect("signing cannot fail")
     }
 }
 

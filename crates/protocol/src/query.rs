@@ -345,7 +345,7 @@ pub struct AnswerView {
     /// Whether any games that it had have been [pruned](crate::Transaction::Prune). A mirror keeps
     /// them.
     pub is_pruned: bool,
-    /// The answering replica's signature of the receipt, if the query was for [no games](Query::NO_GAMES).
+    /// The answering replica's signature of the receipt [alone](crate::ReceiptRoot::alone), if the query was for [no games](Query::NO_GAMES).
     pub signature: Option<[u8; 64]>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Credits, Logprob, Receipt, Refusal, Signed, SignedTokens, Tariff};
+use crate::{CertifiedReceipt, Credits, Logprob, Refusal, Signed, SignedTokens, Tariff};
 
 /// A server shares its time among its buyers, so a run may take this many times its work at the floor
 /// speed. An order must not expire sooner.
@@ -17,7 +17,7 @@ pub enum Delivery {
     /// For each of the next tokens, its own and then its rivals'.
     Logprobs(Vec<Vec<Logprob>>),
     /// The judge holds the claim.
-    Receipt(Signed<Receipt>),
+    Receipt(CertifiedReceipt),
     /// The server says that it will not claim. Only the order's expiry makes sure of that.
     Declined(Decline),
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
-use tollgate_protocol::{AnswerId, Manifest, PartyKey, Receipt, Refusal, Signed, Speed};
+use tollgate_protocol::{AnswerId, CertifiedReceipt, Manifest, PartyKey, Refusal, Speed};
 
 use crate::outbox::Outbox;
 use crate::runner::Runner;
@@ -77,5 +77,5 @@ pub struct Filing<'a> {
     /// When its claim was ready to send.
     pub ready_at: Instant,
     /// What the judge said.
-    pub result: &'a Result<Signed<Receipt>, Refusal>,
+    pub result: &'a Result<CertifiedReceipt, Refusal>,
 }

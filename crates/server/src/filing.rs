@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{
-    AnswerId, Claim, Order, PartyKey, Receipt, Refusal, Root, Signed, Token, encode,
+    AnswerId, CertifiedReceipt, Claim, Order, PartyKey, Refusal, Root, Token, encode,
 };
 
 use crate::config::{Config, Filing};
@@ -33,7 +33,7 @@ pub async fn file(
     claim: Claim,
     prompt: &[Token],
     output: &[Token],
-) -> Result<Signed<Receipt>, Refusal> {
+) -> Result<CertifiedReceipt, Refusal> {
     let (ready_at, outbox) = (Instant::now(), &config.outbox);
     let mut filing = pin!(provider.claim(&claim, prompt, output));
     let result = match timeout(WRITTEN_AFTER, &mut filing).await {

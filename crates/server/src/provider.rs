@@ -8,7 +8,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
 use tollgate_protocol::{
-    Claim, Credits, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff, Token,
+    CertifiedReceipt, Claim, Credits, Fund, Identity, Offer, Refusal, Tariff, Token,
 };
 
 use crate::capacity::Capacity;
@@ -53,7 +53,7 @@ impl OpenProvider {
         claim: &Claim,
         prompt: &[Token],
         output: &[Token],
-    ) -> Result<Signed<Receipt>, Refusal> {
+    ) -> Result<CertifiedReceipt, Refusal> {
         loop {
             let refusal = match self.party.claim(claim, prompt, output).await {
                 Ok(receipt) => return Ok(receipt),

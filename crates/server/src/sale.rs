@@ -9,9 +9,9 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, Claim, Decline, Delivery, Fund, LogTime, Order,
-    PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
-    WantedLogprobs,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Claim, Decline, Delivery, Fund,
+    LogTime, Order, PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token,
+    Transcript, WantedLogprobs,
 };
 
 use crate::early_end::{EarlyEnd, ShorterOrder};
@@ -80,7 +80,7 @@ impl Sale {
         self.sender.send_modify(|deliveries| deliveries.push(last));
     }
 
-    async fn serve(&self, funded: oneshot::Sender<()>) -> Result<Signed<Receipt>, Decline> {
+    async fn serve(&self, funded: oneshot::Sender<()>) -> Result<CertifiedReceipt, Decline> {
         self.check_time()?;
         let (mut credit, purchase) = Credit::open(self.deal()).await?;
         let _ = funded.send(());
@@ -170,7 +170,7 @@ impl Sale {
         Finished { output, cache_root, trace }: Finished,
         running: &mut Running<'_>,
         credit: &mut Credit<'_>,
-    ) -> Result<Signed<Receipt>, Decline> {
+    ) -> Result<CertifiedReceipt, Decline> {
         let config = &self.shared.config;
         let task = order.body.task.clone();
         let claim = Claim::new(order, &config.manifest.image, &output, cache_root);
@@ -179,13 +179,15 @@ impl Sale {
 
         let result = file(config, self.provider(), self.id, claim, &self.prompt, &output).await;
         match &result {
-            Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= running.started_at => {
+            Ok(CertifiedReceipt { body: receipt, .. })
+                if receipt.claimed_at >= running.started_at =>
+            {
                 credit.paid = self.deal().charge(made);
                 running.room.claim(receipt.output_len, true);
                 config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
             }
             // An older receipt is for a claim from before a restart, so this run was not paid.
-            Ok(Signed { body: receipt, .. }) => {
+            Ok(CertifiedReceipt { body: receipt, .. }) => {
                 credit.unpaid_tokens = tokens;
                 running.room.claim(receipt.output_len, false);
             }

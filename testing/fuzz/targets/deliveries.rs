@@ -11,10 +11,7 @@ use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
-use tollgate_protocol::{
-    Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens,
-    WantedLogprobs, encode,
-};
+use tollgate_protocol::{Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens, WantedLogprobs, encode, CertifiedReceipt};
 use tollgate_wire::fuzzing::Message;
 
 static SALE: LazyLock<(Genesis, Order, Receipt)> = LazyLock::new(|| {
@@ -63,11 +60,13 @@ fn seed() -> Vec<u8> {
         let excerpt = SignedTokens { id: receipt.id, start, tokens: tokens.to_vec() };
         Delivery::Excerpt(SERVER.identity().sign(CLUSTER, excerpt))
     };
+    let (key, server) = (OPERATOR.identity(), SERVER.identity().key());
+    let certified = CertifiedReceipt::signed_by([&key; 3], CLUSTER, receipt.clone(), server);
     let deliveries = [
         excerpt(0, &OUTPUT[..1]),
         excerpt(1, &OUTPUT[1..]),
         Delivery::Logprobs(OUTPUT.map(|token| vec![Logprob { token, surprise_q16: 1 }]).to_vec()),
-        Delivery::Receipt(OPERATOR.identity().sign(CLUSTER, receipt.clone())),
+        Delivery::Receipt(certified),
         Delivery::Declined(Decline::Refused(Refusal::malformed("no"))),
     ];
     deliveries.into_iter().flat_map(|it| encode(&Message::Delivery(it).encode())).collect()

@@ -51,6 +51,12 @@ fn every_promise_holds_under_every_kind_of_fault() {
 }
 
 #[test]
+fn the_keys_of_two_replicas_get_no_unclaimed_answer_delivered() {
+    let events = ["changes of leader", "forged receipts", "right answers"];
+    assert_holds_through(&conduct(Kind::Forgeries, 12, cores()), &events);
+}
+
+#[test]
 fn a_call_with_no_key_pays_once_and_gets_an_answer_of_its_own() {
     let events = [
         "kills of a gateway",

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
-    Refusal, Root, SeatView, Signed, Speed, Token, Total, Transaction,
+    CertifiedReceipt, Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey,
+    Permit, Receipt, Refusal, Root, SeatView, Speed, Token, Total, Transaction,
 };
 
 use tollgate_wire::random;
@@ -64,7 +64,7 @@ impl Party {
         claim: &Claim,
         prompt: &[Token],
         output: &[Token],
-    ) -> Result<Signed<Receipt>, Refusal> {
+    ) -> Result<CertifiedReceipt, Refusal> {
         // Every piece is answered `Partial` if an outage made some lapse before the rest arrived.
         loop {
             let mut refusal = None;
@@ -85,10 +85,12 @@ impl Party {
     fn check_receipt(
         &self,
         claim: &Claim,
-        receipt: Signed<Receipt>,
-    ) -> Result<Signed<Receipt>, Refusal> {
+        receipt: CertifiedReceipt,
+    ) -> Result<CertifiedReceipt, Refusal> {
         let genesis = self.client().genesis();
-        genesis.replica_that_signed(&receipt).ok_or(Refusal::BadSignature)?;
+        if !self.client().is_certified(&receipt) {
+            return Err(Refusal::BadSignature);
+        }
         let Receipt { id, root, output_len, output_root, .. } = receipt.body;
         let is_for_claim = id == claim.order.id(genesis.cluster)
             && (root, output_len, output_root) == (claim.root, claim.output_len, claim.output_root);

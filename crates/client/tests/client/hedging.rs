@@ -39,23 +39,14 @@ async fn a_move_a_challenge_and_a_query_find_the_one_way_that_works_inside_a_win
 
 /// The stage knows of no answer, so the second replica's word is no.
 #[tokio::test(start_paused = true)]
-async fn a_receipt_finds_the_one_replica_besides_its_signer_that_works() {
-    let receipt = Receipt {
-        id: AnswerId([0; 32]),
-        answer: AnswerNo(0),
-        root: Root::from([0; 32]),
-        output_len: 1,
-        output_root: Root::from([0; 32]),
-        price: Credits(1),
-        claimed_at: LogTime(0),
-        window_closes_at: LogTime(1),
-    };
-    for (signer, sound) in (0..25).map(|it| (it / 5, it % 5)) {
+async fn a_question_for_two_replicas_finds_the_only_two_that_work_and_is_never_left_to_one() {
+    for (first, second) in (0..25).map(|it| (it / 5, it % 5)) {
         let (stage, party) = Stage::open().await;
-        stage.edit(|it| it.stuck = (0..5).filter(|it| ![signer, sound].contains(it)).collect());
-        let word = party.client().bears_out(&receipt, party.key(), Some(signer));
-        let word = timeout(if signer == sound { MINUTE } else { WINDOW }, word).await;
-        assert_eq!(word.ok(), (signer != sound).then_some(false), "{signer} and {sound}");
+        stage.edit(|it| it.stuck = (0..5).filter(|it| ![first, second].contains(it)).collect());
+        let word = party.client().either_shows(tollgate_protocol::AnswerRef::No(AnswerNo(0)));
+        // Each of its two reads has one window.
+        let word = timeout(if first == second { MINUTE } else { 2 * WINDOW }, word).await;
+        assert_eq!(word.ok(), (first != second).then_some(false), "{first} and {second}");
     }
 }
 

@@ -7,8 +7,8 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, AnswerView, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund,
-    Lengths, LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
+    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline, Delivery,
+    Fund, Lengths, LogTime, Logprob, Order, PlacedOrder, Refusal, Side, Task, Token,
 };
 use tollgate_vm::tokens_root;
 
@@ -58,7 +58,7 @@ pub struct Buying<'a, R> {
 
 /// How an order to one server ended.
 enum Attempt {
-    Confirmed(Box<Signed<Receipt>>, Vec<Token>, Vec<Vec<Logprob>>),
+    Confirmed(Box<CertifiedReceipt>, Vec<Token>, Vec<Vec<Logprob>>),
     Declined(Decline),
     /// It hung up, fell silent, sent something unsound, or went on long after there was a claim.
     Broken,
@@ -253,11 +253,6 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                // It may be made with a stolen key. And it names no server, so it may be another's.
-                let client = &self.buyer.client;
-                let signer = (0..).zip(client.genesis().replicas).find(|it| it.1 == signed.signer);
-                let word = client.second_word(&receipt, server, signer.map(|it| it.0));
-                let countersigned = self.patiently(word).await?.ok_or(Failure::Unserved)?;
                 let wanted = self.wanted(&output, receipt.price).await?;
                 self.stream(wanted);
                 return Ok(Bought {
@@ -266,7 +261,6 @@ impl<'a, R: Route> Buying<'a, R> {
                     logprobs,
                     receipt,
                     signed: Some(*signed),
-                    countersigned,
                     audit: None,
                 });
             }
@@ -366,25 +360,16 @@ impl<'a, R: Route> Buying<'a, R> {
         }
         let wanted = self.wanted(&output, view.receipt.price).await?;
         self.stream(wanted);
-        let signatures = timeout(SIGNATURES_PATIENCE, self.signatures(&view)).await;
-        let (signed, countersigned) = signatures.ok().flatten().unzip();
+        let signing = self.buyer.client.certify(&view.receipt, view.server);
+        let signed = timeout(SIGNATURES_PATIENCE, signing).await.ok().flatten();
         Ok(Some(Bought {
             server: view.server,
             output,
             logprobs: Vec::new(),
             receipt: view.receipt,
             signed,
-            countersigned,
             audit: None,
         }))
-    }
-
-    /// The receipt under two replicas' signatures, so that it can be saved.
-    async fn signatures(&self, view: &AnswerView) -> Option<(Signed<Receipt>, Signed<Receipt>)> {
-        let client = &self.buyer.client;
-        let first = client.second_word(&view.receipt, view.server, None).await??;
-        let signer = client.genesis().replica_that_signed(&first)?;
-        Some((first, client.second_word(&view.receipt, view.server, Some(signer as u64)).await??))
     }
 
     async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
@@ -463,7 +448,9 @@ impl<'a, R: Route> Buying<'a, R> {
                         self.stream(&received.output[..end.min(stop)]);
                     }
                 }
-                Some(Delivery::Receipt(receipt)) if received.is_confirmed_by(&receipt) => {
+                Some(Delivery::Receipt(receipt))
+                    if received.is_confirmed_by(&receipt) && client.is_certified(&receipt) =>
+                {
                     let logprobs =
                         received.take_logprobs(self.purchase.logprobs, &self.purchase.prompt);
                     return Ok(Attempt::Confirmed(receipt.into(), received.output, logprobs));

@@ -24,8 +24,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AuditView, Decline, Identity, Logprob, Manifest, PartyKey, Receipt, Sampling, Signed,
-    Task, Token, WantedLogprobs,
+    AnswerId, AuditView, CertifiedReceipt, Decline, Identity, Logprob, Manifest, PartyKey, Receipt,
+    Sampling, Task, Token, WantedLogprobs,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
@@ -93,11 +93,9 @@ pub struct Bought {
     pub logprobs: Vec<Vec<Logprob>>,
     /// The judge's word for it.
     pub receipt: Receipt,
-    /// The same under the judge's signature, unless the receipt had to be read from the judge and
+    /// The same under three replicas' signatures, unless the receipt had to be read from the judge and
     /// that was too slow to sign it.
-    pub signed: Option<Signed<Receipt>>,
-    /// The same under the signature of the second replica, which bore it out.
-    pub countersigned: Option<Signed<Receipt>>,
+    pub signed: Option<CertifiedReceipt>,
     /// The audit that it has passed, if the purchase waited for one.
     pub audit: Option<AuditView>,
 }

@@ -1,7 +1,7 @@
 //! Checking what one server sends for one order.
 
 use tollgate_protocol::{
-    AnswerId, Genesis, Logprob, Manifest, Order, Receipt, Signed, SignedTokens, Token,
+    AnswerId, CertifiedReceipt, Genesis, Logprob, Manifest, Order, Signed, SignedTokens, Token,
     WantedLogprobs,
 };
 use tollgate_vm::tokens_root;
@@ -73,12 +73,12 @@ impl<'a> Received<'a> {
         lists
     }
 
-    /// Whether this is the judge's receipt for exactly the tokens heard.
-    pub fn is_confirmed_by(&self, signed: &Signed<Receipt>) -> bool {
+    /// Whether the receipt is for this server's claim of exactly the tokens heard. Its signatures are not checked.
+    pub fn is_confirmed_by(&self, signed: &CertifiedReceipt) -> bool {
         let receipt = &signed.body;
         receipt.id == self.id
             && receipt.output_len as usize == self.output.len()
             && receipt.output_root == tokens_root(&self.output)
-            && self.genesis.replica_that_signed(signed).is_some()
+            && signed.server == self.order.server
     }
 }

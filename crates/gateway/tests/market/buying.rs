@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_protocol::{
-    BusyCause, By, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status, Stream, Token,
-    Transaction,
+    BusyCause, By, CertifiedReceipt, Credits, Decline, Delivery, Effect, Receipt, Refusal, Status,
+    Stream, Token, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::new_identity;
@@ -222,7 +222,12 @@ async fn a_servers_word_for_what_the_judge_said_is_never_taken() {
         };
         vec![
             deal.says(&deal.truth),
-            Delivery::Receipt(deal.party.identity().sign(cluster, receipt)),
+            Delivery::Receipt(CertifiedReceipt::signed_by(
+                [deal.party.identity(); 3],
+                cluster,
+                receipt,
+                deal.party.key(),
+            )),
         ]
     });
     let spoiler = square.rogue("spoiler", async |deal| {
@@ -274,7 +279,7 @@ async fn wrong_tokens_from_a_server_that_never_claims_fail_a_stream_but_not_a_wh
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retry_gets_its_receipt_under_two_signatures() {
+async fn a_retry_gets_its_receipt_under_three_signatures() {
     let square = Square::open().await;
     let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
     let first = purchase(&user, &[&server]);
@@ -282,12 +287,9 @@ async fn a_retry_gets_its_receipt_under_two_signatures() {
     let receipt = square.buyer.buy(first).await.unwrap().receipt;
 
     let retry = async || square.buyer.buy_again(Purchase { nonce, ..purchase(&user, &[]) }).await;
-    let is_signed_twice = async || {
+    let is_signed = async || {
         let bought = retry().await.unwrap();
-        let signers = [bought.signed, bought.countersigned].map(|signed| {
-            square.client.genesis().replica_that_signed(&signed.filter(|it| it.body == receipt)?)
-        });
-        matches!(signers, [Some(first), Some(second)] if first != second)
+        bought.signed.is_some_and(|it| it.body == receipt && it.holds(square.client.genesis()))
     };
-    crate::square::eventually("two replicas have signed", is_signed_twice).await;
+    crate::square::eventually("three replicas have signed", is_signed).await;
 }

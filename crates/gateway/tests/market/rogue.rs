@@ -8,8 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    Claim, Decline, Delivery, LogTime, Offer, Order, PlacedOrder, Receipt, Refusal, Signed,
-    SignedTokens, Token,
+    CertifiedReceipt, Claim, Decline, Delivery, LogTime, Offer, Order, PlacedOrder, Refusal,
+    Signed, SignedTokens, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -109,7 +109,7 @@ impl Deal {
         Claim::new(self.order.clone(), self.model.image(), output, engine.commit(&run).cache_root)
     }
 
-    pub async fn claim(&self, output: &[Token]) -> Result<Signed<Receipt>, Refusal> {
+    pub async fn claim(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {
         self.party.claim(&self.claim_of(output), &self.prompt, output).await
     }
 }

@@ -9,8 +9,8 @@ use futures::{FutureExt, TryFutureExt};
 use tollgate_client::{Client, Party};
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Credits, Delivery, GameParams, LogTime,
-    Query, Receipt, Reply, Status, Topics, Transaction,
+    AnswerNo, AnswerRef, AnswerView, AuditStatus, By, CertifiedReceipt, Credits, Delivery,
+    GameParams, LogTime, Query, Receipt, Reply, Status, Topics, Transaction,
 };
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, EventBatch, Heartbeat, Judge, Pace, ReplicaId, Submission,
@@ -38,8 +38,8 @@ async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_r
                 claimed_at: LogTime(0),
                 window_closes_at: LogTime(20_000),
             };
-            let sent =
-                [deal.says(&deal.falsehood()), Delivery::Receipt(key.sign(cluster, receipt))];
+            let forged = CertifiedReceipt::signed_by([&key; 3], cluster, receipt, deal.party.key());
+            let sent = [deal.says(&deal.falsehood()), Delivery::Receipt(forged)];
             async { sent.into() }
         });
         let thief = thief.await;
@@ -53,27 +53,17 @@ async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_true_receipt_is_borne_out_with_two_replicas_down_whichever_has_signed_it() {
+async fn a_purchase_gets_three_signatures_with_two_replicas_down_and_its_buyer_reads_nothing() {
     let mut square = Square::open().await;
-    let user = square.party(PLENTY).await;
+    let (user, server) = (square.party(PLENTY).await, square.plain_server("server").await);
     [0, 1].into_iter().for_each(|replica: ReplicaId| square.judge.stop(replica));
-    for replica in 0..5 {
-        let (key, cluster) = (square.judge.secrets(replica).identity(), square.client.cluster());
-        let server = square.rogue("server", move |deal| {
-            let key = key.clone();
-            async move {
-                let receipt = key.sign(cluster, deal.claim(&deal.truth).await.unwrap().body);
-                vec![deal.says(&deal.truth), Delivery::Receipt(receipt)]
-            }
-        });
-        let client = Client::connect(square.judge.cluster());
-        let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
-        let bought = buyer.buy(purchase(&user, &[&server.await])).await.unwrap();
-        assert!(bought.signed.is_some());
-        let signer = |it: Option<_>| square.client.genesis().replica_that_signed(&it.unwrap());
-        let second = signer(bought.countersigned);
-        assert!(second.is_some() && second != signer(bought.signed));
-    }
+    let cluster = square.judge.cluster();
+    let never_read = Restored(cluster.clone(), |it| alter_answer(it, |_| panic!("it was read")));
+    let client = Client::new(cluster.genesis.clone(), never_read, 0);
+    let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
+    let receipt = buyer.buy(purchase(&user, &[&server])).await.unwrap().signed.unwrap();
+    assert!(receipt.holds(&cluster.genesis));
+    assert_eq!(receipt.certificate.map(|it| it.replica), [2, 3, 4]);
 }
 
 type Lie = fn(&mut Reply);

@@ -24,8 +24,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    AnswerNo, Effect, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, Total,
-    Transaction, encoded_len,
+    AnswerNo, Effect, Event, Genesis, Head, LogTime, PartyKey, Query, ReceiptTree, Refusal, Reply,
+    Total, Transaction, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
@@ -60,6 +60,14 @@ pub const TABLES: usize = Table::ALL.len();
 
 /// What became of each transaction in a command.
 pub type Effects = Vec<Result<Effect, Refusal>>;
+
+/// What came of one entry.
+pub struct AppliedEntry {
+    /// The effects of each of its commands for the rules.
+    pub effects: Vec<Effects>,
+    /// Its receipts, if it gave any.
+    pub receipts: Option<ReceiptTree>,
+}
 
 /// How far the state has come.
 #[derive(Clone, Copy, Debug)]
@@ -260,11 +268,11 @@ impl Machine {
         self.halt.check().map(|()| reply)
     }
 
-    /// Applies entries. Returns the effects of each one's commands, and the checkpoints now due.
+    /// Applies entries. Returns what came of each, and the checkpoints now due.
     pub async fn apply(
         self: &Arc<Self>,
         entries: Vec<LogEntry>,
-    ) -> io::Result<(Vec<Vec<Effects>>, Vec<Checkpoint>)> {
+    ) -> io::Result<(Vec<AppliedEntry>, Vec<Checkpoint>)> {
         let machine = self.clone();
         let apply = move || {
             let (mut effects, mut checkpoints) = (vec![], vec![]);
@@ -280,7 +288,7 @@ impl Machine {
         &self,
         entry: &LogEntry,
         checkpoints: &mut Vec<Checkpoint>,
-    ) -> io::Result<Vec<Effects>> {
+    ) -> io::Result<AppliedEntry> {
         // It was checked before it was stored, and the log has checksums. So the disk is not to blame.
         let broken = |_| {
             let why = Stopped::Broken(format!("entry {} does not decode", entry.position.index));
@@ -288,7 +296,19 @@ impl Machine {
             io::Error::other(why)
         };
         let commands = Command::all_in(&entry.commands).map(|command| command.map_err(broken));
-        self.apply_commands(entry, commands, checkpoints, |_, _, _| Ok(()))
+        let mut signers = vec![];
+        let commands = commands.inspect(|command| match command {
+            Ok(Command::Rules(Entry::Transactions { batch, .. })) => {
+                signers.push(Some(batch.signer))
+            }
+            Ok(Command::Rules(_)) => signers.push(None),
+            _ => {}
+        });
+        let effects = self.apply_commands(entry, commands, checkpoints, |_, _, _| Ok(()))?;
+        let receipts = effects.iter().zip(signers).flat_map(|(effects, signer)| {
+            effects.iter().flatten().filter_map(move |effect| effect.receipt().zip(signer))
+        });
+        Ok(AppliedEntry { receipts: ReceiptTree::new(entry.position.index, receipts), effects })
     }
 
     /// Applies the `commands` that `entry` holds, and tells `witness` what came of them.

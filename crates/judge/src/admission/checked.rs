@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Batch, Effect, Refusal};
+use tollgate_protocol::{Batch, Effect, Refusal, Root};
 use tollgate_rules::Entry;
 
 use super::pipeline::BATCH_WEIGHT;
@@ -61,6 +61,8 @@ impl Checked {
 #[derive(BorshSerialize)]
 pub(crate) struct Applied {
     pub effects: Effects,
+    /// The path of each receipt among them, once the leader has [added](super::certify::add_paths) those.
+    pub paths: Vec<Vec<Root>>,
     pub entry: Position,
     /// From being proposed until it was committed. All its other waits were for a processor.
     pub trip_us: u64,
@@ -95,8 +97,8 @@ pub(crate) fn decode_result(mut bytes: &[u8], transactions: usize) -> Option<App
         outcomes_left = outcomes_left.checked_sub(outcomes)?;
         effects.push(effect);
     }
-    let (entry, trip_us) = borsh::from_slice(rest).ok()?;
-    Some(Some(Applied { effects, entry, trip_us }))
+    let (paths, entry, trip_us) = borsh::from_slice(rest).ok()?;
+    Some(Some(Applied { effects, paths, entry, trip_us }))
 }
 
 #[test]
@@ -104,7 +106,8 @@ fn a_leaders_reply_may_hold_no_more_outcomes_than_the_batch_could_have() {
     use tollgate_protocol::{Answers, encode};
 
     let is_read = |effects: Effects, transactions| {
-        let applied = Applied { effects, entry: Position { term: 3, index: 9 }, trip_us: 7 };
+        let applied =
+            Applied { effects, paths: vec![], entry: Position { term: 3, index: 9 }, trip_us: 7 };
         let bytes = encode(&Some(applied));
         decode_result(&bytes, transactions).is_some_and(|fate| encode(&fate) == bytes)
     };

@@ -1,7 +1,7 @@
 //! Takes a batch of transactions from a party's stream to the log, and answers it.
 //!
 //! ```text
-//! connections -> session -> precheck -> (forward, from a follower) -> proposer -> log -> rules
+//! connections -> session -> precheck -> (forward, from a follower) -> proposer -> log -> rules -> certify
 //! ```
 //!
 //! Under overload a batch waits at its sender, and none is refused for lack of room. Work is counted
@@ -20,6 +20,7 @@
 //! A sender that learns of a new term sends its transactions again. So a batch is fenced by the
 //! term in which it was sent, and is dropped wherever a later term finds it.
 
+mod certify;
 mod checked;
 pub(crate) mod connections;
 mod credit;

@@ -345,7 +345,7 @@ impl ProposerTask {
             }
             let entry = crate::consensus::raft::position(applied.log_id);
             for (result_to, effects) in proposal.results_to.into_iter().zip(applied.data) {
-                let _ = result_to.send(Applied { effects, entry, trip_us });
+                let _ = result_to.send(Applied { effects, paths: vec![], entry, trip_us });
             }
         } else {
             self.shared.machine.meters.refused_entries.add(1);

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
-use tollgate_protocol::{
-    Batch, Effect, Identity, Outcome, PartyKey, Query, Refusal, Reply, SignedBatch,
-};
+use tokio::time::Instant;
+use tollgate_protocol::{Outcome, PartyKey, Query, Refusal, Reply, SignedBatch};
 use tollgate_wire::Response;
 
-use super::checked::{Applied, ApplyResult, Checked, Logged};
+use super::certify::{add_paths, certify};
+use super::checked::{ApplyResult, Checked, Logged};
 use super::forward::Forwarder;
 use super::guarantee::{Hold, paid_ms};
 use super::metrics::{Latencies, queue_readings};
@@ -22,23 +22,21 @@ use super::quota::{Charge, Payer, Quotas, Sizes};
 use crate::clock_driver::{ClockDriver, WaitingBatch};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
+use crate::consensus::receipts::Receipts;
 use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
 use crate::leadership::Monitor;
 use crate::metrics::Reading;
 use crate::recovery::Rejoin;
-use crate::state::{Effects, Machine};
+use crate::state::Machine;
 use crate::{Config, ReplicaId};
-
-/// Signing this many receipts takes less time than waking another thread.
-const RECEIPTS_IN_PLACE: u64 = 2;
 
 pub(crate) struct Admission {
     pub proposer: Proposer,
     pub latencies: Latencies,
     pub(super) machine: Arc<Machine>,
     id: ReplicaId,
-    identity: Identity,
+    pub receipts: Arc<Receipts>,
     cpu: Arc<dyn Cpu>,
     halt: Halt,
     rejoin: Arc<Rejoin>,
@@ -54,7 +52,7 @@ impl Admission {
     pub fn new(
         config: &Config,
         host: &Host,
-        machine: Arc<Machine>,
+        (machine, receipts): (Arc<Machine>, Arc<Receipts>),
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
         clock: Arc<ClockDriver>,
@@ -68,7 +66,7 @@ impl Admission {
             latencies: Latencies::default(),
             machine,
             id: config.id,
-            identity: config.identity.clone(),
+            receipts,
             cpu: host.cpu.clone(),
             halt,
             rejoin,
@@ -187,15 +185,21 @@ impl Admission {
             Some(sizes) => Some(self.quotas.charge(Payer::Upkeep(signer), &sizes).await),
             None => None,
         };
-        let Some(Applied { effects, entry, trip_us }) = self.commit_batch(rest, term, hold).await
-        else {
+        let Some(applied) = self.commit_batch(rest, term, hold).await else {
             charge.cancel();
             return None;
         };
-        let outcomes = refusals.among(self.sign_receipts(flow, effects).await?);
+        let (entry, trip) = (applied.entry, Duration::from_micros(applied.trip_us));
+        let applied_at = Instant::now();
+        let Some(outcomes) = certify(&self.receipts, signer, applied).await else {
+            charge.cancel();
+            return None;
+        };
+        // Signatures travel for up to one more round trip, which is no sign of a queue.
+        let trip = trip + applied_at.elapsed().min(trip);
+        let outcomes = refusals.among(outcomes);
         self.quotas.settle(&charge, &sizes, &outcomes);
         let room = cost * upkeep.iter().map(Charge::room).fold(charge.room(), u64::min);
-        let trip = Duration::from_micros(trip_us);
         Some(Ok((outcomes, Some(Logged { entry, trip, room }))))
     }
 
@@ -246,7 +250,7 @@ impl Admission {
         (hold, wait): (Option<Hold>, Option<WaitingBatch>),
     ) -> ApplyResult {
         match self.leader().filter(|_| !self.is_stale(term))? == self.id {
-            true => self.proposer.admit(batch, hold).await,
+            true => add_paths(&self.receipts, self.proposer.admit(batch, hold).await),
             false => self.forwarder.forward(batch, wait).await,
         }
     }
@@ -263,26 +267,8 @@ impl Admission {
             batch.check_again(&admission.machine).map(|()| admission.proposer.admit(batch, hold))
         };
         match self.sign_or_verify(flow, cost, admit).await {
-            Some(admitted) => Ok(admitted?.await),
+            Some(admitted) => Ok(add_paths(&self.receipts, admitted?.await)),
             None => Ok(None),
-        }
-    }
-
-    /// Signs the receipts.
-    async fn sign_receipts(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
-        let receipts =
-            effects.iter().filter(|it| matches!(it, Ok(Effect::Claimed(_)))).count() as u64;
-        let admission = self.clone();
-        let seal = move || {
-            let seal =
-                |done: Effect| done.seal(admission.machine.genesis.cluster, &admission.identity);
-            effects.into_iter().map(|effect| effect.map(seal)).collect()
-        };
-        if receipts > RECEIPTS_IN_PLACE {
-            // Making a signature takes about half as long as checking one.
-            self.sign_or_verify(flow, receipts * Batch::SIGNATURE_COST / 2, seal).await
-        } else {
-            Some(seal())
         }
     }
 

@@ -155,6 +155,8 @@ impl Replica {
             Asked::Progress(_) | Asked::Ping(_) => {
                 Answer::Committed(raft::log_id(self.machine.applied()).encode())
             }
+            Asked::FollowSignatures(_) => return Ok(self.own_signatures()),
+            Asked::SignaturesOf(root) => self.signatures_of(&root)?,
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
             Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
             Asked::IsSure(_) => {
@@ -180,6 +182,16 @@ impl Replica {
             }
         };
         Ok(stream::iter([Ok(answer)]).boxed())
+    }
+
+    fn own_signatures(&self) -> Answers {
+        let signatures = self.until_stopped(self.admission.receipts.own_signatures());
+        signatures.map(|roots| Ok(Answer::SignedRoots(encode(&roots).into()))).boxed()
+    }
+
+    fn signatures_of(&self, root: &[u8]) -> io::Result<Answer> {
+        let signatures = self.admission.receipts.signatures_of(borsh::from_slice(root)?);
+        Ok(Answer::RootSignatures(encode(&signatures).into()))
     }
 
     fn admit_leader(&self) -> io::Result<()> {
@@ -395,6 +407,8 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::LogTime(_)
         | Asked::Ping(_)
         | Asked::IsSure(_)
+        | Asked::FollowSignatures(_)
+        | Asked::SignaturesOf(_)
         | Asked::Doubt(_)
         | Asked::Hashes(_)
         | Asked::Footing(_)

@@ -6,4 +6,5 @@ pub(crate) mod peer;
 pub(crate) mod raft;
 pub(crate) mod read_queue;
 pub(crate) mod reads;
+pub(crate) mod receipts;
 pub(crate) mod term_limit;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{Identity, PartyKey, Query, Reply};
+use tollgate_protocol::{Identity, PartyKey, Query, ReceiptRoot, Reply};
 use tollgate_wire::Unavailable;
 
 use crate::consensus::peer::{Peers, ReadIndexes};
@@ -165,7 +165,8 @@ impl Reads {
         };
         let mut reply = reply.map_err(|_| self.unavailable("has stopped"))?;
         if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
-            let signed = self.identity.sign(self.machine.genesis.cluster, view.receipt.clone());
+            let root = ReceiptRoot::alone(&view.receipt, view.server);
+            let signed = self.identity.sign(self.machine.genesis.cluster, root);
             view.signature = Some(signed.signature);
         }
         Ok(reply)

@@ -84,7 +84,7 @@ impl fmt::Display for Finding {
             Self::Receipt { id, root, output_tokens, price, .. } => write!(
                 f,
                 "Answer   {id}\nClaimed  {root}\n\n\
-                 Two replicas signed this receipt, for {output_tokens} tokens at {price} credits. \
+                 The judge signed this receipt, for {output_tokens} tokens at {price} credits. \
                  That makes the claim\ndurable. Whether it is right, and has the text in the file, \
                  takes `verify` and `answer` with its id."
             ),

@@ -110,12 +110,10 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let body = encode(&Batch { transactions: transactions.clone() });
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
-        let signer = judges.secrets(replica).identity();
-        let same = Ok(Effect::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
-        assert_eq!(
-            submit(&judge, &signed(id, server, transactions.clone())).await,
-            Some(Ok(vec![same.clone()]))
-        );
+        let is_same = |outcome: &tollgate_protocol::Outcome| matches!(outcome, Ok(Effect::Claimed(it)) if it.body == receipt.body && it.holds(&cluster.genesis));
+        let again =
+            submit(&judge, &signed(id, server, transactions.clone())).await.unwrap().unwrap();
+        assert!(again.len() == 1 && is_same(&again[0]), "{again:?}");
         // Signed afresh where it still decodes, so that the damage gets past the first check.
         let mangle = async |place: usize| {
             let mut body = body.clone();
@@ -124,7 +122,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
                 .map_or(body, |batch| signed(id, server, batch.transactions));
             let outcome =
                 submit(&judge, &bytes).await.expect("an answer").and_then(|mut all| all.remove(0));
-            assert!(outcome.is_err() || outcome == same, "byte {place}: {outcome:?}");
+            assert!(outcome.is_err() || is_same(&outcome), "byte {place}: {outcome:?}");
         };
         stream::iter(0..body.len())
             .filter(|place| std::future::ready(place % ALL.len() == replica))

@@ -9,7 +9,8 @@ use crate::line::{AssertionNo, Deed, Demand, Game, GameId, News, Refusal, Reply,
 use crate::time::Micros;
 use crate::tree::{Tree, sightings};
 
-/// One number has one receipt, one id has one number, and a receipt is for what was claimed.
+/// One number has one receipt, one id has one number, and a receipt is for what was claimed. Three replicas
+/// sign it, under the one root that its entry has.
 pub fn receipts_agree(evidence: &Evidence, finding: &mut Finding) {
     for (answer, dossier) in &evidence.answers {
         let Some(first) = dossier.receipt() else { continue };
@@ -24,7 +25,16 @@ pub fn receipts_agree(evidence: &Evidence, finding: &mut Finding) {
             }
         }
     }
+    let mut roots = BTreeMap::new();
     for attempt in evidence.attempts() {
+        if let Some(certificate) = &attempt.transaction.certificate {
+            let (entry, signers) = (certificate.entry, &certificate.signers);
+            require!(finding, signers.range(..5).count() >= 3, "{signers:?} signed entry {entry}");
+            let root = *roots.entry(entry).or_insert(certificate.root);
+            require!(finding, root == certificate.root, "entry {entry} has two roots of receipts");
+            let is_its = attempt.batch.signer == Some(certificate.server);
+            require!(finding, is_its, "a receipt of entry {entry} names another server");
+        }
         if let (Deed::Claim { id, root }, Some(receipt)) =
             (&attempt.transaction.deed, &attempt.transaction.receipt)
         {

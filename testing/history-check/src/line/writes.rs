@@ -48,6 +48,15 @@ pub enum Response {
     Waiting,
 }
 
+/// What replicas signed for a receipt, and which did.
+#[derive(Deserialize)]
+pub struct Certificate {
+    pub server: Name,
+    pub entry: u64,
+    pub root: Name,
+    pub signers: std::collections::BTreeSet<u8>,
+}
+
 /// A storm has millions, so what only a claim has is boxed.
 #[derive(Deserialize)]
 pub struct Transaction {
@@ -58,6 +67,7 @@ pub struct Transaction {
     /// The assertion that a challenge or a move has made its player back.
     pub backs: Option<AssertionNo>,
     pub receipt: Option<Box<Receipt>>,
+    pub certificate: Option<Box<Certificate>>,
     pub refusal: Option<Refusal>,
     pub status: Option<Status>,
     pub by: Option<By>,

@@ -12,6 +12,21 @@ fn a_receipt_that_changes_is_caught() {
 }
 
 #[test]
+fn a_receipt_with_two_signers_or_another_server_or_a_second_root_for_its_entry_is_caught() {
+    let claim = || transaction("claim", "claimed");
+    let with = |certificate| json!({ "acts": { "certificate": certificate } });
+    let server = field(claim(), "/signer");
+    let sound = json!({ "server": server, "entry": 7, "root": server, "signers": [0, 2, 4] });
+    let certified = || change(claim(), with(sound.clone()));
+    assert!(certified().repeat(claim(), json!({})).keeps("receipts-agree"));
+    for changes in
+        [json!({ "signers": [0, 2, 2] }), json!({ "server": OTHER }), json!({ "root": OTHER })]
+    {
+        certified().repeat(claim(), with(changes)).breaks("receipts-agree");
+    }
+}
+
+#[test]
 fn a_claim_that_is_denied_or_gone_is_caught() {
     repeat(read("final"), json!({ "result": "missing" })).breaks("claims-survive");
     let id = field(kind("purchase"), "/id");

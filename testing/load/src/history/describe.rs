@@ -120,7 +120,16 @@ fn outcome(outcome: &Outcome) -> Value {
     match outcome {
         Ok(Effect::Accepted | Effect::Each(_)) => json!({ "outcome": "accepted" }),
         Ok(Effect::Partial) => json!({ "outcome": "partial" }),
-        Ok(Effect::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
+        Ok(Effect::Claimed(it)) => json!({
+            "outcome": "claimed",
+            "receipt": receipt(&it.body),
+            "certificate": {
+                "server": it.server,
+                "entry": it.entry,
+                "root": it.root().root.to_string(),
+                "signers": it.certificate.map(|signature| signature.replica),
+            },
+        }),
         Ok(Effect::Backed { assertion, ahead }) => {
             json!({ "outcome": "backed", "backs": assertion.0, "ahead": ahead })
         }

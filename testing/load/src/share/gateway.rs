@@ -26,7 +26,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 use tollgate_devnet::{Node, Ports, Role, Supervisor};
 use tollgate_gateway::buyer::{Bought, Listing};
-use tollgate_protocol::{AnswerId, AnswerRef, PartyKey, Receipt, Signed, Token};
+use tollgate_protocol::{AnswerId, AnswerRef, CertifiedReceipt, PartyKey, Token};
 
 use super::Stage;
 use super::files::Files;
@@ -166,11 +166,7 @@ impl Gateway {
     async fn read(&self, completion: &[u8]) -> Result<Bought> {
         let Completion { id, receipt: Proof { server, tokens, signed } } =
             serde_json::from_slice(completion)?;
-        let decode = |text| {
-            let first: Signed<Receipt> =
-                borsh::BorshDeserialize::deserialize(&mut &hex::decode(text)?[..])?;
-            anyhow::Ok(first)
-        };
+        let decode = |text| anyhow::Ok(borsh::from_slice::<CertifiedReceipt>(&hex::decode(text)?)?);
         let signed = signed.map(decode).transpose()?;
         let receipt = match &signed {
             Some(signed) => signed.body.clone(),
@@ -180,15 +176,7 @@ impl Gateway {
             }
         };
         anyhow::ensure!(receipt.id == id, "it has the receipt of another answer");
-        Ok(Bought {
-            server,
-            output: tokens,
-            logprobs: vec![],
-            receipt,
-            signed,
-            countersigned: None,
-            audit: None,
-        })
+        Ok(Bought { server, output: tokens, logprobs: vec![], receipt, signed, audit: None })
     }
 }
 

@@ -10,6 +10,7 @@ use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
 use tollgate_protocol::{AuditStatus, Token};
 use tollgate_vm::tokens_root;
 
+use super::thief::WithThief;
 use super::{Actor, sleep_ms};
 use crate::checks::require;
 use crate::scenario::Shortening;
@@ -17,8 +18,8 @@ use crate::scenario::Shortening;
 impl Actor {
     pub(super) async fn buy(self) {
         let (client, scenario) = (self.connect().0, &self.world.scenario);
-        let buyer =
-            Buyer::new(client.clone(), Arc::new(self.interface()), scenario.manifest.clone());
+        let sellers = WithThief { sellers: self.interface(), world: self.world.clone() };
+        let buyer = Buyer::new(client.clone(), Arc::new(sellers), scenario.manifest.clone());
         let buyer =
             buyer.with_queue(Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 }));
         for errand in 0..scenario.errands.len() {

@@ -14,6 +14,7 @@ mod schemer;
 mod seats;
 mod server;
 mod standby;
+mod thief;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;

@@ -64,6 +64,8 @@ pub enum Kind {
     /// their orders to cheat their server. Servers are often full, and purchases queue.
     /// Only when asked for.
     Shortened,
+    /// In a market under faults, the cheater has the keys of two replicas. Only when asked for.
+    Forgeries,
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
     /// Only when asked for.
     Restores,
@@ -110,7 +112,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 21] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -125,6 +127,7 @@ impl Kind {
         Self::Retries,
         Self::Steered,
         Self::Shortened,
+        Self::Forgeries,
         Self::Restores,
         Self::Clock,
         Self::Leaders,
@@ -166,7 +169,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened, restores, clock, leaders, crowd, \
+             reads, retries, steered, shortened, forgeries, restores, clock, leaders, crowd, \
              vouches, salvages, orphans and finality",
         )
     }

@@ -53,7 +53,8 @@ pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
 
 pub struct Scenario {
     pub seed: u64,
-    /// Never [`Kind::Audits`], [`Kind::Steered`] or [`Kind::Shortened`], which are laid over another.
+    /// Never [`Kind::Audits`], [`Kind::Steered`], [`Kind::Shortened`] or [`Kind::Forgeries`],
+    /// which are laid over another.
     pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
@@ -83,6 +84,8 @@ pub struct Scenario {
     /// One for each of the attacker's identities, in a run with no other attack.
     pub accomplices: Vec<Accomplice>,
     pub reporting: Option<Reporting>,
+    /// Whether the cheater forges receipts with the keys of two replicas.
+    pub has_thief: bool,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -113,6 +116,9 @@ impl Scenario {
             let mut scenario = Self::draw(seed, Auditing::base(seed));
             scenario.steer_orders(&SharedRng::new(seed, "steering"));
             return scenario;
+        }
+        if kind == Kind::Forgeries {
+            return Self { has_thief: true, ..Self::draw(seed, Kind::Faults) };
         }
         if kind == Kind::Shortened {
             let mut scenario = Self::draw(seed, Kind::Faults);
@@ -164,11 +170,12 @@ impl Scenario {
             server_lost_at_ms: None,
             accomplices: vec![],
             reporting: None,
+            has_thief: false,
             identities,
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
         match kind {
-            Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened => {}
+            Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),

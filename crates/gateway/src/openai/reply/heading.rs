@@ -67,8 +67,7 @@ impl Ending {
 
     /// `body` with the server's name, the receipt and any audit.
     pub fn with_receipt(&self, mut body: Value) -> Value {
-        let Bought { receipt, signed, countersigned, server, output, audit, .. } = &self.bought;
-        let signatures = Vec::from_iter(signed.iter().chain(countersigned).flat_map(encode));
+        let Bought { receipt, signed, server, output, audit, .. } = &self.bought;
         body["provider"] = self.provider.as_str().into();
         if let Some(audit) = audit {
             body["audit"] = json!({
@@ -84,7 +83,7 @@ impl Ending {
             "price": receipt.price,
             "claimed_at_ms": receipt.claimed_at,
             "window_closes_at_ms": receipt.window_closes_at,
-            "signed": signed.is_some().then(|| hex::encode(signatures)),
+            "signed": signed.as_ref().map(|it| hex::encode(encode(it))),
         });
         body
     }

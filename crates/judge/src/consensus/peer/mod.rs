@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tollgate_protocol::{LogTime, Root, Signed, encode};
+use tollgate_protocol::{LogTime, ReceiptRoot, Root, RootSignature, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 pub(crate) use self::hashes::{Footing, Made, Testimony, Wanted};
@@ -29,6 +29,9 @@ use crate::{Position, ReplicaId};
 pub(crate) const QUORUM: usize = REPLICAS / 2 + 1;
 /// A peer that takes longer over a small question is as good as down.
 const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The root of an entry's receipts, and one replica's signature of it.
+pub(crate) type SignedRoot = (ReceiptRoot, [u8; 64]);
 
 /// The replicas, as seen by one of them or by the operator.
 #[derive(Clone)]
@@ -143,6 +146,31 @@ impl Peers {
     pub(crate) async fn hashes(&self, peer: ReplicaId, wanted: Wanted) -> io::Result<Made> {
         match self.ask(peer, request::Kind::Hashes(encode(&wanted).into())).await? {
             response::Kind::Hashes(made) => borsh::from_slice(&made),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// What `peer` signs from now on.
+    pub(crate) fn follow_signatures(
+        &self,
+        peer: ReplicaId,
+    ) -> BoxStream<'static, io::Result<Vec<SignedRoot>>> {
+        let request = stream::iter([request::Kind::FollowSignatures(Nothing {})]);
+        let read = |response| match response? {
+            response::Kind::SignedRoots(roots) => borsh::from_slice(&roots),
+            _ => Err(unexpected()),
+        };
+        self.exchange(peer, Link::Control, request).map(read).boxed()
+    }
+
+    /// The signatures of `root` that `peer` has, its own and others'.
+    pub(crate) async fn signatures_of(
+        &self,
+        peer: ReplicaId,
+        root: ReceiptRoot,
+    ) -> io::Result<Vec<RootSignature>> {
+        match self.ask(peer, request::Kind::SignaturesOf(encode(&root).into())).await? {
+            response::Kind::RootSignatures(signatures) => borsh::from_slice(&signatures),
             _ => Err(unexpected()),
         }
     }

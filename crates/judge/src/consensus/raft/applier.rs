@@ -13,8 +13,9 @@ use tokio::task::JoinHandle;
 use super::convert::{log_id, members, position, stored_entry};
 use super::types::Types;
 use crate::Position;
+use crate::consensus::receipts::Receipts;
 use crate::host::Staged;
-use crate::state::Machine;
+use crate::state::{AppliedEntry, Machine};
 
 /// Small entries share a trip to the rules' thread, up to this much. Queries wait for one trip.
 const GROUP_BYTES: usize = 64 << 10;
@@ -29,20 +30,22 @@ pub enum SnapshotData {
 
 pub struct Applier {
     machine: Arc<Machine>,
+    receipts: Arc<Receipts>,
     /// The checkpoint that is being written.
     writing: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Applier {
-    pub fn new(machine: Arc<Machine>) -> Self {
-        Self { machine, writing: None }
+    pub fn new(machine: Arc<Machine>, receipts: Arc<Receipts>) -> Self {
+        Self { machine, receipts, writing: None }
     }
 
     async fn apply_group(&mut self, group: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let (entries, responders): (Vec<_>, Vec<_>) =
             group.into_iter().map(|(entry, responder)| (stored_entry(entry), responder)).unzip();
-        let (effects, checkpoints) = self.machine.apply(entries).await?;
-        for (responder, effects) in responders.into_iter().zip(effects) {
+        let (applied, checkpoints) = self.machine.apply(entries).await?;
+        for (responder, AppliedEntry { effects, receipts }) in responders.into_iter().zip(applied) {
+            receipts.into_iter().for_each(|tree| self.receipts.handle_applied(tree));
             if let Some(responder) = responder {
                 responder.send(effects);
             }
@@ -97,7 +100,7 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
-        Self::new(self.machine.clone())
+        Self::new(self.machine.clone(), self.receipts.clone())
     }
 
     async fn install_snapshot(

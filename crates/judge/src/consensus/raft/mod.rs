@@ -38,6 +38,7 @@ use self::supervisor::SupervisedNetwork;
 pub(crate) use self::supervisor::{Supervisor, VoteStore};
 pub(crate) use self::types::{Commands, Types};
 use crate::consensus::peer::Peers;
+use crate::consensus::receipts::Receipts;
 use crate::halt::{Halt, Stopped};
 use crate::state::Machine;
 use crate::{Host, ReplicaId};
@@ -46,14 +47,14 @@ use crate::{Host, ReplicaId};
 pub(crate) async fn start(
     id: ReplicaId,
     host: &Host,
-    machine: Arc<Machine>,
+    (machine, receipts): (Arc<Machine>, Arc<Receipts>),
     transfers: Transfers,
     supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
-    let applier = Applier::new(machine.clone());
+    let applier = Applier::new(machine.clone(), receipts);
     let log = LogStore::new(host, supervisor.clone(), halt.clone());
     let is_silent = supervisor.is_silent();
     let network = Arc::new(SupervisedNetwork { network: host.network.clone(), is_silent });

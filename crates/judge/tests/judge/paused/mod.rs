@@ -36,6 +36,7 @@ mod links;
 mod partitions;
 mod pipeline;
 mod readings;
+mod receipts;
 mod recovery;
 mod refusals;
 mod replacements;

@@ -8,7 +8,8 @@ use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, Credits, Effect, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
+    AnswerId, AnswerRef, CertifiedReceipt, Credits, Effect, LoggedBatch, Query, Receipt,
+    ReceiptRoot, Reply, SignedBatch, Topics,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::{Cursor, EventBatch, Heartbeat, LogPart, LogRequest, Pace};
@@ -385,10 +386,14 @@ async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed(
     for thief in 0..5 {
         // The thief has its replica's address too, and confirms the receipt to whoever asks there.
         let dialer = || Diverted { dialer: Dialer(bench.switch.clone()), thief, lie: id };
-        for (seed, signer) in (0..5).flat_map(|seed| [(seed, Some(thief)), (seed, None)]) {
+        let key = replica_identity(thief);
+        let made =
+            CertifiedReceipt::signed_by([&key; 3], genesis().cluster, forged.clone(), server);
+        for seed in 0..5 {
             let client = Client::new(genesis(), dialer(), seed);
-            assert!(!client.bears_out(&forged, server, signer).await, "one key made a receipt");
-            assert!(client.bears_out(&receipt, server, signer).await);
+            assert!(!client.is_certified(&made), "one key made a receipt");
+            assert_eq!(client.certify(&forged, server).await, None);
+            assert!(client.is_certified(&client.certify(&receipt, server).await.unwrap()));
         }
     }
 }
@@ -408,7 +413,7 @@ impl Dial for Diverted {
     fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
         let (judge, lie) = (self.dialer.dial(id), self.lie);
         match id == self.thief {
-            true => judge.map_ok(move |judge| Arc::new(Liar { judge, lie }) as _).boxed(),
+            true => judge.map_ok(move |judge| Arc::new(Liar { judge, id, lie }) as _).boxed(),
             false => judge,
         }
     }
@@ -417,6 +422,7 @@ impl Dial for Diverted {
 /// Says that the first answer has the id `lie` as well.
 struct Liar {
     judge: Arc<dyn Judge>,
+    id: ReplicaId,
     lie: AnswerId,
 }
 
@@ -435,9 +441,12 @@ impl Judge for Liar {
             return self.judge.query(query);
         }
         let first = Query::Answer { answer: AnswerRef::No(AnswerNo(0)), games_from: 0 };
+        let key = replica_identity(self.id);
         let forge = move |mut reply| {
             if let Reply::Answer(Some(view)) = &mut reply {
                 view.receipt.id = lie;
+                let root = ReceiptRoot::alone(&view.receipt, view.server);
+                view.signature = Some(key.sign(genesis().cluster, root).signature);
             }
             reply
         };

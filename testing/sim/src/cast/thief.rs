@@ -1,0 +1,68 @@
+//! A cheater that has stolen the keys of two replicas. It claims nothing, and signs its own receipts.
+
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use tollgate_protocol::{
+    AnswerNo, CertifiedReceipt, Credits, Delivery, Order, PlacedOrder, Receipt, ReceiptRoot,
+    RootSignature, Signed, SignedTokens, Token,
+};
+use tollgate_vm::tokens_root;
+use tollgate_wire::market::{Seller, Sellers};
+
+use crate::world::{Node, World};
+
+/// The usual servers, but for the thief in the cheater's place.
+pub struct WithThief<S> {
+    pub sellers: S,
+    pub world: Arc<World>,
+}
+
+impl<S: Sellers> Sellers for WithThief<S> {
+    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+        match self.world.scenario.has_thief && endpoint == Node::CHEATER.to_string() {
+            true => Arc::new(Thief(self.world.clone())),
+            false => self.sellers.at(endpoint),
+        }
+    }
+}
+
+struct Thief(Arc<World>);
+
+impl Seller for Thief {
+    fn sell(&self, placed: PlacedOrder, _: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let (Self(world), order) = (self, &placed.order.body);
+        let cluster = world.scenario.genesis.cluster;
+        let id = placed.order.id(cluster);
+        let tokens = vec![0; order.task.max_tokens as usize];
+        let body = Receipt {
+            id,
+            answer: AnswerNo(0),
+            root: order.model,
+            output_len: order.task.max_tokens,
+            output_root: tokens_root(&tokens),
+            price: Credits::ZERO,
+            claimed_at: <_>::default(),
+            window_closes_at: order.expires_at,
+        };
+        let root = ReceiptRoot::alone(&body, order.server);
+        let sign = |(name, key): (u8, usize)| {
+            RootSignature::new(root, cluster, name, &world.scenario.replicas[key])
+        };
+        // The third signature repeats the second, or is in the name of a replica whose key it lacks.
+        let third = world.rng.choose(&[(1, 1), (2, 1)]);
+        let certificate = [(0, 0), (1, 1), third].map(sign).into();
+        let receipt =
+            CertifiedReceipt { body, server: order.server, entry: 0, path: vec![], certificate };
+        let key = &world.scenario.identities(Node::CHEATER)[0];
+        let tokens = key.sign(cluster, SignedTokens { id, start: 0, tokens });
+        world.history.lock().story.count("forged receipts");
+        stream::iter([Delivery::Excerpt(tokens), Delivery::Receipt(receipt)]).boxed()
+    }
+
+    fn shorten(&self, _: Signed<Order>) -> BoxFuture<'static, ()> {
+        ready(()).boxed()
+    }
+}
