@@ -150,7 +150,7 @@ class Market:
             for judge in self.judges:
                 self.give_hosts_file(judge)
         hosts = [f"replica{i}" if names else j.host for i, j in enumerate(self.judges)]
-        self.cli("operator", "init", *hosts, *(x for k, v in terms.items() for x in ("--" + k, v)))
+        self.cli("operator", "init", "--public", *hosts, *(x for k, v in terms.items() for x in ("--" + k, v)))
         self.file = tomllib.loads((self.dir / "keys/cluster.toml").read_text())
         for i, judge in enumerate(self.judges):
             self.equip_judge(judge, i)

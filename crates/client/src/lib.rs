@@ -42,8 +42,8 @@ mod stats;
 mod timings;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -87,6 +87,8 @@ struct Shared {
     checked_signatures: std::sync::Mutex<VecDeque<(ReceiptRoot, RootSignature)>>,
     runtime: Handle,
     connections: Arc<JoinSet<()>>,
+    /// Whether it has logged that its key is not admitted.
+    has_warned: Once,
 }
 
 impl Client {
@@ -149,6 +151,7 @@ impl Client {
             checked_signatures: <_>::default(),
             runtime,
             connections,
+            has_warned: Once::new(),
         }))
     }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, LateServer, LogTime,
-    Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query, Reply, Scope, Staffing,
-    Transcript,
+    Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, Identity,
+    LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query,
+    ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
 };
 use tollgate_wire::ReplicaId;
 
@@ -19,6 +19,8 @@ use crate::{Client, RETRY_PAUSE};
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
+/// How often a reader that is not admitted asks again.
+const ADMISSION_POLL: Duration = Duration::from_secs(1);
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
 /// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
@@ -68,13 +70,32 @@ impl Client {
             )
     }
 
-    /// Like [`agreed_answer`](Self::agreed_answer), an answer's transcript, unless that has been pruned.
-    pub async fn agreed_transcript(&self, answer: AnswerNo) -> Option<Transcript> {
-        let read = |reply| match reply {
-            Reply::Transcripts(mut page) => page.items.pop(),
-            _ => None,
+    /// Like [`agreed_answer`](Self::agreed_answer), an answer's transcript, unless that has been pruned. It is
+    /// read with the rights of `reader`, or else with those of the connection's key.
+    pub async fn agreed_transcript(
+        &self,
+        answer: AnswerNo,
+        reader: Option<&Identity>,
+    ) -> Result<Option<Transcript>, Refusal> {
+        let query = match reader {
+            Some(it) => Query::SignedRead(it.sign(self.cluster(), ReadRequest { answer }).into()),
+            None => Query::Transcripts(Scope::Only(vec![answer])),
         };
-        self.agreed(Query::Transcripts(Scope::Only(vec![answer])), read, PartialEq::eq).await
+        let read = |reply| match reply {
+            Reply::Transcripts(mut page) => Ok(page.items.pop()),
+            Reply::Refused(refusal) => Err(refusal),
+            _ => Ok(None),
+        };
+        self.agreed(query, read, PartialEq::eq).await
+    }
+
+    /// The same for an answer that `buyer` has bought, which is never refused.
+    pub async fn bought_transcript(
+        &self,
+        answer: AnswerNo,
+        buyer: &Identity,
+    ) -> Option<Transcript> {
+        self.agreed_transcript(answer, Some(buyer)).await.ok().flatten()
     }
 
     /// Likewise the answer that has used up the purchase that `id` is for.
@@ -236,14 +257,44 @@ impl Client {
         ask!(self, Query::GameHistory { answer, challenger } => GameHistory)
     }
 
-    /// One page of the transcripts that have not been pruned.
-    pub async fn transcripts(&self, scope: Scope) -> Page<Transcript> {
-        ask!(self, Query::Transcripts(scope.clone()) => Transcripts)
+    /// Whether `key` may read every answer.
+    pub async fn access(&self, key: PartyKey) -> Access {
+        ask!(self, Query::Access(key) => Access)
     }
 
-    /// The transcripts of all those `answers` that exist and have not been pruned.
+    /// One page of the transcripts that have not been pruned, and that the connection's key may read.
+    pub async fn try_transcripts(&self, scope: Scope) -> Result<Page<Transcript>, Refusal> {
+        loop {
+            match self.query(Query::Transcripts(scope.clone())).await {
+                Reply::Transcripts(page) => return Ok(page),
+                Reply::Refused(refusal) => return Err(refusal),
+                other => tracing::error!(?other, "the judge replied to another query"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The same. If it is refused, it waits until the operator has admitted the connection's key.
+    pub async fn transcripts(&self, scope: Scope) -> Page<Transcript> {
+        loop {
+            match self.transcripts_or_warn(scope.clone()).await {
+                Some(page) => return page,
+                None => sleep(ADMISSION_POLL).await,
+            }
+        }
+    }
+
+    async fn transcripts_or_warn(&self, scope: Scope) -> Option<Page<Transcript>> {
+        let warn = |refusal: &_| self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
+        self.try_transcripts(scope).await.inspect_err(warn).ok()
+    }
+
+    /// The transcripts of all those `answers` that exist, have not been pruned, and may be read.
     pub async fn transcripts_of(&self, answers: Vec<AnswerNo>) -> Vec<Transcript> {
-        all_pages(Scope::Only(answers), |scope| self.transcripts(scope)).await
+        let page = |scope| async move {
+            self.transcripts_or_warn(scope).await.unwrap_or(Page { items: vec![], next: None })
+        };
+        all_pages(Scope::Only(answers), page).await
     }
 
     /// One page of the answers that have been overturned, `from` one on.

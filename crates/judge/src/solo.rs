@@ -78,9 +78,9 @@ impl Solo {
         flushed.and(outcomes)
     }
 
-    /// Answers from the state as it is.
+    /// Answers from the state as it is, to an asker that has shown no key.
     pub async fn query(&self, query: Query) -> io::Result<Reply> {
-        self.machine.query(query, || ()).await
+        self.machine.query(query, None, || ()).await
     }
 
     async fn apply(&mut self, entries: Vec<LogEntry>) -> io::Result<Effects> {

@@ -158,6 +158,7 @@ impl FarJudge {
             now: LogTime(0),
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            is_public: true,
             signature: None,
         }
     }

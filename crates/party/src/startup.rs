@@ -131,6 +131,23 @@ pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, prob
     }
 }
 
+/// Waits until the party may read every answer, and says once that it does.
+pub async fn admitted(party: &Party, probes: &Probes) {
+    let key = party.key();
+    let is_admitted = async || party.client().access(key).await.reads_all();
+    if is_admitted().await {
+        return;
+    }
+    let why = format!(
+        "this market is private, and this key is not admitted; ask the operator to run \
+         `tollgate operator admit {key}`"
+    );
+    wait(probes, why).await;
+    while !is_admitted().await {
+        sleep(RETRY).await;
+    }
+}
+
 /// Says `why` the role is not ready, and pauses.
 pub async fn wait(probes: &Probes, why: String) {
     tracing::warn!("not ready yet: {why}");

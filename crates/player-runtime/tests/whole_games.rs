@@ -37,6 +37,7 @@ impl Market {
         let judge = LocalJudge::start(data.path(), params, Economics::default()).unwrap();
         let client = Client::connect(judge.cluster());
         let operator = client.party(judge.operator().clone());
+        operator.make_public().await.unwrap();
         operator.register(manifest(&TINY, "tiny")).await.unwrap();
         let (server, user) = (enlist(&operator).await, enlist(&operator).await);
 

@@ -9,6 +9,7 @@
 // with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+mod access;
 mod answers;
 mod audience;
 mod audit;
@@ -42,6 +43,7 @@ mod tokens;
 mod transaction;
 mod units;
 
+pub use access::{Access, Admission, MOST_READERS, ReadRequest};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, AssertionNo, AuditView, Credits, Economics, Fingerprint, GameParams,
-    Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, Receipt, Root, SeatView,
-    SequenceNo, Side, Span, Speed, Staffing, Status, Total, Transcript, Verdict, Work,
+    Access, AnswerId, AnswerNo, AssertionNo, AuditView, Credits, Economics, Fingerprint,
+    GameParams, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, ReadRequest,
+    Receipt, Refusal, Root, SeatView, SequenceNo, Side, Signed, Span, Speed, Staffing, Status,
+    Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -50,7 +51,14 @@ pub enum Query {
     },
     /// The transcripts that have not been pruned, in log order. That of a settled answer whose window
     /// closed more than the retention ago is given only to a scope that names it.
+    ///
+    /// Those that the connection's key [may not read](crate::Access) are left out. The query is
+    /// [refused](Reply::Refused) if it names only such answers, or if its scope is open and the key is not admitted.
     Transcripts(Scope),
+    /// One transcript, if the request's signer may read it. The reply is as for [`Transcripts`](Self::Transcripts).
+    SignedRead(Box<Signed<ReadRequest>>),
+    /// Whether a key may read every answer.
+    Access(PartyKey),
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
     /// transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
@@ -79,9 +87,12 @@ pub enum Reply {
     Purchase(PurchaseView),
     GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
+    Access(Access),
     Overturned(Page<AnswerNo>),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
+    /// The asker may not have these transcripts.
+    Refused(Refusal),
 }
 
 impl Query {
@@ -95,6 +106,7 @@ impl Query {
         match self {
             Self::Overview
             | Self::Purchase { .. }
+            | Self::Access(_)
             | Self::Answer { games_from: Self::NO_GAMES, .. } => 1,
             Self::Models
             | Self::Staffing
@@ -103,6 +115,7 @@ impl Query {
             | Self::Answer { .. }
             | Self::GameHistory { .. }
             | Self::Transcripts(_)
+            | Self::SignedRead(_)
             | Self::Overturned(_)
             | Self::LateServers(_)
             | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,
@@ -345,6 +358,8 @@ pub struct AnswerView {
     /// Whether any games that it had have been [pruned](crate::Transaction::Prune). A mirror keeps
     /// them.
     pub is_pruned: bool,
+    /// Whether anyone may read its tokens: its buyer has published it, or the market is public.
+    pub is_public: bool,
     /// The answering replica's signature of the receipt [alone](crate::ReceiptRoot::alone), if the query was for [no games](Query::NO_GAMES).
     pub signature: Option<[u8; 64]>,
 }

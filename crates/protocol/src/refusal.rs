@@ -142,6 +142,15 @@ pub enum Refusal {
         /// For [`ChallengeAgain`](crate::Transaction::ChallengeAgain).
         next_serial: u32,
     },
+    /// The key may not read the answer's tokens, and so may not play on it or take a seat either.
+    #[error(
+        "this market is private, and this key is not admitted to read others' answers; use the \
+         buyer's key, or ask the operator to run `tollgate operator admit KEY`"
+    )]
+    NotAdmitted,
+    /// Only an answer's buyer may publish it.
+    #[error("this key did not buy that answer; sign with the buyer's key")]
+    NotBuyer,
 }
 
 impl Refusal {

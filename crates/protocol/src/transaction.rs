@@ -8,9 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Answers, AssertionNo, Chunk, Claim, ClaimPart, ClusterId, Credits, Economics,
-    Equivocation, LogTime, Manifest, Move, PartyKey, Permit, Refusal, Root, Speed, Stream, Tariff,
-    Token, encoded_len,
+    Admission, AnswerId, AnswerNo, Answers, AssertionNo, Chunk, Claim, ClaimPart, ClusterId,
+    Credits, Economics, Equivocation, LogTime, Manifest, Move, PartyKey, Permit, Refusal, Root,
+    Speed, Stream, Tariff, Token, encoded_len,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -129,7 +129,8 @@ pub enum Transaction {
         /// Whether it takes the seat.
         is_taken: bool,
     },
-    /// The operator lets a party take seats beyond the ration, or bars it from them.
+    /// The operator lets a party take seats beyond the ration, or bars it from them. A grant also
+    /// [admits](Self::Admit) the party, since an auditor must read.
     Permit {
         /// The party, which must have an account.
         to: PartyKey,
@@ -203,6 +204,21 @@ pub enum Transaction {
         /// The model's root.
         model: Root,
     },
+    /// The operator admits a reader of every answer's tokens, or removes one.
+    Admit {
+        /// The reader, which needs no account.
+        to: PartyKey,
+        /// What is decided.
+        admission: Admission,
+    },
+    /// An answer's buyer lets anyone read its tokens, for good.
+    Publish {
+        /// The answer. A number would not do, since a restored judge gives it to another answer.
+        id: AnswerId,
+    },
+    /// The operator lets anyone read every answer's tokens, for good. That is refused once an answer has been
+    /// claimed, since its buyer was promised a private market.
+    MakePublic,
 }
 
 /// One of an account's running totals, which only grow.
@@ -298,6 +314,9 @@ impl Transaction {
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
             | Self::Permit { .. }
+            | Self::Admit { .. }
+            | Self::Publish { .. }
+            | Self::MakePublic
             | Self::Prune { .. }
             | Self::Amend { .. } => TrafficClass::Other,
         }
@@ -328,6 +347,9 @@ impl Transaction {
             | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
+            | Self::Admit { .. }
+            | Self::Publish { .. }
+            | Self::MakePublic
             | Self::Prune { .. }
             | Self::Amend { .. } => 0,
         }
@@ -370,6 +392,9 @@ impl Transaction {
             | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
+            | Self::Admit { .. }
+            | Self::Publish { .. }
+            | Self::MakePublic
             | Self::Prune { .. }
             | Self::Amend { .. } => None,
         }
@@ -416,6 +441,9 @@ impl Transaction {
             | Self::SuspendSeat { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
+            | Self::Admit { .. }
+            | Self::Publish { .. }
+            | Self::MakePublic
             | Self::Prune { .. }
             | Self::Issue { .. } => Ok(()),
         }

@@ -35,6 +35,9 @@ impl State {
             None if self.is_open_to(signer, answer) => self.bonded(signer)?,
             Some(_) | None => return Err(Refusal::Late),
         };
+        if audit.is_none() {
+            self.check_may_read(self.ledger[challenger].key, answer)?;
+        }
         let current = dispute.current_deposit(self.head.terms_version);
         let (place, deposit) =
             current.unwrap_or_else(|| (dispute.deposits.len() as u16, self.new_deposit(answer)));
@@ -155,6 +158,7 @@ impl State {
         if dispute.tree.contest().is_none_or(|open| open.claim != contest) {
             return Err(Refusal::Moot);
         }
+        self.check_may_read(self.ledger[party].key, answer)?;
         let mut bond = Credits::ZERO;
         if !is_standby {
             self.check_cap(self.bonded(signer)?, Side::Challenger, answer)?;

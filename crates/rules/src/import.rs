@@ -134,6 +134,18 @@ impl<S: Store> Rules<S> {
         self.state.start_reports();
     }
 
+    /// Admits every key that has a permit or a seat. In those releases anyone could read every answer.
+    pub fn admit_auditors(&mut self) -> Result<(), Refusal> {
+        for party in Vec::from_iter(self.state.ledger.numbers()) {
+            let account = &self.state.ledger[party];
+            let Some(auditor) = &account.auditor else { continue };
+            if auditor.is_seated() || auditor.permit.is_some_and(|permit| permit.is_granted) {
+                self.state.admit_auditor(account.key)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes the rows of `earlier` to the store, and takes its debts off the accounts' clocks. No event
     /// tells of it: each party asks for its moves when it starts.
     pub fn import(&mut self, mut earlier: EarlierDispute) -> Result<(), Refusal> {

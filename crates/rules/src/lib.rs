@@ -58,6 +58,7 @@ mod pruning;
 mod query;
 mod quote;
 mod raises;
+mod readers;
 mod recent;
 mod reports;
 mod retention;
@@ -245,6 +246,9 @@ impl<S: Store> Rules<S> {
                 self.state.report(party, *model, *checked_before)
             }
             Transaction::Permit { to, permit } => self.state.permit(signer, *to, *permit),
+            Transaction::Admit { to, admission } => self.state.admit(signer, *to, *admission),
+            Transaction::Publish { id } => self.run(observer, |state| state.publish(party, *id)),
+            Transaction::MakePublic => self.state.make_public(signer),
             Transaction::Prune { before } => self.prune(signer, *before),
             Transaction::Stake { total } => self.state.stake(party, *total),
             Transaction::Unstake { total } => self.state.unstake(party, *total),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Counts, Economics, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo,
-    Work,
+    Admission, AnswerNo, Bisection, Counts, Economics, Genesis, LogTime, Manifest, PartyKey,
+    Refusal, Root, SequenceNo, Work,
 };
 
 use crate::audit_stage::Undrawn;
@@ -23,6 +23,7 @@ pub(crate) struct State {
     pub genesis: Genesis,
     pub head: Head,
     pub finality: Finality,
+    pub readers: Readers,
     /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
     pub grace_ms: u64,
     pub ledger: Ledger,
@@ -64,6 +65,14 @@ pub(crate) struct Head {
     pub ended_tenures: BTreeSet<TenureNo>,
     /// Whether the last tick left work undone.
     pub is_behind: bool,
+}
+
+/// Who may [read](crate::readers) every answer. It is saved whole.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Readers {
+    pub is_public: bool,
+    /// A key that was removed stays, so that a replayed transaction cannot admit it again.
+    pub admissions: BTreeMap<PartyKey, Admission>,
 }
 
 /// What answers wait for once their windows have closed. It is saved whole.

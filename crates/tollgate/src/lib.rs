@@ -72,6 +72,8 @@ enum Command<R: Rigs> {
     Ask(buy::ask::Args),
     /// Show where an answer stands, and the story of each of its games
     Answer(buy::answer::Args),
+    /// Let anyone read the prompt and the output of an answer that you have bought, for good
+    Publish(buy::publish::Args),
     /// Replay an answer and offer to challenge it, or check a receipt, a step proof or a mirror's evidence offline
     Verify(buy::verify::Args),
     /// Work out what an answer costs, what is at stake on it, and how long its verdict can take
@@ -146,6 +148,7 @@ impl<R: Rigs> Command<R> {
             Self::Up(args) => up::execute(args, output),
             Self::Ask(args) => buy::ask::execute(args, output),
             Self::Answer(args) => buy::answer::execute(args, output),
+            Self::Publish(args) => buy::publish::execute(args, output),
             Self::Verify(args) => buy::verify::execute(args, output),
             Self::Quote(args) => quote::execute(&args, output),
             Self::Balance(args) => buy::balance::execute(args, output),

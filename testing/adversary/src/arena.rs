@@ -61,6 +61,9 @@ impl Arena {
         let checks = Checks::default();
         let mut arena = Self { rules, genesis, manifest, checks, operator, user, orders: 0 };
         arena.transact(&arena.operator.clone(), register).expect("the manifest allows games");
+        arena
+            .transact(&arena.operator.clone(), Transaction::MakePublic)
+            .expect("nothing is sold yet");
         arena.enlist("user");
         arena
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    CertifiedReceipt, Claim, Credits, Economics, Effect, Manifest, Offer, Outcome, PartyKey,
-    Permit, Receipt, Refusal, Root, SeatView, Speed, Token, Total, Transaction,
+    Admission, AnswerId, CertifiedReceipt, Claim, Credits, Economics, Effect, Manifest, Offer,
+    Outcome, PartyKey, Permit, Receipt, Refusal, Root, SeatView, Speed, Token, Total, Transaction,
 };
 
 use tollgate_wire::random;
@@ -169,6 +169,28 @@ impl Party {
             last.is_none_or(|last| last.is_granted != is_granted).then_some((version, transaction))
         })
         .await
+    }
+
+    /// As the operator, admits `to` as a reader or removes it, [once at most](Self::revise).
+    pub async fn admit(&self, to: PartyKey, is_admitted: bool) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let last = self.client().access(to).await.admission;
+            let version = last.version + 1;
+            let transaction =
+                Transaction::Admit { to, admission: Admission { version, is_admitted } };
+            (last.is_admitted != is_admitted).then_some((version, transaction))
+        })
+        .await
+    }
+
+    /// As the operator, sees that anyone may read every answer. None must have been claimed yet.
+    pub async fn make_public(&self) -> Result<(), Refusal> {
+        self.ensure(Transaction::MakePublic).await
+    }
+
+    /// As the buyer of answer `id`, sees that anyone may read it.
+    pub async fn publish(&self, id: AnswerId) -> Result<(), Refusal> {
+        self.ensure(Transaction::Publish { id }).await
     }
 
     /// Changes something that has versions. `next` reads it, and gives the next version and the

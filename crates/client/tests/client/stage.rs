@@ -386,6 +386,7 @@ fn view(claim: Transcript) -> AnswerView {
         now: LogTime(0),
         games: Page { items: vec![], next: None },
         is_pruned: false,
+        is_public: true,
         signature: None,
     }
 }

@@ -159,6 +159,7 @@ impl Market {
             now: self.now,
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            is_public: true,
             signature: None,
         }
     }

@@ -71,7 +71,7 @@ impl Evidence {
 
     async fn read_claim(&self) -> Option<(AnswerView, Option<Transcript>)> {
         let view = self.client.agreed_answer(AnswerRef::Id(self.id)).await?;
-        let transcript = self.client.agreed_transcript(view.receipt.answer).await;
+        let transcript = self.client.bought_transcript(view.receipt.answer, &self.user).await;
         Some((view, transcript))
     }
 

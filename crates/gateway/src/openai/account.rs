@@ -7,10 +7,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerRef, AnswerView, AuditStatus, Funds, PartyKey};
+use tollgate_protocol::{AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey};
 
-use super::Gateway;
 use super::error::ApiError;
+use super::{Gateway, auth};
 
 /// Long enough for an election.
 const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,8 +21,11 @@ pub async fn answer(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     let user = gateway.user(&headers)?.key();
-    let view = own_answer(&gateway, user, &id).await?;
-    Ok(Json(json!({
+    Ok(Json(describe(&own_answer(&gateway, user, &id).await?)))
+}
+
+fn describe(view: &AnswerView) -> Value {
+    json!({
         "id": view.receipt.id,
         "object": "answer",
         "status": view.status.to_string(),
@@ -30,7 +33,8 @@ pub async fn answer(
         "audited": view.audit.is_some_and(|audit| audit.status == AuditStatus::Passed),
         "audit": view.audit.map(|audit| audit.status.to_string()),
         "price": view.receipt.price,
-    })))
+        "public": view.is_public,
+    })
 }
 
 /// The output that was paid for, from the judge.
@@ -39,10 +43,9 @@ pub async fn content(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let user = gateway.user(&headers)?.key();
-    let view = own_answer(&gateway, user, &id).await?;
-    let transcript =
-        ask(&gateway, user, gateway.client.agreed_transcript(view.receipt.answer)).await?;
+    let (buyer, view) = answer_of_key(&gateway, &headers, &id).await?;
+    let reading = gateway.client.bought_transcript(view.receipt.answer, &buyer);
+    let transcript = ask(&gateway, buyer.key(), reading).await?;
     let gone = || {
         ApiError::new(
             StatusCode::GONE,
@@ -59,11 +62,42 @@ pub async fn content(
     ))
 }
 
-async fn own_answer(gateway: &Gateway, user: PartyKey, id: &str) -> Result<AnswerView, ApiError> {
-    let unknown = || {
-        let message = "this API key has bought no such answer; use the `id` of a completion";
-        ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
+/// Lets anyone read an answer's prompt and output, for good.
+pub async fn publish(
+    State(gateway): State<Arc<Gateway>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, ApiError> {
+    let (buyer, view) = answer_of_key(&gateway, &headers, &id).await?;
+    let party = gateway.client.party(buyer);
+    let outcome = ask(&gateway, party.key(), party.publish(view.receipt.id)).await?;
+    outcome.map_err(|refusal| ApiError::unavailable("no_judge", refusal.to_string()))?;
+    Ok(Json(describe(&AnswerView { is_public: true, ..view })))
+}
+
+/// An answer that the request's API key has bought, and its user. Keys of other names may share that user,
+/// and the judge cannot tell them apart.
+async fn answer_of_key(
+    gateway: &Gateway,
+    headers: &HeaderMap,
+    id: &str,
+) -> Result<(Identity, AnswerView), ApiError> {
+    let key = auth::api_key(&gateway.api_keys, headers)?;
+    let view = own_answer(gateway, key.user.key(), id).await?;
+    let is_its_own = match gateway.purchase_log.spender_of(view.receipt.id).await? {
+        Some(spender) => spender.key_name == key.name,
+        // Another gateway bought it, or the log has forgotten it.
+        None => !gateway.api_keys.is_shared(key.user.key()),
     };
+    if is_its_own { Ok((key.user.clone(), view)) } else { Err(unknown()) }
+}
+
+fn unknown() -> ApiError {
+    let message = "this API key has bought no such answer; use the `id` of a completion";
+    ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
+}
+
+async fn own_answer(gateway: &Gateway, user: PartyKey, id: &str) -> Result<AnswerView, ApiError> {
     let id = id.parse().map_err(|_| unknown())?;
     let view = ask(gateway, user, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
     view.filter(|view| view.user == user).ok_or_else(unknown)

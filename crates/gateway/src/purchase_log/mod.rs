@@ -152,6 +152,11 @@ impl PurchaseLog {
         drop(self.shared.note_claim(origin, claim, reservation));
     }
 
+    /// Who has ordered answer `id`, if the log knows.
+    pub async fn spender_of(&self, id: AnswerId) -> Result<Option<Spender>, Unavailable> {
+        self.shared.db.run(move |db| Ok(rows::origin(db, id)?.map(|it| it.spender))).await
+    }
+
     pub async fn spent(&self, spender: Spender) -> Result<Credits, Unavailable> {
         self.shared.db.run(move |db| rows::spent(db, &spender)).await
     }

@@ -67,6 +67,7 @@ impl Square {
         judge.ready().await;
         let (client, model) = (Client::connect(judge.cluster()), Arc::new(Model::tiny()));
         let manifest = tollgate_player::manifest(&model, "tiny");
+        client.party(judge.operator().clone()).make_public().await.unwrap();
         client.party(judge.operator().clone()).register(manifest.clone()).await.unwrap();
         let endpoints = Arc::<Endpoints>::default();
         let buyer = Buyer::new(client.clone(), endpoints.clone(), manifest.clone());

@@ -257,12 +257,14 @@ impl Machine {
     pub async fn query(
         self: &Arc<Self>,
         query: Query,
+        reader: Option<PartyKey>,
         mut begin: impl FnMut() + Send + 'static,
     ) -> io::Result<Reply> {
         let machine = self.clone();
         let answer = move || {
             begin();
-            machine.rules().query(&query)
+            let rules = machine.rules();
+            rules.screen(reader, query).map_or_else(Reply::Refused, |query| rules.query(&query))
         };
         let reply = self.host.cpu.run(Pool::Rules, answer).await?;
         self.halt.check().map(|()| reply)

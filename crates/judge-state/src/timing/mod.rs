@@ -88,6 +88,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Confine { .. }
         | Transaction::Process { .. }
         | Transaction::NameStandby { .. } => "a change to an account",
+        Transaction::Publish { .. } => "a publication",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",
         Transaction::Report { .. } => "a seat's report",
@@ -95,6 +96,8 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Register(_)
         | Transaction::Amend { .. }
         | Transaction::Permit { .. }
+        | Transaction::Admit { .. }
+        | Transaction::MakePublic
         | Transaction::Prune { .. } => "an act of the operator's",
     }
 }

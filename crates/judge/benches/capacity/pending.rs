@@ -129,7 +129,8 @@ impl Shop {
     async fn open(&self, solo: &mut Solo, operator: PartyKey) {
         let issue = |number| Transaction::Issue { to: party(number), total: FORTUNE };
         let register = Transaction::Register(Box::new(self.manifest.clone()));
-        let transactions = (0..SERVERS + USERS).map(issue).chain([register]).collect();
+        let transactions =
+            (0..SERVERS + USERS).map(issue).chain([register, Transaction::MakePublic]).collect();
         let stake = |server| unsigned(party(server), vec![Transaction::Stake { total: FORTUNE }]);
         let commands = [unsigned(operator, transactions)].into_iter();
         let outcomes = solo.commit(commands.chain((0..SERVERS).map(stake)).collect()).await;

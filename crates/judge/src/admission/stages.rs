@@ -237,7 +237,7 @@ impl Admission {
     /// Who pays for a batch from a stranger's connection. None if the replica is stopping.
     async fn payer(&self, signer: PartyKey) -> Option<Payer> {
         let has_account = self.machine.was_bonded(signer) || {
-            let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
+            let account = self.machine.query(Query::Account(signer), None, || {}).await.ok()?;
             matches!(account, Reply::Account(Some(_)))
         };
         Some(if has_account { Payer::Account(signer) } else { Payer::Anonymous })

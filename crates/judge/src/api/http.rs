@@ -42,7 +42,7 @@ fn failure(status: StatusCode, why: impl ToString) -> Failure {
 async fn read(replica: &Replica, query: Query) -> Result<Reply, Failure> {
     replica
         .reads
-        .read(query, Asker::Stranger)
+        .read(query, Asker::Stranger(None))
         .await
         .map_err(|why| failure(StatusCode::SERVICE_UNAVAILABLE, why))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{Identity, PartyKey, Query, ReceiptRoot, Reply};
+use tollgate_protocol::{Identity, PartyKey, Query, ReceiptRoot, Reply, Scope};
 use tollgate_wire::Unavailable;
 
 use crate::consensus::peer::{Peers, ReadIndexes};
@@ -40,7 +40,18 @@ const LONGEST_REST: Duration = Duration::from_millis(6);
 pub(crate) enum Asker {
     Party(Owner),
     Holder(PartyKey),
-    Stranger,
+    /// A key with no account may still be a reader's.
+    Stranger(Option<PartyKey>),
+}
+
+impl Asker {
+    /// The key that its connection has proven.
+    fn key(self) -> Option<PartyKey> {
+        match self {
+            Self::Party(key) | Self::Stranger(key) => key,
+            Self::Holder(key) => Some(key),
+        }
+    }
 }
 
 pub(crate) struct Reads {
@@ -150,17 +161,26 @@ impl Reads {
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
     pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        let (query, reader) = match query {
+            Query::SignedRead(request) => {
+                if let Err(refusal) = request.verify(self.machine.genesis.cluster) {
+                    return Ok(Reply::Refused(refusal));
+                }
+                (Query::Transcripts(Scope::Only(vec![request.body.answer])), Some(request.signer))
+            }
+            query => (query, asker.key()),
+        };
         let in_turn = async |queue: &ReadQueue, owner, query: Query| {
             let mut turn = queue.take(owner, query.weight()).await;
-            self.machine.query(query, move || turn.begin()).await
+            self.machine.query(query, reader, move || turn.begin()).await
         };
         let is_for_receipt = matches!(query, Query::Answer { games_from: Query::NO_GAMES, .. });
         let reply = match asker {
             Asker::Party(owner) => in_turn(&self.parties, owner, query).await,
             Asker::Holder(key) => in_turn(&self.holders, Some(key), query).await,
-            Asker::Stranger => {
+            Asker::Stranger(_) => {
                 let place = self.strangers.clone().acquire_many_owned(query.weight()).await;
-                self.machine.query(query, move || _ = &place).await
+                self.machine.query(query, reader, move || _ = &place).await
             }
         };
         let mut reply = reply.map_err(|_| self.unavailable("has stopped"))?;
@@ -200,7 +220,7 @@ async fn a_party_s_query_does_not_wait_behind_strangers() {
     let replica = judge.replica(judge.ready().await).unwrap();
     let _running = replica.reads.strangers.acquire_many(RUNNING_FOR_STRANGERS as u32).await;
     let mut crowd = Vec::from_iter(
-        (0..5000).map(|_| replica.reads.ask_rules(Query::Models, Asker::Stranger).boxed()),
+        (0..5000).map(|_| replica.reads.ask_rules(Query::Models, Asker::Stranger(None)).boxed()),
     );
     assert!(crowd.iter_mut().all(|query| query.now_or_never().is_none()));
     assert_eq!(

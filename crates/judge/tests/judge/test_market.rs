@@ -101,6 +101,7 @@ impl TestMarket {
         let path = std::iter::successors(Some(whole), first_segment).collect();
 
         let (operator, user) = (client.party(operator.clone()), identity(u32::MAX));
+        operator.make_public().await.unwrap();
         operator.register(manifest.clone()).await.unwrap();
         operator.issue(user.key(), FORTUNE).await.unwrap();
         Self { cluster: client.cluster(), operator, user, manifest, task, path, first_step }

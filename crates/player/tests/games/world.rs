@@ -100,6 +100,7 @@ impl World {
             audiences: Audiences::new(&PARAMS),
             orders: 0,
         };
+        world.must(OPERATOR, Transaction::MakePublic);
         world.must(OPERATOR, Transaction::Register(Box::new(world.manifest.clone())));
         for party in USER..PARTIES {
             world.must(OPERATOR, Transaction::Issue { to: key(party), total: Credits(1 << 40) });

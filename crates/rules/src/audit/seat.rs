@@ -148,6 +148,14 @@ impl State {
         finality.frontiers.set_taken(&genesis.settings, head.now, id, &mut seat.reports, is_held);
     }
 
+    /// Has `party` leave every seat that it has taken or suspended. It still owes the audits that it has.
+    pub fn leave_seats(&mut self, party: AccountNo) {
+        for (model, _) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_held()) {
+            charge(Unit::Step, 1);
+            self.leave_seat(party, model);
+        }
+    }
+
     fn leave_seat(&mut self, party: AccountNo, model: ModelNo) {
         self.end_reports(party, model);
         let seat = self.seat(party, model);
@@ -191,6 +199,9 @@ impl State {
         }
         if account.offer.is_some() || account.obligations.has_answers() {
             return Err(Refusal::SellerAndAuditor);
+        }
+        if !self.access(account.key).reads_all() {
+            return Err(Refusal::NotAdmitted);
         }
         let ration = match account.auditor.as_ref().and_then(|auditor| auditor.permit) {
             Some(Permit { is_granted: true, .. }) => MOST_SEATS,
@@ -240,6 +251,9 @@ impl State {
         let last = self.ledger[party].auditor.as_ref().and_then(|auditor| auditor.permit);
         if permit.version <= last.map_or(0, |last| last.version) {
             return Err(Refusal::Repeated);
+        }
+        if permit.is_granted {
+            self.admit_auditor(to)?;
         }
         let auditor = self.ledger[party].auditor.get_or_insert_default();
         auditor.permit = Some(permit);

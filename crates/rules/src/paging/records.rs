@@ -44,6 +44,11 @@ fn expiry_key(place: u64) -> Vec<u8> {
     encode(&(b'e', place.to_be_bytes()))
 }
 
+/// The key of the row that says that an answer is published. It is shorter than a purchase's.
+fn publication_key(no: AnswerNo) -> Vec<u8> {
+    encode(&(b'p', answer_key(no)))
+}
+
 impl State {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
@@ -54,6 +59,14 @@ impl State {
     pub fn purchased(&self, id: AnswerId) -> Result<Option<Answer>, Refusal> {
         let Some(no) = self.rows.read(Table::Purchases, id.purchase())? else { return Ok(None) };
         Ok(Some(self.up_to_date(decode(&self.rows.get_kept(Table::Answers, &answer_key(no))?))))
+    }
+
+    pub fn is_published(&self, no: AnswerNo) -> Result<bool, Refusal> {
+        Ok(self.rows.get(Table::Purchases, &publication_key(no))?.is_some())
+    }
+
+    pub fn keep_publication(&mut self, no: AnswerNo) {
+        self.rows.write(Table::Purchases, &publication_key(no), &no);
     }
 
     /// Keeps an answer that has just been claimed.

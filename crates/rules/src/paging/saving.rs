@@ -57,6 +57,7 @@ impl<S: Store> Rules<S> {
             grace_ms: store.read(Table::Singles, GRACE).unwrap_or_default(),
             rosters: Rosters::new(&ledger, &mut finality.frontiers),
             finality,
+            readers: store.read(Table::Singles, b"readers").unwrap_or_default(),
             open_audits: OpenAudits::default(),
             ledger,
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
@@ -73,6 +74,7 @@ impl<S: Store> Rules<S> {
         let State { head, finality, grace_ms, drafts, ledger, .. } = &self.state;
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, b"finality", finality);
+        self.store.write(Table::Singles, b"readers", &self.state.readers);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, GRACE, grace_ms);

@@ -6,8 +6,8 @@ mod tree;
 use std::iter;
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Overview, Page, PurchaseView, Query, Reply,
-    Scope, Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, AnswerView, Overview, Page, PurchaseView, Query, Refusal,
+    Reply, Scope, Status, Transcript,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
@@ -21,7 +21,7 @@ const PAGE_UNITS: usize = 2048;
 const TRANSCRIPT_UNITS: usize = 4;
 
 impl<S: Store> Rules<S> {
-    /// Answers a question about the state as it is now.
+    /// Answers a question about the state as it is now. It withholds nothing: see [`screen`](Self::screen).
     pub fn query(&self, query: &Query) -> Reply {
         let ledger = &self.state.ledger;
         match query {
@@ -48,6 +48,10 @@ impl<S: Store> Rules<S> {
                 Reply::GameHistory(self.game_history(*answer, *challenger))
             }
             Query::Transcripts(scope) => Reply::Transcripts(self.transcripts(scope)),
+            Query::SignedRead(_) => {
+                Reply::Refused(Refusal::malformed("only a replica takes a signed read"))
+            }
+            Query::Access(key) => Reply::Access(self.state.access(*key)),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
             Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
@@ -137,6 +141,7 @@ impl<S: Store> Rules<S> {
             now: self.now(),
             games,
             is_pruned: self.is_pruned(answer.no),
+            is_public: self.read(&(), || state.is_public(answer.no))?,
             signature: None,
         })
     }

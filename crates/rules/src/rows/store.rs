@@ -35,6 +35,7 @@ pub enum Table {
     /// Answers, by number.
     Answers,
     /// The number of the answer that each purchase led to. The one lasting table with random keys.
+    /// It also has a row for each published answer.
     Purchases,
     /// Each answer's task and tokens, by number. None is ever deleted: see [`FIRST_TOKENS`].
     Tokens,

@@ -104,7 +104,14 @@ impl<S: Store> Harness<S> {
         Self::for_model(&TOY.manifest, store, settings, parties)
     }
 
+    /// A public market, in which any party may play.
     pub fn for_model(manifest: &Manifest, store: S, settings: GameParams, parties: u32) -> Self {
+        let mut room = Self::private(manifest, store, settings, parties);
+        room.must(OPERATOR, Transaction::MakePublic);
+        room
+    }
+
+    pub fn private(manifest: &Manifest, store: S, settings: GameParams, parties: u32) -> Self {
         let (operator, terms) =
             (OPERATOR.key(), Economics { seat_ration: 64, ..Economics::default() });
         let genesis =

@@ -36,6 +36,7 @@ mod properties;
 mod pruning;
 mod raises;
 mod random_play;
+mod readers;
 mod reference;
 mod refunds;
 mod retention;

@@ -204,6 +204,7 @@ impl RandomPlay {
             is_server_lost: false,
             seen: BTreeMap::new(),
         };
+        it.transact(OPERATOR, Transaction::MakePublic).unwrap();
         for manifest in it.models.clone() {
             it.transact(OPERATOR, Transaction::Register(Box::new(manifest))).unwrap();
         }

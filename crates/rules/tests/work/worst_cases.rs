@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, Batch, Bisection, Claim, Credits, Dissection, Economics, Effect,
-    Entropy, Equivocation, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, Permit, Root,
-    SignedTokens, Status, Task, Transaction, encoded_len,
+    Admission, AnswerNo, AssertionNo, Batch, Bisection, Claim, Credits, Dissection, Economics,
+    Effect, Entropy, Equivocation, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, Permit,
+    Root, SignedTokens, Status, Task, Transaction, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
@@ -256,6 +256,8 @@ impl WorstCases<'_> {
         self.transact("seat", seated[0], seat(2, false));
         let permit = Permit { version: 1, is_granted: false };
         self.transact("permit", OPERATOR, Transaction::Permit { to: seated[1].key(), permit });
+        let admission = Admission { version: 1, is_admitted: true };
+        self.transact("admit", OPERATOR, Transaction::Admit { to: seated[2].key(), admission });
         self.transact(
             "amend",
             OPERATOR,

@@ -10,7 +10,7 @@ use tollgate_evidence::{Legend, SavedStep, precedence, settlement};
 use tollgate_model_import::Catalog;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameHistory, GameView,
-    LogTime, Manifest, PartyKey, Side, Status, Token,
+    LogTime, Manifest, PartyKey, Scope, Side, Status, Token,
 };
 
 use super::{Place, evidence, look_up};
@@ -31,6 +31,9 @@ pub struct Args {
     /// Save the step proof of the first game listed that has one, for `tollgate verify FILE`
     #[arg(long, value_name = "FILE")]
     save_proof: Option<PathBuf>,
+    /// The key file of its buyer, its server or an admitted reader, to show its text [default: the local user's]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -55,7 +58,11 @@ pub struct Report {
     claimed_at_ms: LogTime,
     window_closes_at_ms: LogTime,
     log_time_ms: LogTime,
-    /// None once the judge has pruned the tokens, or if this machine lacks the tokenizer.
+    /// Whether anyone may read its tokens.
+    public: bool,
+    /// Whether the judge has refused them to this key.
+    withheld: bool,
+    /// None if the tokens are withheld or pruned, or if this machine lacks the tokenizer.
     prompt: Option<String>,
     output: Option<String>,
     pub games: Vec<Game>,
@@ -94,8 +101,10 @@ pub struct Game {
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let report =
-        args.place.visit(async |client| Report::of(client, &args.place, args.answer).await)?;
+    let reader = args.place.reader(args.key)?;
+    let report = args
+        .place
+        .visit_as(reader, async |client| Report::of(client, &args.place, args.answer).await)?;
     if let Some(path) = &args.save_proof {
         anyhow::ensure!(!report.pruned, PRUNED);
         let step = report.games.iter().find_map(|game| game.step.as_ref());
@@ -120,8 +129,9 @@ impl Report {
         let (view, manifest) = look_up(client, answer).await?;
         let id = view.receipt.id;
         let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
-        let transcript =
-            patiently(client, client.transcripts_of(vec![receipt.answer])).await?.pop();
+        let reading = client.try_transcripts(Scope::Only(vec![receipt.answer]));
+        let page = patiently(client, reading).await?;
+        let transcript = page.as_ref().ok().and_then(|page| page.items.first());
         let tokenizer = catalog.tokenizer(&name).ok();
         let tokenizer = tokenizer.filter(|it| Some(it.digest()) == manifest.tokenizer);
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
@@ -158,10 +168,11 @@ impl Report {
             claimed_at_ms: receipt.claimed_at,
             window_closes_at_ms: receipt.window_closes_at,
             log_time_ms: view.now,
+            public: view.is_public,
+            withheld: page.is_err(),
             prompt: transcript
-                .as_ref()
                 .and_then(|transcript| text(transcript.task.prompt_in(&transcript.prompt))),
-            output: transcript.as_ref().and_then(|transcript| text(&transcript.output)),
+            output: transcript.and_then(|transcript| text(&transcript.output)),
             games,
             pruned: view.is_pruned,
         })
@@ -241,6 +252,9 @@ impl fmt::Display for Report {
             if let Some(text) = text {
                 writeln!(f, "{label}  {}", harmless(text.trim()).replace('\n', "\n        "))?;
             }
+        }
+        if self.withheld {
+            writeln!(f, "Text    private; give the --key of its buyer, or of an admitted reader")?;
         }
         self.audit.iter().try_for_each(|audit| writeln!(f, "Audit   {audit}"))?;
         self.games.iter().take(STORIES).try_for_each(|game| writeln!(f, "\n{game}"))?;

@@ -22,6 +22,9 @@ pub struct Args {
     /// Save the answer with the judge's signed receipt, for `tollgate verify FILE`
     #[arg(long, value_name = "FILE")]
     save_receipt: Option<PathBuf>,
+    /// Let anyone read the prompt and the answer, for good
+    #[arg(long)]
+    publish: bool,
 }
 
 #[derive(clap::Args)]
@@ -68,6 +71,11 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     output.print(&answer)?;
     if let Some(path) = &args.save_receipt {
         evidence::save(path, &serde_json::to_string_pretty(&answer)?)?;
+    }
+    if args.publish {
+        let advice =
+            || format!("it is bought, and still private; run `tollgate publish {}`", answer.id);
+        super::publish::publish(&args.place, answer.id, None).with_context(advice)?;
     }
     if output == Output::Text {
         eprintln!(

@@ -6,6 +6,7 @@ pub mod balance;
 mod challenge;
 mod deviation;
 mod evidence;
+pub mod publish;
 pub mod stake;
 pub mod verify;
 
@@ -55,6 +56,13 @@ impl Place {
     /// The identity in `key`, or else the local user's.
     fn identity(&self, key: Option<PathBuf>) -> anyhow::Result<Identity> {
         Ok(read_key(&key.unwrap_or_else(|| Layout::key_path(&self.dir, USER)))?)
+    }
+
+    /// The same, for a command that can do without the local user's. A `key` that is named must be there.
+    fn reader(&self, key: Option<PathBuf>) -> anyhow::Result<Option<Identity>> {
+        let is_named = key.is_some();
+        let identity = self.identity(key);
+        if is_named { identity.map(Some) } else { Ok(identity.ok()) }
     }
 
     /// Where this machine should find the model that the judge calls by `manifest`'s name.

@@ -38,7 +38,7 @@ pub struct Args {
     /// a game that was left
     #[arg(long)]
     challenge: bool,
-    /// The key file of the challenger, who must put up a bond [default: the local user's]
+    /// The key file of its buyer or of an admitted reader, who must put up a bond to challenge [default: the local user's]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
 }
@@ -64,8 +64,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         }
         return output.print(&evidence::check(&args.subject, &args.place)?);
     };
-    // A key is needed only to challenge, and its absence is reported then.
-    let challenger = args.place.identity(args.key.clone()).ok();
+    let challenger = args.place.reader(args.key.clone())?;
     let has_agreed = Cell::new(args.challenge);
     // A restored judge may give this answer's number to another, or still have its game open.
     let command = async |client: &Client| {
@@ -93,7 +92,8 @@ async fn verify(
     output: Output,
 ) -> anyhow::Result<Report> {
     let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
-    let transcript = patiently(client, client.agreed_transcript(view.receipt.answer)).await?;
+    let transcript =
+        patiently(client, client.agreed_transcript(view.receipt.answer, None)).await??;
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
     let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));

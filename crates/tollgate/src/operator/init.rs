@@ -1,13 +1,13 @@
 //! Makes a new cluster's keys and settings.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tollgate_protocol::{ClusterId, Economics, GameParams};
 use tollgate_wire::{Addresses, Founding};
 
-use super::{USUAL_SHARE, hosts, parse_host, parse_share, replicas};
+use super::{USUAL_SHARE, admit, hosts, parse_host, parse_share, replicas};
 use crate::output::{Output, span};
 
 /// Make the keys and the cluster file for five hosts
@@ -51,6 +51,12 @@ pub struct Args {
     /// The most segments in a dissection
     #[arg(long, value_name = "K", default_value_t = GameParams::default().arity)]
     arity: u8,
+
+    // A public market needs no admitted watchers, and its explorer shows every text. It is off by default,
+    // since buyers expect their prompts to be private. Turn it on for a showcase. See journal/private-prompts.md.
+    /// Let anyone read every prompt and answer; it can never be changed afterwards
+    #[arg(long)]
+    public: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -58,6 +64,7 @@ struct Report {
     cluster: ClusterId,
     cluster_file: PathBuf,
     operator_key: PathBuf,
+    public: bool,
     replicas: Vec<Replica>,
 }
 
@@ -90,6 +97,14 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         horizon_ms: horizon_ms.unwrap_or(GameParams::usual_horizon_ms(challenge_window_ms)),
     };
     let founding = tollgate_wire::found(args.hosts, settings, terms)?;
+    // Before the cluster file, which says that all is written. A marker may be left from an `init` that was killed.
+    let marker = admit::public_marker(dir);
+    let marked = match args.public {
+        true => fs::create_dir_all(dir).and_then(|()| fs::write(&marker, "")),
+        false if marker.exists() => fs::remove_file(&marker),
+        false => Ok(()),
+    };
+    marked.with_context(|| format!("cannot write {}", marker.display()))?;
     founding.write(dir)?;
     let replica = |(id, at): (_, Addresses)| Replica {
         address: at.parties,
@@ -99,6 +114,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         cluster: founding.cluster.genesis.cluster,
         cluster_file,
         operator_key: Founding::operator_path(dir),
+        public: args.public,
         replicas: replicas().zip(founding.cluster.replicas).map(replica).collect(),
     })
 }
@@ -109,6 +125,11 @@ impl fmt::Display for Report {
         writeln!(f, "Made cluster {:.16}.", self.cluster)?;
         writeln!(f, "{cluster_file} is public: every replica and every party needs it.")?;
         writeln!(f, "{} issues credits: keep it to yourself.", self.operator_key.display())?;
+        if self.public {
+            writeln!(f, "Anyone can read every prompt and answer.")?;
+        } else {
+            writeln!(f, "Prompts are private, so each watcher needs `tollgate operator admit`.")?;
+        }
         writeln!(f, "Only watchers that you name can audit: see `tollgate operator permit`.")?;
         write!(f, "Give each host its own key, and start all five:")?;
         for Replica { address, key } in &self.replicas {

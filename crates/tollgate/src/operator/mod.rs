@@ -1,6 +1,7 @@
 //! `tollgate operator`: founding a cluster, looking after its replicas, and the operator's
 //! transactions.
 
+mod admit;
 mod audits;
 mod backup;
 mod found;
@@ -73,6 +74,7 @@ enum Command {
     Prune(prune::Args),
     Audits(audits::Args),
     Permit(permit::Args),
+    Admit(admit::Args),
 }
 
 pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()> {
@@ -104,6 +106,7 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
             Command::Prune(args) => prune::execute(args, &open()?, output).await,
             Command::Audits(args) => audits::execute(args, &open()?, output).await,
+            Command::Admit(args) => admit::execute(args, &open()?, output).await,
             Command::Permit(args) => permit::execute(args, &open()?, output).await,
             Command::Register(args) => register::execute(args, &open()?, output).await,
         }

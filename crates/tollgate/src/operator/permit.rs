@@ -9,7 +9,7 @@ use super::audits::confirm;
 use crate::output::Output;
 use crate::patience::patiently;
 
-/// Let a watcher take seats for audits beyond the ration, or bar it from them
+/// Let a watcher take seats for audits beyond the ration, and so read every answer; or bar it from seats
 #[derive(clap::Args)]
 pub struct Args {
     /// The watcher's public key
@@ -40,7 +40,11 @@ pub async fn execute(
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let what = if self.granted { "may take seats" } else { "has no seat, and may take none" };
+        let what = if self.granted {
+            "may take seats, and read every answer"
+        } else {
+            "has no seat, and may take none"
+        };
         write!(f, "{:.16} {what}.", self.to)
     }
 }

@@ -34,6 +34,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let model = patiently(client, name_in_market(client, &args.model, Some(&name))).await?;
     let manifest = manifest(&model, &name)?;
     let root = manifest.image.root;
+    super::admit::make_public_if_asked(office).await?;
     patiently(operator.client(), operator.register(manifest)).await??;
     output.print(&Report { name, root: root.to_string() })
 }

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use tollgate_judge::OperatorError;
 use tollgate_wire::{Founding, REPLICAS};
 
-use super::{Office, new_history_id, status};
+use super::{Office, admit, new_history_id, status};
 use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
         if past == REPLICAS || started.elapsed() > *args.timeout {
             output.print(&survey)?;
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
-            return Ok(());
+            return admit::make_public_if_asked(office).await;
         }
         if survey.leader.is_none() && survey.running().count() == REPLICAS {
             let left = args.timeout.saturating_sub(started.elapsed());

@@ -55,7 +55,11 @@ impl Local {
             nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
             supervisor.wait_ready_or(TIMEOUT, will_do)
         };
-        let client = Client::connect(layout.cluster());
+        let client = Client::connect_as(layout.cluster(), &layout.identity(USER)?);
+        if wishes.public {
+            let operator = client.party(layout.operator()?);
+            operator.make_public().await.context("cannot make the market public")?;
+        }
         let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
         let parties = parties(&layout, &plan, &mut ports)?;
         endow(&client, &layout, manifest, &parties, &plan).await?;
@@ -206,7 +210,7 @@ fn selling(node: Node, listen: SocketAddr) -> Node {
     node.flag("name", name).flag("data", data.display()).flag("listen", listen)
 }
 
-/// Registers the model, issues credits and permits the watchers' seats. Each transaction names a
+/// Registers the model, issues credits and permits the watchers, which admits them too. Each transaction names a
 /// total, so a resumed cluster gets no more.
 async fn endow(
     client: &Client,

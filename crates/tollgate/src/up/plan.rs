@@ -55,6 +55,11 @@ pub struct Wishes {
     /// The share of answers that the judge draws for an audit, from 0 to 1 [default: 0]
     #[arg(long, value_name = "X", value_parser = crate::watcher::share)]
     pub audit_share: Option<f64>,
+    // The explorer then shows every text, with no signing in. It is off by default, as in `operator init`.
+    // Turn it on for a showcase. See journal/private-prompts.md.
+    /// Let anyone read every prompt and answer. Only a market that has sold nothing can be made public
+    #[arg(long)]
+    pub public: bool,
 }
 
 /// How many chats with no length limit the slowest server can run at once.

@@ -151,6 +151,7 @@ impl Parties {
         let operator = client.party(judges.layout.operator().unwrap());
         let [server, watcher] = [(); 2].map(|()| client.party(new_identity()));
         let user = new_identity();
+        operator.make_public().await.unwrap();
         operator.register(MANIFEST.clone()).await.unwrap();
         operator.issue(user.key(), Credits(PLENTY)).await.unwrap();
         for party in [&server, &watcher] {

@@ -36,15 +36,22 @@ pub struct Game {
 }
 
 impl Hand {
-    /// A new bonded party.
+    /// A new party, bonded and admitted.
     pub fn join(local: &Local) -> Self {
         let (runtime, stake) = (Runtime::new().unwrap(), Credits(1 << 40));
         let party = runtime.block_on(async {
-            let client =
-                Client::connect(&Cluster::read(&Founding::cluster_path(local.dir)).unwrap());
+            // A key with no account, so that log time never waits for this connection.
+            let reader = new_identity();
+            let client = Client::connect_as(
+                &Cluster::read(&Founding::cluster_path(local.dir)).unwrap(),
+                &reader,
+            );
             let operator = client.party(read_key(&Founding::operator_path(local.dir)).unwrap());
             let party = client.party(new_identity());
             operator.issue(party.key(), stake).await.unwrap();
+            for key in [party.key(), reader.key()] {
+                operator.admit(key, true).await.unwrap();
+            }
             party.stake(stake).await.unwrap();
             party
         });

@@ -26,6 +26,7 @@ mod obligations;
 mod people;
 #[path = "../../../model-import/tests/support/pip.rs"]
 mod pip;
+mod privacy;
 mod protocol;
 mod refunds;
 #[path = "../../../gateway/tests/market/resent.rs"]

@@ -106,6 +106,7 @@ pub fn join(dir: &Path, file: &str) {
     assert!(run(dir, &format!("key new {file}")).unwrap_err().contains("never replaced"));
     assert!(run(dir, &format!("stake 1 --key {file}")).unwrap_err().contains("no account"));
     run(dir, &format!("operator issue {key} --total 9000000")).unwrap();
+    run(dir, &format!("operator admit {key}")).unwrap();
 }
 
 #[test]

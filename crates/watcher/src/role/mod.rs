@@ -26,7 +26,7 @@ use tollgate_party::account::Account;
 use tollgate_party::device::Hardware;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
-use tollgate_party::startup::{RETRY, fitness, registered, stake, weights};
+use tollgate_party::startup::{RETRY, admitted, fitness, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
@@ -257,6 +257,10 @@ async fn start(
         // It may wait for credits for hours, in which a trial would go stale and lies would pile up.
         if !is_bonded {
             staking().await;
+        }
+        // One that is winding down only plays its open games, and those need no admission.
+        if lot.is_some() {
+            admitted(&party, probes).await;
         }
         // Before the checks, whose replays would slow it.
         let speeds =

@@ -41,6 +41,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
     judge.ready().await;
     let (client, model) = (Client::connect(judge.cluster()), Model::tiny());
     let operator = client.party(judge.operator().clone());
+    operator.make_public().await.unwrap();
     operator.register(tollgate_player::manifest(&model, "tiny")).await.unwrap();
     let [user, server, watcher] = [(); 3].map(|()| client.party(new_identity()));
     for party in [&user, &server] {
@@ -143,6 +144,7 @@ async fn a_watcher_that_is_stopped_keeps_its_seat_while_closed_windows_wait_for_
     let client = Client::connect(judge.cluster());
     let model = Model::tiny();
     let operator = client.party(judge.operator().clone());
+    operator.make_public().await.unwrap();
     operator.register(tollgate_player::manifest(&model, "tiny")).await.unwrap();
     let watcher = client.party(new_identity());
     operator.issue(watcher.key(), Credits(1 << 40)).await.unwrap();

@@ -1,11 +1,11 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics, FloorSpeed, Funds,
-    GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths, Manifest, Obligation,
-    Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView, Query, Receipt,
-    RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing, Tariff,
-    Transcript, Turn, Verdict,
+    Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics,
+    FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths,
+    Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView,
+    Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing,
+    Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -65,7 +65,7 @@ messages! {
 
     AnswerView => AnswerView {
         receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games,
-        is_pruned, signature
+        is_pruned, is_public, signature
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
@@ -89,6 +89,8 @@ messages! {
     SeatView => SeatView { model, version, is_taken, bond, audits, reports }
     ReportView => ReportView { checked_before, deadline, frontier }
     Permit => Permit { version, is_granted }
+    Access => Access { is_public, admission }
+    Admission => Admission { version, is_admitted }
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
@@ -118,6 +120,8 @@ impl Convert<proto::Query> for Query {
                 challenger: challenger.to_proto(),
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
+            Self::SignedRead(request) => Kind::SignedRead(encode(request).into()),
+            Self::Access(key) => Kind::Access(key.to_proto()),
             Self::Overturned(from) => Kind::Overturned(from.0),
             Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
@@ -146,6 +150,11 @@ impl Convert<proto::Query> for Query {
                 Self::GameHistory { answer: get(answer)?, challenger: get(challenger)? }
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
+            Kind::SignedRead(bytes) => Self::SignedRead(
+                borsh::from_slice(&bytes)
+                    .map_err(|_| BadMessage("a read request does not decode"))?,
+            ),
+            Kind::Access(key) => Self::Access(get(key)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
@@ -170,6 +179,8 @@ impl Convert<proto::Reply> for Reply {
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
+            Self::Access(access) => Kind::Access(access.to_proto()),
+            Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
@@ -189,6 +200,8 @@ impl Convert<proto::Reply> for Reply {
             Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
+            Kind::Access(access) => Self::Access(get(access)?),
+            Kind::Refused(refusal) => Self::Refused(get(refusal)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),

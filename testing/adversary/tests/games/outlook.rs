@@ -55,6 +55,7 @@ impl Storm {
             Genesis { cluster: CLUSTER, operator: key, replicas: [key; _], settings, terms };
         let mut rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
         let manifest = outline(&Shape::LLAMA_2_7B, "7b-shape").unwrap();
+        rules.transact(key, &Transaction::MakePublic).unwrap();
         rules.transact(key, &Transaction::Register(Box::new(manifest.clone()))).unwrap();
         for party in [&user, &server, &watcher] {
             rules

@@ -44,6 +44,7 @@ impl TestMarket {
         .unwrap();
         let client = Client::connect(judge.cluster());
         let operator = client.party(judge.operator().clone());
+        operator.make_public().await.unwrap();
         operator.register(manifest(&TINY, "tiny")).await.unwrap();
         let plan = move |_, task: &Task| plots.get(task.sampling.seed as usize).copied();
         let (server, user) = (enlist(&operator).await, enlist(&operator).await);

@@ -65,6 +65,8 @@ const COUNTDOWN: Duration = Duration::from_millis(300);
 struct Run {
     plan: Plan,
     cast: Cast,
+    /// The key with which tokens are read back.
+    reader: Identity,
     split: Split,
     conduct: Conduct,
     cluster: Cluster,
@@ -169,6 +171,7 @@ impl Run {
             client: Client::new(cluster.genesis.clone(), tap.clone(), 0),
             tally: Tally::new(&plan, split).into(),
             cast: Cast::new(),
+            reader: operator.clone(),
             phase: watch::Sender::default(),
             monitor: Mutex::default(),
             site: Arc::new(site.into()),

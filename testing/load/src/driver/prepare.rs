@@ -27,6 +27,7 @@ impl Run {
         let client = Client::connect(&self.cluster);
         let operator = client.party(operator);
         operator.register(self.manifest.clone()).await.context("cannot register the model")?;
+        operator.admit(operator.key(), true).await.context("cannot admit the driver")?;
         let fund = async |member| {
             let identity = self.cast.identity(member);
             if let Member::User(_) = member {
@@ -34,6 +35,10 @@ impl Run {
             }
             let for_refunds = if let Member::Watcher(_) = member { BALANCE } else { Credits::ZERO };
             operator.issue(identity.key(), STAKE + for_refunds).await?;
+            // Servers too, since those of one share read on the connection of the first.
+            if !matches!(member, Member::Gateway(_) | Member::Retired(_)) {
+                operator.admit(identity.key(), true).await?;
+            }
             let party = client.party(identity);
             if let Some(standby) = self.standby_key(member) {
                 party.name_standby(Some(standby)).await?;

@@ -123,7 +123,7 @@ impl Run {
             }
         }
         // The history accounts for all but the sample by their prices, so it must not see them read.
-        let untapped = Client::connect(&self.tap.cluster());
+        let untapped = Client::connect_as(&self.tap.cluster(), &self.reader);
         let census = Census::take(&backlog.answers, |query| untapped.query(query));
         let ledger = async {
             self.read_unacknowledged().await;

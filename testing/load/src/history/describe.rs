@@ -104,6 +104,9 @@ fn transaction(cluster: ClusterId, transaction: &Transaction) -> Value {
         | Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Permit { .. }
+        | Transaction::Admit { .. }
+        | Transaction::Publish { .. }
+        | Transaction::MakePublic
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
     };
@@ -167,6 +170,8 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::BadProof => "bad_proof",
         Refusal::BadPass => "bad_pass",
         Refusal::NoSeat => "no_seat",
+        Refusal::NotAdmitted => "not_admitted",
+        Refusal::NotBuyer => "not_buyer",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tollgate_client::{Client, Party};
 use tollgate_judge::Peers;
-use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Identity, Overview, Query};
+use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Identity, Overview, Query, Reply, Scope};
 
 use super::{Actor, sleep_ms};
 use crate::checks::{check_books, require};
@@ -22,6 +22,7 @@ impl Actor {
         let (client, parties) = self.connect();
         self.open_market(&parties[0]).await;
         tokio::spawn(self.clone().probe());
+        tokio::spawn(self.clone().probe_privacy());
         if self.world.scenario.party_machine.is_some() {
             tokio::spawn(self.clone().follow_watchers(client.clone()));
         }
@@ -67,7 +68,10 @@ impl Actor {
         let endow = scenario.parties().iter().map(|(node, identity)| async move {
             let is_watcher = Node::WATCHERS.contains(node);
             let stake = if is_watcher { scenario.watcher_stake } else { STAKE };
-            operator.issue(identity.key(), stake.times(2)).await?;
+            tokio::try_join!(
+                operator.issue(identity.key(), stake.times(2)),
+                operator.admit(identity.key(), node.is_admitted())
+            )?;
             match is_watcher || [Node::MOB, Node::ATTACKER, Node::STANDBY].contains(node) {
                 true => operator.client().party(identity.clone()).stake(stake).await,
                 false => Ok(()),
@@ -116,6 +120,23 @@ impl Actor {
             };
             let reply = self.interface().judge(rng.choose(&Node::REPLICAS)).query(query);
             tokio::spawn(timeout(Duration::from_secs(15), reply));
+        }
+    }
+
+    /// Asks for the first answers' tokens with the cheater's key, which is not admitted.
+    async fn probe_privacy(self) {
+        let cheater = self.world.scenario.identities(Node::CHEATER)[0].key();
+        let query = Query::Transcripts(Scope::Only((0..20).map(AnswerNo).collect()));
+        for replica in Node::REPLICAS.into_iter().cycle() {
+            sleep_ms(4 * POLL_MS).await;
+            let reply =
+                self.interface().with_tickets_of(cheater).judge(replica).query(query.clone());
+            if let Ok(Ok(Reply::Transcripts(page))) = timeout(Duration::from_secs(15), reply).await
+            {
+                let leaked = page.items.iter().find(|it| it.server != cheater).map(|it| it.answer);
+                let story = &mut self.world.history.lock().story;
+                require!(story, Privacy, leaked.is_none(), "{replica} gave the cheater {leaked:?}");
+            }
         }
     }
 

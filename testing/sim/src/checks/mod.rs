@@ -67,6 +67,8 @@ pub enum Promise {
     Admission,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,
+    /// A key that is not admitted gets the tokens of no answer but its own.
+    Privacy,
     /// A call with no key pays once however it is retried, and gets an answer of its own.
     Retries,
     /// Credits are conserved, and users pay for final answers only.

@@ -238,7 +238,7 @@ impl Judge for Line {
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let health = self.world.conditions.lock()[self.ends[1]];
-        let is_long = matches!(query, Query::Transcripts(_));
+        let is_long = matches!(query, Query::Transcripts(_) | Query::SignedRead(_));
         let turn_ms = if self.ends[0] == Node::GATEWAY { health.buyers_turn_ms } else { 0 };
         let delay_ms =
             turn_ms + health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
@@ -248,8 +248,11 @@ impl Judge for Line {
             }
             reply
         };
-        let replies = self
-            .ask(move |replica: &Replica| replica.query(query).then(delay).into_stream().boxed());
+        let owner = self.owner;
+        let replies = self.ask(move |replica: &Replica| {
+            let replica = owner.map_or_else(|| replica.clone(), |owner| replica.as_party(owner));
+            replica.query(query).then(delay).into_stream().boxed()
+        });
         only(replies).map(Result::flatten).boxed()
     }
 

@@ -29,6 +29,12 @@ impl Node {
         (0..Self::COUNT as u8).map(Self)
     }
 
+    /// Whether the operator admits its keys as readers. The honest servers need that only because the two share
+    /// a connection. The cheater, the standby and the gateway read by their own rights.
+    pub fn is_admitted(self) -> bool {
+        ![Self::GATEWAY, Self::CHEATER, Self::STANDBY, Self::MIRROR].contains(&self)
+    }
+
     pub fn index(self) -> usize {
         self.0.into()
     }

@@ -163,7 +163,7 @@ async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     let asker = match share.owner {
         Owner::Party(party) => Asker::Party(Some(party)),
         Owner::Holder(holder) => Asker::Holder(holder),
-        _ => Asker::Stranger,
+        _ => Asker::Stranger(*caller.key.lock()),
     };
     // In a task of its own, since the queue for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {

@@ -46,6 +46,7 @@ pub fn convert(mut state: State) -> io::Result<State> {
 
     let mut rules = Rules::open(store, &genesis).map_err(io::Error::other)?;
     rules.import_seats();
+    rules.admit_auditors().map_err(io::Error::other)?;
     let mut new_games = BTreeMap::new();
     let mut disputes = Disputes::new(old_games)?;
     while let Some((key, dispute)) = disputes.next()? {

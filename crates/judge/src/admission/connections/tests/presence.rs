@@ -157,7 +157,9 @@ async fn a_follower_that_lags_begins_a_pause_for_a_new_silence_and_keeps_it_once
     }
     until(|| follower.clock.path_probe.presence.tracker.lock().settled_connections() == 2).await;
     let ((resume, stall), machine) = (std::sync::mpsc::channel::<()>(), follower.machine.clone());
-    tokio::spawn(async move { machine.query(Query::Overview, move || _ = stall.recv()).await });
+    tokio::spawn(
+        async move { machine.query(Query::Overview, None, move || _ = stall.recv()).await },
+    );
     until(|| bench.now().since(follower.machine.now()) > 6000).await;
 
     is_cut.send_replace(true);

@@ -1,0 +1,147 @@
+//! Who may read an answer's tokens.
+//!
+//! Whoever has a game in play on an answer, or owes its audit, may always read it. So an operator who removes a
+//! reader makes nobody forfeit. That opens no door to strangers, because only a key that may read an answer
+//! already can challenge it, volunteer for it, or take a seat.
+
+use tollgate_protocol::{
+    Access, Admission, AnswerId, AnswerNo, MOST_READERS, PartyKey, Query, Refusal, Scope,
+};
+
+use crate::answer::Answer;
+use crate::dispute::Dispute;
+use crate::numbers::AccountNo;
+use crate::state::State;
+use crate::{Rules, Store};
+
+/// No page of transcripts covers so many answers, so the rest of a longer list need not be looked at.
+const MOST_SCREENED: usize = 1024;
+
+/// No answer ever has this number.
+const NO_ANSWER: AnswerNo = AnswerNo(u64::MAX);
+
+impl State {
+    pub fn access(&self, key: PartyKey) -> Access {
+        let admission = self.readers.admissions.get(&key).copied().unwrap_or_default();
+        Access { is_public: self.readers.is_public, admission }
+    }
+
+    pub fn admit(
+        &mut self,
+        signer: PartyKey,
+        to: PartyKey,
+        admission: Admission,
+    ) -> Result<(), Refusal> {
+        self.require_operator(signer)?;
+        if admission.version <= self.access(to).admission.version {
+            return Err(Refusal::Repeated);
+        }
+        self.set_admission(to, admission)?;
+        if let Some(party) = self.ledger.find(to).filter(|_| !self.access(to).reads_all()) {
+            self.leave_seats(party);
+        }
+        Ok(())
+    }
+
+    /// Admits a key that the operator lets audit, unless it is admitted already.
+    pub fn admit_auditor(&mut self, key: PartyKey) -> Result<(), Refusal> {
+        let last = self.access(key).admission;
+        let version = last.version.saturating_add((!last.is_admitted).into());
+        self.set_admission(key, Admission { version, is_admitted: true })
+    }
+
+    fn set_admission(&mut self, key: PartyKey, admission: Admission) -> Result<(), Refusal> {
+        let admissions = &mut self.readers.admissions;
+        if admissions.len() >= MOST_READERS && !admissions.contains_key(&key) {
+            let why =
+                format!("a market can admit {MOST_READERS} keys; use one that it has admitted");
+            return Err(Refusal::Malformed(why));
+        }
+        admissions.insert(key, admission);
+        Ok(())
+    }
+
+    pub fn make_public(&mut self, signer: PartyKey) -> Result<(), Refusal> {
+        self.require_operator(signer)?;
+        if self.readers.is_public {
+            return Err(Refusal::Repeated);
+        }
+        if self.head.counts.claimed > 0 {
+            return Err(Refusal::malformed(
+                "this market has sold answers in private; admit readers, or found another",
+            ));
+        }
+        self.readers.is_public = true;
+        Ok(())
+    }
+
+    pub fn publish(&mut self, signer: Option<AccountNo>, id: AnswerId) -> Result<(), Refusal> {
+        let answer = self.purchased(id)?.filter(|it| it.id == id).ok_or(Refusal::UnknownAnswer)?;
+        if signer != Some(answer.user) {
+            return Err(Refusal::NotBuyer);
+        }
+        if self.is_public(answer.no)? {
+            return Err(Refusal::Repeated);
+        }
+        self.keep_publication(answer.no);
+        Ok(())
+    }
+
+    /// Whether anyone may read answer `no`.
+    pub fn is_public(&self, no: AnswerNo) -> Result<bool, Refusal> {
+        Ok(self.readers.is_public || self.is_published(no)?)
+    }
+
+    /// Refuses a key that may not read `answer`, apart from any game or audit that it has on it.
+    pub fn check_may_read(&self, key: PartyKey, answer: &Answer) -> Result<(), Refusal> {
+        let server = &self.ledger[answer.server];
+        let may_read = self.access(key).reads_all()
+            || key == self.ledger[answer.user].key
+            || key == server.key
+            || Some(key) == server.standby
+            || self.is_published(answer.no)?;
+        if may_read { Ok(()) } else { Err(Refusal::NotAdmitted) }
+    }
+
+    fn has_game_or_audit(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
+        let games = [dispute.defender(party, false)?, dispute.last_challenge(party)?];
+        Ok(games.iter().flatten().any(|player| dispute.tree.is_in_play(player))
+            || self.audit_owed_by(&dispute.answer, party).is_some())
+    }
+}
+
+impl<S: Store> Rules<S> {
+    /// What is left of `query` for a `reader` that has proven this key, or none. Every query from outside
+    /// the process must pass through here before it is [answered](Self::query).
+    pub fn screen(&self, reader: Option<PartyKey>, query: Query) -> Result<Query, Refusal> {
+        let state = &self.state;
+        let Query::Transcripts(scope) = &query else { return Ok(query) };
+        if reader.map_or(state.readers.is_public, |key| state.access(key).reads_all()) {
+            return Ok(query);
+        }
+        let Scope::Only(named) = scope else { return Err(Refusal::NotAdmitted) };
+        // A page's `next` counts places in the list, so a withheld answer keeps its place.
+        let screen = |&no| if self.is_withheld(reader, no) { NO_ANSWER } else { no };
+        let screened = Vec::from_iter(named.iter().take(MOST_SCREENED).map(screen));
+        if !screened.is_empty() && screened.iter().all(|&no| no == NO_ANSWER) {
+            return Err(Refusal::NotAdmitted);
+        }
+        Ok(Query::Transcripts(Scope::Only(screened)))
+    }
+
+    fn is_withheld(&self, reader: Option<PartyKey>, no: AnswerNo) -> bool {
+        let state = &self.state;
+        let may_read = || match reader {
+            Some(key) => state.check_may_read(key, &state.answer(no)?).map(|()| true),
+            None => state.is_public(no),
+        };
+        let is_playing = || {
+            let party = state.ledger.find(reader?).filter(|_| self.dispute_cache.is_live(no))?;
+            let read = |it: &Dispute| self.read(it, || state.has_game_or_audit(it, party));
+            self.dispute_cache.read(&self.store, no, read)?
+        };
+        no.0 < state.head.counts.claimed
+            && self.read(&(), may_read) != Some(true)
+            && is_playing() != Some(true)
+    }
+}
