@@ -10,6 +10,7 @@ use tollgate_protocol::{AnswerNo, AssertionNo, LogTime, Transaction};
 use super::dispute::{Game, Progress, Task};
 use super::request::PartyNo;
 use super::state::GameTracker;
+use crate::Line;
 
 /// A move of ours that nobody ahead has made.
 struct Unmade {
@@ -25,21 +26,28 @@ impl GameTracker {
         let Some(dispute) = self.disputes.get(&answer).filter(|_| self.is_watching()) else {
             return;
         };
-        let mut waiting = Vec::from_iter(dispute.trailing.iter().copied());
-        if let Some(top) = self.first_dissection(answer) {
-            waiting.extend(dispute.backups.iter().map(|&party| (top, party)));
+        self.steer(answer, &Vec::from_iter(dispute.trailing.iter().copied()));
+        let mut from = Some(Line(0));
+        while let Some((line, _)) = from.and_then(|from| self.first_backup_from(answer, from)) {
+            self.steer_backups(answer, line);
+            from = line.0.checked_add(1).map(Line);
         }
-        self.steer(answer, &waiting);
     }
 
-    /// The judge has said that `party` is a backup in the contest that has this `challenge`.
-    pub(super) fn add_backup(&mut self, party: PartyNo, answer: AnswerNo, challenge: AssertionNo) {
-        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        dispute.challenge = Some(challenge);
-        dispute.backups.insert(party);
-        if let Some(top) = self.first_dissection(answer) {
+    /// Backups step in in order, so none need be looked at behind one that still waits.
+    pub(super) fn steer_backups(&mut self, answer: AnswerNo, line: Line) {
+        let Some(top) = self.first_dissection(answer) else { return };
+        let mut last = None;
+        while let Some((its_line, party)) = self.first_backup_from(answer, line)
+            && its_line == line
+            && last.replace(party) != Some(party)
+        {
             self.steer(answer, &[(top, party)]);
         }
+    }
+
+    fn first_backup_from(&self, answer: AnswerNo, line: Line) -> Option<(Line, PartyNo)> {
+        self.disputes.get(&answer)?.first_backup_from(line)
     }
 
     /// While there are backups only the server defends, so the challenge has one reply.
@@ -96,7 +104,7 @@ impl GameTracker {
 
     fn start(&mut self, party: PartyNo, answer: AnswerNo, path: &[AssertionNo]) {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        dispute.backups.remove(&party);
+        dispute.remove_backup(party);
         for &at in path {
             let task = Task { clock: None, may_wait_until: None, progress: Progress::Waiting };
             dispute.task_or(at, party, task).may_wait_until = None;

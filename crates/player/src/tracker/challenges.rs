@@ -16,7 +16,8 @@ impl GameTracker {
     /// Has each of `parties` challenge an answer, and keep trying while its window is open. Each
     /// offers the user a refund out of its balance.
     pub fn challenge(&mut self, transcript: &Transcript, parties: &[PartyNo]) {
-        if !self.has_stopped_challenging {
+        if !self.has_stopped_challenging && !parties.is_empty() {
+            self.disputes.entry(transcript.answer).or_default().games.reserve(parties.len());
             let waiting = self.shuffle.place(transcript, self.now);
             parties.iter().for_each(|&party| self.enter(party, waiting));
         }
@@ -142,7 +143,10 @@ impl GameTracker {
             Err(Refusal::Settled(status)) => return self.close(answer, Some(status)),
             Ok(Effect::Following { challenge, ahead }) if is_waiting => {
                 (game.stage, game.ahead) = (Stage::Playing, ahead);
-                self.add_backup(party, answer, challenge);
+                let line = game.line;
+                if dispute.add_backup(party, challenge) {
+                    self.steer_backups(answer, line);
+                }
             }
             Ok(Effect::Backed { ahead, .. }) => (game.stage, game.ahead) = (Stage::Playing, ahead),
             _ if !is_waiting => {}

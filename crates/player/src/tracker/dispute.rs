@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use tollgate_protocol::{AssertionNo, LogTime, SequenceNo, Side, Transaction};
 
 use super::request::PartyNo;
@@ -10,7 +11,7 @@ use crate::Line;
 #[derive(Default)]
 pub(super) struct Dispute {
     /// A party has one game here at a time.
-    pub games: BTreeMap<PartyNo, Game>,
+    pub games: FxHashMap<PartyNo, Game>,
     /// The moves that are owed, or that a backup has chosen to make. Those that are made stay, so that
     /// late news of them is ignored.
     pub tasks: BTreeMap<(AssertionNo, PartyNo), Task>,
@@ -18,8 +19,9 @@ pub(super) struct Dispute {
     owners: BTreeSet<(PartyNo, AssertionNo)>,
     /// The tasks that wait, since somebody else has made the same move.
     pub trailing: BTreeSet<(AssertionNo, PartyNo)>,
-    /// The challengers that owe nothing until they move or are called.
-    pub backups: BTreeSet<PartyNo>,
+    /// The challengers that owe nothing until they move or are called, in the order in which those on
+    /// each line step in.
+    backups: BTreeSet<(Line, u32, PartyNo)>,
     /// Each move is worked out once, for all the parties on its line.
     pub solutions: BTreeMap<(AssertionNo, Line), Solution>,
     /// The challenge of the contest in which some of our games are backups.
@@ -35,6 +37,8 @@ pub(super) struct Game {
     pub stage: Stage,
     /// How many others came first to the last assertion that it has backed.
     pub ahead: u32,
+    /// If it is a backup, how many were ahead when it became one.
+    pub backup_rank: Option<u32>,
     /// Nothing has been heard of it since a gap in the feed, in which it may have ended.
     pub is_in_doubt: bool,
     /// The judge has refused its proof, so another game would not help it.
@@ -74,7 +78,15 @@ pub(super) enum Solution {
 
 impl Game {
     pub fn new(side: Side, line: Line, stage: Stage) -> Self {
-        Self { side, line, stage, ahead: 0, is_in_doubt: false, is_hopeless: false }
+        Self {
+            side,
+            line,
+            stage,
+            ahead: 0,
+            backup_rank: None,
+            is_in_doubt: false,
+            is_hopeless: false,
+        }
     }
 }
 
@@ -90,9 +102,44 @@ impl Dispute {
         self.tasks.entry((at, party)).or_insert(new)
     }
 
+    /// Makes `party` a backup in the contest that has this `challenge`. Says whether that can change when
+    /// the first backup on its line steps in.
+    pub fn add_backup(&mut self, party: PartyNo, challenge: AssertionNo) -> bool {
+        self.remove_backup(party);
+        let Some(game) = self.games.get_mut(&party) else { return false };
+        game.backup_rank = Some(game.ahead);
+        let line = game.line;
+        self.backups.insert((line, game.ahead, party));
+        self.challenge.replace(challenge) != Some(challenge)
+            || self.first_backup_from(line) == Some((line, party))
+    }
+
+    pub fn remove_backup(&mut self, party: PartyNo) {
+        if let Some(game) = self.games.get_mut(&party)
+            && let Some(rank) = game.backup_rank.take()
+        {
+            self.backups.remove(&(game.line, rank, party));
+        }
+    }
+
+    /// The lead is slow or out, so each backup is now in play, with one fewer to wait for.
+    pub fn call_backups(&mut self) {
+        for (_, _, party) in std::mem::take(&mut self.backups) {
+            if let Some(game) = self.games.get_mut(&party) {
+                game.ahead = game.ahead.saturating_sub(1);
+                game.backup_rank = None;
+            }
+        }
+    }
+
+    /// The first backup on `line`, or else on the next line that has one.
+    pub fn first_backup_from(&self, line: Line) -> Option<(Line, PartyNo)> {
+        self.backups.range((line, 0, PartyNo(0))..).next().map(|&(line, _, party)| (line, party))
+    }
+
     pub fn remove(&mut self, party: PartyNo) {
+        self.remove_backup(party);
         self.games.remove(&party);
-        self.backups.remove(&party);
         let own = (party, AssertionNo(0))..=(party, AssertionNo(u32::MAX));
         for (_, at) in self.owners.extract_if(own, |_| true) {
             self.tasks.remove(&(at, party));

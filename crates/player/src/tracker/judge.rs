@@ -8,7 +8,7 @@ use tollgate_protocol::{
     Outcome, PendingMove, Scope, Side, Topics, Transaction, Turn,
 };
 
-use super::dispute::{Game, Stage};
+use super::dispute::{Dispute, Game, Stage};
 use super::moves::Demand;
 use super::request::{Arrival, PartyNo, Request};
 use super::state::{GameTracker, Role};
@@ -142,15 +142,8 @@ impl GameTracker {
             Event::ServerLate { answer, server, contest } => {
                 self.adopt(LateServer { answer, server, contest }, true);
             }
-            // The lead is slow or out, so each backup has one fewer to wait for.
             Event::Called { answer } => {
-                let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-                for party in mem::take(&mut dispute.backups) {
-                    dispute
-                        .games
-                        .entry(party)
-                        .and_modify(|it| it.ahead = it.ahead.saturating_sub(1));
-                }
+                self.disputes.entry(answer).and_modify(Dispute::call_backups);
             }
             Event::Dismissed { answer, party, side, by, .. } => {
                 match self.parties.get(&party).filter(|_| self.plays(side)) {
@@ -203,7 +196,7 @@ impl GameTracker {
         let games = self.disputes.get(&answer).into_iter().flat_map(|dispute| &dispute.games);
         let defenders =
             games.filter(|(_, game)| game.side == Side::Server).map(|(&party, _)| party);
-        let defenders = Vec::from_iter(defenders);
+        let defenders = BTreeSet::from_iter(defenders);
         if was_orphan && defenders.is_empty() {
             self.forget_replay(answer);
         }
@@ -255,6 +248,7 @@ impl GameTracker {
         let is_new = is_known.is_none_or(|game| matches!(game.stage, Stage::Challenging(_)));
         let is_backup = pending_move.following.is_some() && side == Side::Challenger;
         let game = self.open_game(party, answer, side);
+        let Game { line, backup_rank, .. } = *game;
         if is_new {
             // The judge does not say who was first, so our own games line up in order.
             game.stage = Stage::Playing;
@@ -275,8 +269,9 @@ impl GameTracker {
         }
         if let Some(clock) = deadline.zip(sequence) {
             self.owe(party, Demand { answer, side, at: no, clock, is_fresh: false });
-        } else if is_backup && (is_new || self.disputes[&answer].backups.contains(&party)) {
-            self.add_backup(party, answer, parent);
+        } else if is_backup && (is_new || backup_rank.is_some()) {
+            self.disputes.entry(answer).and_modify(|it| _ = it.add_backup(party, parent));
+            self.steer_backups(answer, line);
         }
     }
 

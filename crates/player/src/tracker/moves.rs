@@ -42,7 +42,7 @@ impl GameTracker {
             is_fresh.then(|| self.now.after(self.params.response_window_ms / 5 * 2));
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
         let new = Task { clock: None, may_wait_until, progress: Progress::Waiting };
-        dispute.backups.remove(&party);
+        dispute.remove_backup(party);
         let task = dispute.task_or(at, party, new);
         // A later demand at the same assertion is of a new game.
         if task.clock.is_some_and(|(_, earlier)| earlier < clock.1) {

@@ -8,7 +8,7 @@ use crate::Line;
 
 /// One of the parties that a game tracker is kept for, by its place in the list that the game
 /// tracker was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PartyNo(pub u32);
 
 impl PartyNo {
