@@ -151,7 +151,7 @@ pub trait Strategy: Send + Sync {
     /// The first win ends every game, and the reward does not go by who made the moves, so one who
     /// follows loses nothing by letting the leader go on alone. Each of the next few in line steps
     /// in a little later than the one before. Leaders that dawdle on purpose can therefore hold a
-    /// round up by a tenth of the response window, and no more.
+    /// round up by a tenth of the response window, unless the judge is slow with our moves too.
     fn stagger_ms(&self, ahead: u32, response_window_ms: u64) -> u64 {
         u64::from(ahead.min(4)) * (response_window_ms / 40)
     }

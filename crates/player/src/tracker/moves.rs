@@ -108,9 +108,14 @@ impl GameTracker {
         found_at.after(if waits { self.params.response_window_ms / 10 } else { 0 })
     }
 
+    /// While our own moves queue at the judge, those of the challengers ahead probably do too. To step in
+    /// then would multiply the judge's load, so the wait grows by up to a quarter of the response window.
     pub(super) fn stagger_ms(&self, game: Game) -> u64 {
         let ahead = if game.side == Side::Challenger { game.ahead } else { 0 };
-        self.strategy.stagger_ms(ahead, self.params.response_window_ms)
+        match self.strategy.stagger_ms(ahead, self.params.response_window_ms) {
+            0 => 0,
+            stagger_ms => stagger_ms + (2 * self.moves.delay_ms()).min(self.patience_ms()),
+        }
     }
 
     /// Has the move at an assertion worked out for a game's line. Says whether the assertion is known.

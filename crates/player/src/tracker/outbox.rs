@@ -21,6 +21,8 @@ pub(super) struct Outbox<Key> {
     /// The parties that may have something to send.
     ready: VecDeque<PartyNo>,
     held: BTreeMap<LogTime, Vec<(PartyNo, Key)>>,
+    /// When each key that has had no outcome yet fell due. Outcomes are taken to come in that order.
+    unanswered: VecDeque<LogTime>,
     now: LogTime,
 }
 
@@ -34,7 +36,8 @@ impl<Key: Copy + Ord> Outbox<Key> {
     pub fn new(parties: usize) -> Self {
         let queue = |_| Queue { due: BinaryHeap::new(), in_flight: 0, is_ready: false };
         let queues = (0..parties).map(queue).collect();
-        Self { queues, ready: VecDeque::new(), held: BTreeMap::new(), now: LogTime(0) }
+        let (ready, held, unanswered) = Default::default();
+        Self { queues, ready, held, unanswered, now: LogTime(0) }
     }
 
     /// Queues `key`, to be sent no sooner than `from`.
@@ -43,6 +46,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
             self.held.entry(from).or_default().push((party, key));
         } else {
             self.mark_ready(party).due.push(Reverse(key));
+            self.unanswered.push_back(self.now);
         }
     }
 
@@ -58,9 +62,15 @@ impl<Key: Copy + Ord> Outbox<Key> {
     /// One of the party's transactions has had its outcome.
     pub fn handle_return(&mut self, party: PartyNo) {
         self.mark_ready(party).in_flight -= 1;
+        self.unanswered.pop_front();
     }
 
-    /// The next party's transactions. `write` appends those that a key now stands for.
+    /// About how long the oldest transaction that is due has waited for its outcome.
+    pub fn delay_ms(&self) -> u64 {
+        self.unanswered.front().map_or(0, |&due_at| self.now.since(due_at))
+    }
+
+    /// The next party's transactions. `write` appends the one that a key now stands for, if any.
     pub fn poll<Transaction>(
         &mut self,
         mut write: impl FnMut(PartyNo, Key, &mut Vec<Transaction>),
@@ -73,7 +83,11 @@ impl<Key: Copy + Ord> Outbox<Key> {
             while queue.in_flight + transactions.len() < WINDOW
                 && let Some(Reverse(key)) = queue.due.pop()
             {
+                let before = transactions.len();
                 write(party, key, &mut transactions);
+                if transactions.len() == before {
+                    self.unanswered.pop_front();
+                }
             }
             if !transactions.is_empty() {
                 queue.in_flight += transactions.len();

@@ -111,6 +111,26 @@ fn a_backup_steps_in_for_a_lead_that_dies_at_any_move_without_waiting_to_be_call
 }
 
 #[test]
+fn a_backup_whose_own_moves_are_slow_waits_longer_for_its_lead_but_still_steps_in() {
+    let mut world = World::new(0);
+    let [own, followed] = [(); 2].map(|()| world.sell(false, false));
+    let lead = world.add(CHALLENGERS, &[RIVAL], HONEST.clone());
+    let backup = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+    world.challenge(lead, followed);
+    [own, followed].into_iter().for_each(|answer| world.challenge(backup, answer));
+    world.run_for(120);
+    world.kill(lead);
+    world.outcome_delay_ms = PARAMS.response_window_ms;
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    let start = world.rules.now();
+    world.run_until(|world| moves_of(world, backup).iter().any(|it| it.answer == followed));
+    let waited_ms = world.rules.now().since(start);
+    let window_ms = PARAMS.response_window_ms;
+    assert!((window_ms / 4..window_ms * 2 / 5).contains(&waited_ms), "{waited_ms}");
+    assert_eq!(world.settle(followed), FALLS_BY_STEP);
+}
+
+#[test]
 fn a_watcher_defends_the_right_answer_of_a_lost_server_and_not_the_wrong_one() {
     let mut world = World::new(0);
     let [right, wrong] = [true, false].map(|is_right| world.sell(is_right, false));

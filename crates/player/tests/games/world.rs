@@ -71,6 +71,8 @@ pub struct World {
     pub rng: ChaCha8Rng,
     /// Whether the judge is busy at times, and what it says comes late and out of order.
     pub is_rough: bool,
+    /// How long an outcome takes to come back.
+    pub outcome_delay_ms: u64,
     manifest: Manifest,
     audiences: Audiences,
     orders: u128,
@@ -96,6 +98,7 @@ impl World {
             processes: vec![],
             rng: ChaCha8Rng::seed_from_u64(seed),
             is_rough: false,
+            outcome_delay_ms: 0,
             manifest: manifest(HONEST.0.model(), "tiny"),
             audiences: Audiences::new(&PARAMS),
             orders: 0,
@@ -276,6 +279,7 @@ impl World {
             self.deliver(process, move |tracker| {
                 tracker.handle_outcome(party, transaction, outcome)
             });
+            self.processes[process].inbox.last_mut().unwrap().0.0 += self.outcome_delay_ms;
         }
     }
 
