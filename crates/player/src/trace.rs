@@ -37,20 +37,12 @@ pub trait Trace: Send {
 
     /// The fingerprints of those roots.
     fn fingerprints(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Fingerprint> {
-        let start_root = self.start_root();
-        let roots = cuts.iter().zip(self.roots(interval, cuts));
-        roots
-            .map(|(&cut, root)| Fingerprint::new(start_root, Cut::inside(interval, cut), root))
-            .collect()
+        fingerprints(self.start_root(), interval, cuts, &self.roots(interval, cuts))
     }
 
     /// How many of the `stated` fingerprints are its own at `cuts`, before the first that is not.
     fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
-        self.fingerprints(interval, cuts)
-            .iter()
-            .zip(stated)
-            .take_while(|(own, its)| own == its)
-            .count()
+        common_prefix(&self.fingerprints(interval, cuts), stated)
     }
 
     /// The root at the end of the run. A claim is right exactly if it states this one.
@@ -83,6 +75,15 @@ pub trait Trace: Send {
     fn heap_bytes(&self) -> usize;
 }
 
+fn fingerprints(start: Root, interval: Interval, cuts: &[u32], roots: &[Root]) -> Vec<Fingerprint> {
+    let cuts = cuts.iter().map(|&cut| Cut::inside(interval, cut));
+    Fingerprint::of_each(start, cuts.zip(roots.iter().copied()))
+}
+
+fn common_prefix(own: &[Fingerprint], stated: &[Fingerprint]) -> usize {
+    own.iter().zip(stated).take_while(|(own, its)| own == its).count()
+}
+
 impl Trace for Replay {
     fn advance(&mut self, interval: Interval) -> bool {
         match interval {
@@ -110,17 +111,17 @@ impl Trace for Replay {
 
     fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
         let start_root = self.start_root();
-        let is_stated = |place: usize, root| {
-            let own = Fingerprint::new(start_root, Cut::inside(interval, cuts[place]), root);
-            stated.get(place) == Some(&own)
+        let agreeing = |first: usize, roots: &[Root]| {
+            let own = fingerprints(start_root, interval, &cuts[first..], roots);
+            common_prefix(&own, stated.get(first..).unwrap_or_default())
         };
         let cuts = cuts.iter().copied();
         match interval {
             Interval::Nodes { .. } => {
-                self.agreed_nodes(&cuts.map(NodeIndex).collect::<Vec<_>>(), is_stated)
+                self.agreed_nodes(&cuts.map(NodeIndex).collect::<Vec<_>>(), agreeing)
             }
             Interval::Steps { node, start, .. } => {
-                self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), is_stated)
+                self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), agreeing)
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Fingerprints: what a dissection states of the run at each cut, in half the bytes of a root.
 //!
 //! ```text
-//! fingerprint = first 16 bytes of H("tollgate fingerprint", start root, cut, root at the cut)
+//! fingerprint = first 16 bytes of H("tollgate fingerprint", start root, cut, root at the cut, zeros)
 //! ```
 //!
 //! # Why 16 bytes are enough
@@ -75,17 +75,29 @@ impl Cut {
 impl Fingerprint {
     /// That of `root` at `cut`, in the run that begins with `start_root`.
     pub fn new(start_root: Root, cut: Cut, root: Root) -> Self {
-        let (phase, node, step) = match cut {
-            Cut::Node(node) => (0u8, node, StepIndex(0)),
-            Cut::Step(node, step) => (1, node, step),
-        };
-        let mut input = [0; 2 * size_of::<Root>() + 9];
-        (start_root, phase, node, step, root)
-            .serialize(&mut &mut input[..])
-            .expect("the buffer has the input's length");
-        let hash = FINGERPRINT.hash(&input);
+        Self::of_hash(FINGERPRINT.hash(&preimage(start_root, cut, root)))
+    }
+
+    /// [`Fingerprint::new`] of each root at its cut, hashed side by side.
+    pub fn of_each(start_root: Root, roots: impl Iterator<Item = (Cut, Root)>) -> Vec<Self> {
+        let preimages = Vec::from_iter(roots.map(|(cut, root)| preimage(start_root, cut, root)));
+        FINGERPRINT.hash_each(&preimages).into_iter().map(Self::of_hash).collect()
+    }
+
+    fn of_hash(hash: Root) -> Self {
         Self(*hash.as_bytes().first_chunk().expect("a hash is longer than a fingerprint"))
     }
+}
+
+/// Zeros pad it to whole blocks, since only those can be hashed side by side.
+fn preimage(start_root: Root, cut: Cut, root: Root) -> [u8; 128] {
+    let (phase, node, step) = match cut {
+        Cut::Node(node) => (0u8, node, StepIndex(0)),
+        Cut::Step(node, step) => (1, node, step),
+    };
+    let mut bytes = [0; _];
+    (start_root, phase, node, step, root).serialize(&mut &mut bytes[..]).expect("73 bytes fit");
+    bytes
 }
 
 impl fmt::Display for Fingerprint {
@@ -109,10 +121,12 @@ mod tests {
     #[test]
     fn a_fingerprint_is_the_documented_hash() {
         let cut = Cut::Step(NodeIndex(3), StepIndex(4));
-        let input = [&[1; 32][..], &[1, 3, 0, 0, 0, 4, 0, 0, 0], &[2; 32]].concat();
+        let input = [&[1; 32][..], &[1, 3, 0, 0, 0, 4, 0, 0, 0], &[2; 32], &[0; 55]].concat();
         let hash = blake3::keyed_hash(b"tollgate fingerprint\0\0\0\0\0\0\0\0\0\0\0\0", &input);
         let fingerprint = Fingerprint::new(Root::from([1; 32]), cut, Root::from([2; 32]));
         assert_eq!(fingerprint.0, hash.as_bytes()[..16]);
+        let roots = std::iter::repeat_n((cut, Root::from([2; 32])), 19);
+        assert_eq!(Fingerprint::of_each(Root::from([1; 32]), roots), [fingerprint; 19]);
     }
 
     #[test]

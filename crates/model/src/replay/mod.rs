@@ -150,8 +150,3 @@ impl Replay {
         self.focus.as_ref().is_some_and(|focus| focus.position == position)
     }
 }
-
-/// How many of one's `own` roots have been stated, before the first that has not.
-fn agreeing(own: &[Root], is_stated: impl Fn(usize, Root) -> bool) -> usize {
-    own.iter().enumerate().take_while(|&(place, &root)| is_stated(place, root)).count()
-}

@@ -6,7 +6,6 @@ use tollgate_merkle::{Root, Tree};
 use tollgate_vm::{NodeIndex, Ram, Timeline};
 
 use super::Replay;
-use super::agreeing;
 use super::steps::{Checkpoint, Earlier};
 use crate::Boundary;
 
@@ -19,15 +18,15 @@ impl Replay {
         self.roots_showing(nodes, |_, _| {})
     }
 
-    /// How many of its roots at `nodes` pass `is_stated`, which is given their places, before the first
-    /// that does not.
+    /// How many of its roots at `nodes` the opponent has stated, before the first that it has not. `agreeing`
+    /// says so of some of them, and is given the place of the first.
     ///
     /// A game goes on from the last true one. If only one node follows that, the machine that enters it is
     /// kept, which saves going through the position again.
     pub fn agreed_nodes(
         &mut self,
         nodes: &[NodeIndex],
-        is_stated: impl Fn(usize, Root) -> bool,
+        agreeing: impl Fn(usize, &[Root]) -> usize,
     ) -> usize {
         let mut entries = Vec::new();
         let roots = self.roots_showing(nodes, |node, ram| {
@@ -36,7 +35,7 @@ impl Replay {
                 entries.push((node, ram.clone()));
             }
         });
-        let agreed = agreeing(&roots, is_stated);
+        let agreed = agreeing(0, &roots);
         let is_last_true = |(node, _): &(_, _)| nodes[..agreed].last() == Some(node);
         if let Some((node, ram)) = entries.into_iter().find(is_last_true) {
             self.checkpoint = Some(Checkpoint::entering(node, ram));

@@ -7,8 +7,8 @@ use bytemuck::cast_slice;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Root, leaf_at};
 use tollgate_vm::{Machine, NodeIndex, Past, Prover, Ram, Rom, StepIndex};
 
+use super::Replay;
 use super::record::Record;
-use super::{Replay, agreeing};
 use crate::Op;
 
 /// So many roots fill the lanes of a hash.
@@ -102,8 +102,8 @@ impl Replay {
         self.roots_from(node, start, steps).0
     }
 
-    /// How many of its roots at `steps` of `node` pass `is_stated`, before the first that does not.
-    /// It runs from `start` to a little beyond that one, and keeps its machine from not long before.
+    /// [`Self::agreed_nodes`], for its roots at `steps` of `node`.
+    /// It runs from `start` to a little beyond the first false one, and keeps its machine from not long before.
     ///
     /// # Panics
     /// If the steps do not ascend from `start`.
@@ -112,12 +112,12 @@ impl Replay {
         node: NodeIndex,
         StepIndex(mut start): StepIndex,
         steps: &[StepIndex],
-        is_stated: impl Fn(usize, Root) -> bool,
+        agreeing: impl Fn(usize, &[Root]) -> usize,
     ) -> usize {
         let mut agreed = 0;
         for steps in steps.chunks(COMPARED_TOGETHER) {
             let (roots, prover) = self.roots_from(node, start, steps);
-            let agreed_here = agreeing(&roots, |place, root| is_stated(agreed + place, root));
+            let agreed_here = agreeing(agreed, &roots);
             agreed += agreed_here;
             if agreed_here < steps.len() {
                 break;

@@ -61,17 +61,18 @@ proptest! {
             roots.get_mut(first).into_iter().for_each(|root| *root = Root::from([7; 32]));
             (roots, first)
         };
+        let agreeing = |stated: &[Root], own: &[Root]| stated.iter().zip(own).take_while(|(a, b)| a == b).count();
         let position = position.index(run.position());
         let [first, end] = [position, position + 1].map(|at| TINY.shape().first_node(at).0);
         let nodes = Vec::from_iter((first + 1..end).map(NodeIndex));
         let (stated, agreed) = falsify(stating.node_roots(&nodes), lies[0]);
-        prop_assert_eq!(comparing.agreed_nodes(&nodes, |place, root| stated[place] == root), agreed);
+        prop_assert_eq!(comparing.agreed_nodes(&nodes, |at, own| agreeing(&stated[at..], own)), agreed);
 
         let (node, mut start) = (NodeIndex(first + agreed as u32), StepIndex(0));
         for (lie, apart) in [(lies[1], 40), (lies[2], 1)] {
             let steps = Vec::from_iter((1..40).map(|cut| StepIndex(start.0 + cut * apart)));
             let (stated, agreed) = falsify(stating.step_roots(node, &steps), lie);
-            prop_assert_eq!(comparing.agreed_steps(node, start, &steps, |place, root| stated[place] == root), agreed);
+            prop_assert_eq!(comparing.agreed_steps(node, start, &steps, |at, own| agreeing(&stated[at..], own)), agreed);
             start.0 += agreed as u32 * apart;
         }
         prop_assert_eq!(comparing.prove(node, start), stating.prove(node, start));
