@@ -35,6 +35,7 @@ mod pool;
 mod priority_reads;
 mod query;
 mod queues;
+mod receipts;
 mod relayed;
 mod rollback_check;
 mod routes;
@@ -42,8 +43,9 @@ mod sample;
 mod stats;
 mod timings;
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,7 +53,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tollgate_protocol::{
-    Batch, ClusterId, Effect, Genesis, Identity, LogTime, Outcome, Refusal, TrafficClass,
+    Batch, ClusterId, Effect, Genesis, Identity, LogTime, Outcome, ReceiptRoot, Refusal,
+    RootSignature, TrafficClass,
 };
 use tollgate_wire::{Cluster, Dial, Directory, MAX_REQUEST_BYTES, ReplicaId, Response};
 
@@ -83,8 +86,12 @@ struct Shared {
     counters: Counters,
     reads: ReadScheduler,
     read_progress: ReadProgress,
+    /// The latest signatures of receipts that were found good, newest first.
+    checked_signatures: std::sync::Mutex<VecDeque<(ReceiptRoot, RootSignature)>>,
     runtime: Handle,
     connections: Arc<JoinSet<()>>,
+    /// Whether it has logged that its key is not admitted.
+    has_warned: Once,
 }
 
 impl Client {
@@ -144,8 +151,10 @@ impl Client {
             counters,
             reads,
             read_progress,
+            checked_signatures: <_>::default(),
             runtime,
             connections,
+            has_warned: Once::new(),
         }))
     }
 

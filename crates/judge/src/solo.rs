@@ -94,9 +94,9 @@ impl Solo {
         flushed.and(outcomes)
     }
 
-    /// Answers from the state as it is.
+    /// Answers from the state as it is, to an asker that has shown no key.
     pub async fn query(&self, query: Query) -> io::Result<Reply> {
-        let Page { items, next } = match self.machine.query(query, || ()).await? {
+        let Page { items, next } = match self.machine.query(query, None, || ()).await? {
             RulesReply::Whole(reply) => return Ok(reply),
             RulesReply::Headers(page) => page,
         };
@@ -124,6 +124,6 @@ impl Solo {
             }
             self.writing = Some(tokio::spawn(self.machine.clone().write(checkpoint)));
         }
-        Ok(effects.into_iter().flatten().flatten().collect())
+        Ok(effects.into_iter().flat_map(|entry| entry.effects).flatten().collect())
     }
 }

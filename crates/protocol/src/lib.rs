@@ -9,11 +9,13 @@
 // with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+mod access;
 mod answers;
 mod audience;
 mod audit;
 mod batch;
 mod bisection;
+mod certificate;
 mod chain;
 mod claim;
 mod claim_summary;
@@ -44,6 +46,7 @@ mod transaction;
 mod transcript;
 mod units;
 
+pub use access::{Access, Admission, MOST_READERS, ReadRequest};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{
@@ -52,6 +55,9 @@ pub use audit::{
 };
 pub use batch::Batch;
 pub use bisection::{Bisection, Interval};
+pub use certificate::{
+    Certificate, CertifiedReceipt, RECEIPT_SIGNERS, ReceiptRoot, ReceiptTree, RootSignature,
+};
 pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{CHUNK_TOKENS, Claim, Equivocation, Filing, Receipt, SignedTokens};
 pub use claim_summary::{ClaimNote, ClaimSummary, Prefix};

@@ -9,7 +9,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{
-    AnswerId, Claim, Filing, OrderHeader, PartyKey, Payload, Receipt, Refusal, Root, Signed, encode,
+    AnswerId, CertifiedReceipt, Claim, Filing, OrderHeader, PartyKey, Payload, Refusal, Root,
+    encode,
 };
 
 use crate::config::{Config, FilingReport};
@@ -36,7 +37,7 @@ pub async fn file(
     config: &Config,
     provider: &OpenProvider,
     filing: &Filing,
-) -> Result<Signed<Receipt>, Refusal> {
+) -> Result<CertifiedReceipt, Refusal> {
     let (ready_at, outbox) = (Instant::now(), &config.outbox);
     let id = filing.claim.id();
     let mut sent = pin!(provider.claim(filing));

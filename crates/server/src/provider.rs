@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
-use tollgate_protocol::{Credits, Filing, Fund, Identity, Offer, Receipt, Refusal, Signed, Tariff};
+use tollgate_protocol::{
+    CertifiedReceipt, Credits, Filing, Fund, Identity, Offer, Refusal, Tariff,
+};
 
 use crate::capacity::Capacity;
 use crate::config::{Config, OpenError};
@@ -46,7 +48,7 @@ impl OpenProvider {
     /// Files a claim. Its collateral was set aside when its order was accepted, but the stake may have been
     /// withdrawn since, or the operator's terms raised. What it then lacks is staked from the balance,
     /// within the stake that it was started with.
-    pub async fn claim(&self, filing: &Filing) -> Result<Signed<Receipt>, Refusal> {
+    pub async fn claim(&self, filing: &Filing) -> Result<CertifiedReceipt, Refusal> {
         loop {
             let refusal = match self.party.claim(filing).await {
                 Ok(receipt) => return Ok(receipt),

@@ -51,6 +51,12 @@ fn every_promise_holds_under_every_kind_of_fault() {
 }
 
 #[test]
+fn the_keys_of_two_replicas_get_no_unclaimed_answer_delivered() {
+    let events = ["changes of leader", "forged receipts", "right answers"];
+    assert_holds_through(&conduct(Kind::Forgeries, 12, cores()), &events);
+}
+
+#[test]
 fn a_call_with_no_key_pays_once_and_gets_an_answer_of_its_own() {
     let events = [
         "kills of a gateway",
@@ -309,16 +315,14 @@ fn log_time_keeps_its_pace_while_two_followers_need_one_snapshot() {
     assert_seed_holds(880_000_153);
 }
 
-/// Open bug X41. A follower seems to wait for two silent witnesses twice, after one lost question.
 #[test]
-#[should_panic = "log time has gained under a second"]
 fn log_time_keeps_its_pace_when_a_question_about_a_snapshot_is_lost() {
     assert_seed_holds(370_004_281);
+    assert_seed_holds(380_003_736);
 }
 
-/// Open bug X42. The lie falls all the same, and the standby has nothing at risk.
+/// The cheater itself plays the game for which its standby has enrolled, and loses it by a step.
 #[test]
-#[should_panic = "standby has lost on #0 by step"]
 fn a_standby_that_enrols_before_its_replay_has_ended_makes_no_move_for_a_lie() {
     assert_seed_holds(380_007_210);
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Claim, Credits, Economics, Effect, Filing, Manifest, Offer, Outcome, PartyKey, Permit, Receipt,
-    Refusal, Root, SeatView, Signed, Speed, Total, Transaction,
+    Admission, AnswerId, CertifiedReceipt, Claim, Credits, Economics, Effect, Filing, Manifest,
+    Offer, Outcome, PartyKey, Permit, Receipt, Refusal, Root, SeatView, Speed, Total, Transaction,
 };
 
 use tollgate_wire::random;
@@ -68,7 +68,7 @@ impl Party {
     }
 
     /// Files a claim, and checks that the receipt is the judge's and is for it.
-    pub async fn claim(&self, filing: &Filing) -> Result<Signed<Receipt>, Refusal> {
+    pub async fn claim(&self, filing: &Filing) -> Result<CertifiedReceipt, Refusal> {
         match self.file(filing.clone()).await? {
             Effect::Claimed(receipt) => self.check_receipt(&filing.claim, *receipt),
             _ => Err(Refusal::malformed("the replica accepted a claim, and gave no receipt")),
@@ -78,10 +78,11 @@ impl Party {
     fn check_receipt(
         &self,
         claim: &Claim,
-        receipt: Signed<Receipt>,
-    ) -> Result<Signed<Receipt>, Refusal> {
-        let genesis = self.client().genesis();
-        genesis.replica_that_signed(&receipt).ok_or(Refusal::BadSignature)?;
+        receipt: CertifiedReceipt,
+    ) -> Result<CertifiedReceipt, Refusal> {
+        if !self.client().is_certified(&receipt) {
+            return Err(Refusal::BadSignature);
+        }
         let Receipt { id, root, output_len, output_root, .. } = receipt.body;
         let is_for_claim = id == claim.id()
             && (root, output_len, output_root) == (claim.root, claim.output_len, claim.output_root);
@@ -131,9 +132,14 @@ impl Party {
         }
     }
 
-    /// As the operator, sees that a model is registered.
+    /// As the operator, sees that a model is registered. One that is keeps its floor speed, which an earlier
+    /// release may have worked out differently.
     pub async fn register(&self, manifest: Manifest) -> Result<(), Refusal> {
-        self.ensure(Transaction::Register(Box::new(manifest))).await
+        let register = |manifest| self.ensure(Transaction::Register(Box::new(manifest)));
+        let Err(refusal) = register(manifest.clone()).await else { return Ok(()) };
+        let mut models = self.client().models().await.into_iter();
+        let known = models.find(|it| it.root() == manifest.root() && it.floor != manifest.floor);
+        register(Manifest { floor: known.ok_or(refusal)?.floor, ..manifest }).await
     }
 
     /// As the operator, makes `change` to the terms, [once at most](Self::revise).
@@ -155,6 +161,28 @@ impl Party {
             last.is_none_or(|last| last.is_granted != is_granted).then_some((version, transaction))
         })
         .await
+    }
+
+    /// As the operator, admits `to` as a reader or removes it, [once at most](Self::revise).
+    pub async fn admit(&self, to: PartyKey, is_admitted: bool) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let last = self.client().access(to).await.admission;
+            let version = last.version + 1;
+            let transaction =
+                Transaction::Admit { to, admission: Admission { version, is_admitted } };
+            (last.is_admitted != is_admitted).then_some((version, transaction))
+        })
+        .await
+    }
+
+    /// As the operator, sees that anyone may read every answer. None must have been claimed yet.
+    pub async fn make_public(&self) -> Result<(), Refusal> {
+        self.ensure(Transaction::MakePublic).await
+    }
+
+    /// As the buyer of answer `id`, sees that anyone may read it.
+    pub async fn publish(&self, id: AnswerId) -> Result<(), Refusal> {
+        self.ensure(Transaction::Publish { id }).await
     }
 
     /// Changes something that has versions. `next` reads it, and gives the next version and the

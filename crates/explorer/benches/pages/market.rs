@@ -182,6 +182,7 @@ impl Market {
             now: self.now,
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            is_public: true,
             signature: None,
         }
     }

@@ -8,8 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder, Receipt, Refusal,
-    Signed, SignedTokens, Token,
+    CertifiedReceipt, Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder,
+    Refusal, Signed, SignedTokens, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -117,7 +117,7 @@ impl Deal {
         Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
     }
 
-    pub async fn claim(&self, output: &[Token]) -> Result<Signed<Receipt>, Refusal> {
+    pub async fn claim(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {
         self.party.claim(&self.claim_of(output)).await
     }
 }

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use futures::future::Either;
 use tokio::sync::{oneshot, watch};
-use tollgate_protocol::{Batch, Effect, Identity, Outcome, PartyKey, Query, Refusal, Reply};
+use tokio::time::Instant;
+use tollgate_protocol::{Outcome, PartyKey, Query, Refusal, Reply};
 use tollgate_wire::Response;
 
-use super::checked::{Applied, ApplyResult, Checked, Logged};
+use super::certify::{add_paths, certify};
+use super::checked::{ApplyResult, Checked, Logged};
 use super::forward::Forwarder;
 use super::guarantee::{Hold, paid_ms};
 use super::metrics::{Latencies, queue_readings};
@@ -22,24 +24,22 @@ use super::quota::{Charge, Payer, Quotas, Sizes};
 use crate::clock_driver::{ClockDriver, WaitingBatch};
 use crate::consensus::peer::{Peers, refuse};
 use crate::consensus::raft::{Leadership, Raft};
+use crate::consensus::receipts::Receipts;
 use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
 use crate::leadership::Monitor;
 use crate::metrics::Reading;
 use crate::payloads::{Payloads, Verified};
 use crate::recovery::Rejoin;
-use crate::state::{Effects, Machine, RulesReply};
+use crate::state::{Machine, RulesReply};
 use crate::{Config, ReplicaId, proto};
-
-/// Signing this many receipts takes less time than waking another thread.
-const RECEIPTS_IN_PLACE: u64 = 2;
 
 pub(crate) struct Admission {
     pub proposer: Proposer,
     pub latencies: Latencies,
     pub(super) machine: Arc<Machine>,
     id: ReplicaId,
-    identity: Identity,
+    pub receipts: Arc<Receipts>,
     cpu: Arc<dyn Cpu>,
     halt: Halt,
     rejoin: Arc<Rejoin>,
@@ -56,7 +56,7 @@ impl Admission {
     pub fn new(
         config: &Config,
         host: &Host,
-        payloads: Arc<Payloads>,
+        (payloads, receipts): (Arc<Payloads>, Arc<Receipts>),
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
         clock: Arc<ClockDriver>,
@@ -71,7 +71,7 @@ impl Admission {
             latencies: Latencies::default(),
             machine,
             id: config.id,
-            identity: config.identity.clone(),
+            receipts,
             cpu: host.cpu.clone(),
             halt,
             rejoin,
@@ -192,16 +192,21 @@ impl Admission {
             Some(sizes) => Some(self.quotas.charge(Payer::Upkeep(signer), &sizes).await),
             None => None,
         };
-        let Some(Applied { effects, entry, trip_us }) =
-            self.commit_batch(rest, payloads, term, hold).await
-        else {
+        let Some(applied) = self.commit_batch(rest, payloads, term, hold).await else {
             charge.cancel();
             return None;
         };
-        let outcomes = refusals.among(self.sign_receipts(flow, effects).await?);
+        let (entry, trip) = (applied.entry, Duration::from_micros(applied.trip_us));
+        let applied_at = Instant::now();
+        let Some(outcomes) = certify(&self.receipts, signer, applied).await else {
+            charge.cancel();
+            return None;
+        };
+        // Signatures travel for up to one more round trip, which is no sign of a queue.
+        let trip = trip + applied_at.elapsed().min(trip);
+        let outcomes = refusals.among(outcomes);
         self.quotas.settle(&charge, &sizes, &outcomes);
         let room = cost * upkeep.iter().map(Charge::room).fold(charge.room(), u64::min);
-        let trip = Duration::from_micros(trip_us);
         Some(Ok((outcomes, Some(Logged { entry, trip, room }))))
     }
 
@@ -239,7 +244,7 @@ impl Admission {
     /// Who pays for a batch from a stranger's connection. None if the replica is stopping.
     async fn payer(&self, signer: PartyKey) -> Option<Payer> {
         let has_account = self.machine.was_bonded(signer) || {
-            let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
+            let account = self.machine.query(Query::Account(signer), None, || {}).await.ok()?;
             matches!(account, RulesReply::Whole(Reply::Account(Some(_))))
         };
         Some(if has_account { Payer::Account(signer) } else { Payer::Anonymous })
@@ -254,7 +259,7 @@ impl Admission {
     ) -> ApplyResult {
         if self.leader().filter(|_| !self.is_stale(term))? == self.id {
             batch.payloads = self.payloads.take_as_leader(payloads).await?;
-            self.proposer.admit(batch, hold).await
+            add_paths(&self.receipts, self.proposer.admit(batch, hold).await)
         } else {
             batch.payloads = self.payloads.take_as_follower(payloads).await;
             self.forwarder.forward(batch, wait).await
@@ -282,31 +287,16 @@ impl Admission {
         };
         let Some(checked) = self.sign_or_verify(flow, cost, admit).await else { return Ok(None) };
         let (batch, ids) = match checked.map_err(|why| refuse(follower, why))? {
-            Either::Left(admitted) => return Ok(admitted.await),
+            Either::Left(admitted) => return Ok(add_paths(&self.receipts, admitted.await)),
             Either::Right(with_claims) => with_claims,
         };
         Ok(match self.payloads.take_forwarded(follower, ids, riders).await? {
-            Some(payloads) => self.proposer.admit(Checked { payloads, ..batch }, None).await,
+            Some(payloads) => add_paths(
+                &self.receipts,
+                self.proposer.admit(Checked { payloads, ..batch }, None).await,
+            ),
             None => None,
         })
-    }
-
-    /// Signs the receipts.
-    async fn sign_receipts(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
-        let receipts =
-            effects.iter().filter(|it| matches!(it, Ok(Effect::Claimed(_)))).count() as u64;
-        let admission = self.clone();
-        let seal = move || {
-            let seal =
-                |done: Effect| done.seal(admission.machine.genesis.cluster, &admission.identity);
-            effects.into_iter().map(|effect| effect.map(seal)).collect()
-        };
-        if receipts > RECEIPTS_IN_PLACE {
-            // Making a signature takes about half as long as checking one.
-            self.sign_or_verify(flow, receipts * Batch::SIGNATURE_COST / 2, seal).await
-        } else {
-            Some(seal())
-        }
     }
 
     /// Runs `work` on a signature thread, in its turn. None if the replica is stopping.

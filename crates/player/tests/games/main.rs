@@ -111,6 +111,26 @@ fn a_backup_steps_in_for_a_lead_that_dies_at_any_move_without_waiting_to_be_call
 }
 
 #[test]
+fn a_backup_whose_own_moves_are_slow_waits_longer_for_its_lead_but_still_steps_in() {
+    let mut world = World::new(0);
+    let [own, followed] = [(); 2].map(|()| world.sell(false, false));
+    let lead = world.add(CHALLENGERS, &[RIVAL], HONEST.clone());
+    let backup = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+    world.challenge(lead, followed);
+    [own, followed].into_iter().for_each(|answer| world.challenge(backup, answer));
+    world.run_for(120);
+    world.kill(lead);
+    world.outcome_delay_ms = PARAMS.response_window_ms;
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    let start = world.rules.now();
+    world.run_until(|world| moves_of(world, backup).iter().any(|it| it.answer == followed));
+    let waited_ms = world.rules.now().since(start);
+    let window_ms = PARAMS.response_window_ms;
+    assert!((window_ms / 4..window_ms * 2 / 5).contains(&waited_ms), "{waited_ms}");
+    assert_eq!(world.settle(followed), FALLS_BY_STEP);
+}
+
+#[test]
 fn a_watcher_defends_the_right_answer_of_a_lost_server_and_not_the_wrong_one() {
     let mut world = World::new(0);
     let [right, wrong] = [true, false].map(|is_right| world.sell(is_right, false));
@@ -155,6 +175,32 @@ fn a_standby_does_nothing_until_its_server_is_lost_and_then_saves_its_answer() {
     assert_eq!(world.settle(answer), Status::Final);
     assert_eq!(games(&world, answer, RIVAL)[0].verdict.unwrap().by, By::Step);
     world.assert_idle();
+}
+
+/// The server can sign for its standby's game too, so a cheater that comes back plays that game itself.
+#[test]
+fn a_standby_that_has_enrolled_for_a_lie_makes_no_move_whether_or_not_the_cheater_plays_on() {
+    for (is_cheater_back, by) in [(false, By::Timeout), (true, By::Step)] {
+        let mut world = World::new(0);
+        world.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(key(STANDBY)) });
+        let answer = world.sell(false, false);
+        let watcher = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+        world.challenge(watcher, answer);
+        world.run_until(|world| world.rules.next_move(answer).is_some());
+        let deadline = world.rules.next_move(answer).unwrap().deadline;
+        // A standby that starts while its server is late enrols without waiting for its replay.
+        world.run_until(|world| deadline.since(world.rules.now()) < 1000);
+        let standby =
+            world.add(Role::Standby([key(SERVER)].into()), &[STANDBY], Vouching(HONEST.clone()));
+        world.run_until(|world| world.rules.now() > deadline);
+        if is_cheater_back {
+            world.add(Role::Servers, &[SERVER], liar(20, 9));
+        }
+        assert_eq!(world.settle(answer), Status::Overturned(By::Timeout));
+        assert!(matches!(world.processes[standby].sent[..], [Transaction::Volunteer { .. }]));
+        let standbys_game = games(&world, answer, SERVER)[0];
+        assert_eq!(standbys_game.verdict, Some(Verdict { winner: Side::Challenger, by }));
+    }
 }
 
 #[test]

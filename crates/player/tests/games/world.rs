@@ -11,9 +11,9 @@ use tollgate_player::{
 };
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, ClusterId, Credits, Economics, Effect,
-    Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey,
-    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Scope, Status, Tariff, Task,
-    Transaction, Transcript, Turn,
+    Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey, Payload,
+    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Status, Tariff, Task, Transaction,
+    Transcript, Turn,
 };
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_vm::tokens_root;
@@ -67,10 +67,14 @@ pub struct Process {
 
 pub struct World {
     pub rules: Rules<MemoryStore>,
+    /// By answer.
+    payloads: Vec<Payload>,
     pub processes: Vec<Process>,
     pub rng: ChaCha8Rng,
     /// Whether the judge is busy at times, and what it says comes late and out of order.
     pub is_rough: bool,
+    /// How long an outcome takes to come back.
+    pub outcome_delay_ms: u64,
     manifest: Manifest,
     audiences: Audiences,
     orders: u128,
@@ -93,13 +97,16 @@ impl World {
             Genesis { cluster: CLUSTER, operator, replicas: [operator; _], settings, terms };
         let mut world = Self {
             rules: Rules::open(MemoryStore::default(), &genesis).unwrap(),
+            payloads: vec![],
             processes: vec![],
             rng: ChaCha8Rng::seed_from_u64(seed),
             is_rough: false,
+            outcome_delay_ms: 0,
             manifest: manifest(HONEST.0.model(), "tiny"),
             audiences: Audiences::new(&PARAMS),
             orders: 0,
         };
+        world.must(OPERATOR, Transaction::MakePublic);
         world.must(OPERATOR, Transaction::Register(Box::new(world.manifest.clone())));
         for party in USER..PARTIES {
             world.must(OPERATOR, Transaction::Issue { to: key(party), total: Credits(1 << 40) });
@@ -150,11 +157,12 @@ impl World {
             shortened_by: 0,
         };
         let order = identity(USER).sign(CLUSTER, order);
-        let Filing { claim, .. } =
+        let Filing { claim, payload } =
             Filing::new(CLUSTER, &order, &self.manifest, &prompt, &output, cache_root);
         let Effect::Claimed(receipt) = self.must(SERVER, claim.into()) else {
             panic!("no receipt");
         };
+        self.payloads.push((*payload).clone());
         receipt.answer
     }
 
@@ -198,7 +206,7 @@ impl World {
         process.suspects.push(answer);
         let parties = Vec::from_iter((0..process.keys.len() as u32).map(PartyNo));
         if let Some(tracker) = &mut process.tracker {
-            tracker.challenge(&transcript(&self.rules, answer), &parties);
+            tracker.challenge(&transcript(&self.rules, &self.payloads, answer), &parties);
         }
     }
 
@@ -276,6 +284,7 @@ impl World {
             self.deliver(process, move |tracker| {
                 tracker.handle_outcome(party, transaction, outcome)
             });
+            self.processes[process].inbox.last_mut().unwrap().0.0 += self.outcome_delay_ms;
         }
     }
 
@@ -312,7 +321,7 @@ impl World {
 
     fn respond(&mut self, process: usize, line: Line, owed: &PendingMove) -> Option<Transaction> {
         let Process { strategy, traces, replays, .. } = &mut self.processes[process];
-        let transcript = transcript(&self.rules, owed.answer);
+        let transcript = transcript(&self.rules, &self.payloads, owed.answer);
         let trace = traces.entry(owed.answer).or_insert_with(|| strategy.trace(&transcript));
         if owed.turn == Turn::Audit {
             *replays += 1;
@@ -323,6 +332,6 @@ impl World {
     }
 }
 
-fn transcript(rules: &Rules<MemoryStore>, answer: AnswerNo) -> Transcript {
-    ask!(rules, Transcripts(Scope::Only(vec![answer]))).items.remove(0)
+fn transcript(rules: &Rules<MemoryStore>, payloads: &[Payload], answer: AnswerNo) -> Transcript {
+    rules.kept_claim(answer).unwrap().join(payloads[answer.0 as usize].clone())
 }

@@ -7,7 +7,7 @@ use std::iter;
 
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, KeptClaim, Overview, Page,
-    PurchaseView, Query, Reply, Scope, Status,
+    PurchaseView, Query, Refusal, Reply, Scope, Status,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
@@ -21,7 +21,9 @@ const PAGE_UNITS: usize = 2048;
 const TRANSCRIPT_UNITS: usize = 4;
 
 impl<S: Store> Rules<S> {
-    /// Answers a question about the state as it is now. The rules hold no tokens, so whoever has the
+    /// Answers a question about the state as it is now. It withholds nothing: see [`screen`](Self::screen).
+    ///
+    /// The rules hold no tokens, so whoever has the
     /// payloads must answer [`Query::Transcripts`] from [`kept_claims`](Self::kept_claims) instead.
     pub fn query(&self, query: &Query) -> Reply {
         let ledger = &self.state.ledger;
@@ -50,6 +52,10 @@ impl<S: Store> Rules<S> {
             }
             Query::Transcripts(_) => Reply::Transcripts(Page { items: Vec::new(), next: None }),
             Query::ClaimNotes(from) => Reply::ClaimNotes(self.claim_notes(*from)),
+            Query::SignedRead(_) => {
+                Reply::Refused(Refusal::malformed("only a replica takes a signed read"))
+            }
+            Query::Access(key) => Reply::Access(self.state.access(*key)),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
             Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
@@ -139,6 +145,7 @@ impl<S: Store> Rules<S> {
             now: self.now(),
             games,
             is_pruned: self.is_pruned(answer.no),
+            is_public: self.read(&(), || state.is_public(answer.no))?,
             signature: None,
         })
     }

@@ -121,12 +121,12 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let body = [batch.clone(), encode(&claim.payload)].concat();
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
-        let signer = judges.secrets(replica).identity();
-        let same = Ok(Effect::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
-        assert_eq!(
-            submit_with(&judge, &signed(id, server, transactions.clone()), &payloads).await,
-            Some(Ok(vec![same.clone()]))
-        );
+        let is_same = |outcome: &tollgate_protocol::Outcome| matches!(outcome, Ok(Effect::Claimed(it)) if it.body == receipt.body && it.holds(&cluster.genesis));
+        let again = submit_with(&judge, &signed(id, server, transactions.clone()), &payloads)
+            .await
+            .unwrap()
+            .unwrap();
+        assert!(again.len() == 1 && is_same(&again[0]), "{again:?}");
         // Signed afresh where it still decodes, so that the damage gets past the first check.
         let mangle = async |place: usize| {
             let mut body = body.clone();
@@ -138,7 +138,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
                 .await
                 .expect("an answer")
                 .and_then(|mut all| all.remove(0));
-            assert!(outcome.is_err() || outcome == same, "byte {place}: {outcome:?}");
+            assert!(outcome.is_err() || is_same(&outcome), "byte {place}: {outcome:?}");
         };
         stream::iter(0..body.len())
             .filter(|place| std::future::ready(place % ALL.len() == replica))

@@ -1,7 +1,7 @@
 //! Wherever a lie is, the game finds it.
 
 use tollgate_adversary::{Edit, Lie, Play, Plot, Rng};
-use tollgate_protocol::{Interval, NodeIndex, Refusal, Sampling, StepIndex};
+use tollgate_protocol::{BadPayload, Interval, NodeIndex, Refusal, Sampling, StepIndex};
 
 use crate::table::{ARITIES, Fork, OVERTURNED, TINY, Table, UPHELD, last_step};
 
@@ -111,6 +111,6 @@ fn an_output_that_just_ends_early_or_runs_on_is_rejected_at_purchase() {
     for max_tokens in [1, 4] {
         let mut table = Table::with(32, &[9, 8], Sampling::GREEDY, max_tokens);
         let refusal = table.cheat(0, Plot { lie: Lie::Stop, play: Play::Prompt }).err();
-        assert!(matches!(refusal, Some(Refusal::Malformed(_))), "{refusal:?}");
+        assert_eq!(refusal, Some(Refusal::BadPayload(BadPayload::StopRule)));
     }
 }

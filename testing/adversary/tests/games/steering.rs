@@ -6,7 +6,7 @@ use tollgate_adversary::{Edit, Forgery, Lie, Play, Plot, Rng, Word};
 use tollgate_constraints::{Constraint, Preferences};
 use tollgate_model::spec::automaton::COUNT_SHIFT;
 use tollgate_model::{Engine, Model, Revision, Shape, Weights};
-use tollgate_protocol::{NodeIndex, Refusal, Sampling, StepIndex};
+use tollgate_protocol::{BadPayload, NodeIndex, Refusal, Sampling, StepIndex};
 use tollgate_vm::{MAX_STEERING, tokens_root};
 
 use crate::table::{OVERTURNED, TINY, Table, UPHELD, last_step};
@@ -82,14 +82,12 @@ fn no_steering_that_the_judge_admits_traps_an_honest_server() {
 fn the_judge_refuses_too_much_steering_and_a_prompt_outside_the_vocabulary_before_it() {
     let truth = || steered(&[1]).assignment().truth();
     let too_long = steered(&[1; MAX_STEERING + 1]).sell(truth());
-    assert!(matches!(too_long, Err(Refusal::Malformed(why)) if why.contains("steering")));
+    assert!(matches!(too_long, Err(Refusal::BadPayload(BadPayload::OverLimit))));
 
     let mut table = steered(&[1]);
     table.prompt[2] = 288;
     table.task.prompt_root = tokens_root(&table.prompt);
-    assert!(
-        matches!(table.sell(truth()), Err(Refusal::Malformed(why)) if why.contains("vocabulary"))
-    );
+    assert!(matches!(table.sell(truth()), Err(Refusal::BadPayload(BadPayload::OutsideVocabulary))));
 }
 
 static COUNTING: LazyLock<Engine> = LazyLock::new(|| {

@@ -66,6 +66,8 @@ const COUNTDOWN: Duration = Duration::from_millis(300);
 struct Run {
     plan: Plan,
     cast: Cast,
+    /// The key with which tokens are read back.
+    reader: Identity,
     split: Split,
     conduct: Conduct,
     cluster: Cluster,
@@ -171,6 +173,7 @@ impl Run {
             client: Client::new(cluster.genesis.clone(), tap.clone(), 0),
             tally: Tally::new(&plan, split).into(),
             cast: Cast::new(),
+            reader: operator.clone(),
             phase: watch::Sender::default(),
             monitor: Mutex::default(),
             site: Arc::new(site.into()),
@@ -189,7 +192,7 @@ impl Run {
 
     /// A client that may read every answer's tokens. The history does not have its reads.
     fn reader(&self) -> Client {
-        Client::connect(&self.tap.cluster())
+        Client::connect_as(&self.tap.cluster(), &self.reader)
     }
 
     fn violate(&self, kind: Broken, what: impl Into<String>) {

@@ -103,6 +103,9 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Permit { .. }
+        | Transaction::Admit { .. }
+        | Transaction::Publish { .. }
+        | Transaction::MakePublic
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
     };
@@ -118,7 +121,16 @@ fn short_hash(dissection: &Dissection) -> u32 {
 fn outcome(outcome: &Outcome) -> Value {
     match outcome {
         Ok(Effect::Accepted | Effect::Each(_)) => json!({ "outcome": "accepted" }),
-        Ok(Effect::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
+        Ok(Effect::Claimed(it)) => json!({
+            "outcome": "claimed",
+            "receipt": receipt(&it.body),
+            "certificate": {
+                "server": it.server,
+                "entry": it.entry,
+                "root": it.root().root.to_string(),
+                "signers": it.certificate.map(|signature| signature.replica),
+            },
+        }),
         Ok(Effect::Backed { assertion, ahead }) => {
             json!({ "outcome": "backed", "backs": assertion.0, "ahead": ahead })
         }
@@ -157,6 +169,8 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::BadProof => "bad_proof",
         Refusal::BadPass => "bad_pass",
         Refusal::NoSeat => "no_seat",
+        Refusal::NotAdmitted => "not_admitted",
+        Refusal::NotBuyer => "not_buyer",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",

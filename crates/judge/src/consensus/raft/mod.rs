@@ -38,6 +38,7 @@ use self::supervisor::SupervisedNetwork;
 pub(crate) use self::supervisor::{Supervisor, VoteStore};
 pub(crate) use self::types::{Commands, Types};
 use crate::consensus::peer::Peers;
+use crate::consensus::receipts::Receipts;
 use crate::halt::{Halt, Stopped};
 use crate::payloads::Payloads;
 use crate::{Host, ReplicaId};
@@ -46,7 +47,7 @@ use crate::{Host, ReplicaId};
 pub(crate) async fn start(
     id: ReplicaId,
     host: &Host,
-    payloads: Arc<Payloads>,
+    (payloads, receipts): (Arc<Payloads>, Arc<Receipts>),
     transfers: Transfers,
     supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
@@ -54,7 +55,7 @@ pub(crate) async fn start(
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
     let machine = payloads.machine().clone();
-    let applier = Applier::new(machine.clone());
+    let applier = Applier::new(machine.clone(), receipts);
     let log = LogStore::new(host, payloads, supervisor.clone(), halt.clone());
     let is_silent = supervisor.is_silent();
     let network = Arc::new(SupervisedNetwork { network: host.network.clone(), is_silent });

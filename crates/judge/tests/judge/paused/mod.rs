@@ -39,6 +39,7 @@ mod partitions;
 mod payloads;
 mod pipeline;
 mod readings;
+mod receipts;
 mod recovery;
 mod refusals;
 mod replacements;
