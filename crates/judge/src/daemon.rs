@@ -18,7 +18,7 @@ use crate::host::os::{
     keep_presence, payload_files, report_footprint, serve_peers, touch_program,
 };
 use crate::metrics::Metrics;
-use crate::recovery::backup::refuse_unfinished_restore;
+use crate::recovery::backup::restoring::refuse_unfinished_restore;
 use crate::{Boot, Config, Host, Replica, Stopped, api::http};
 
 /// What a daemon is started with.

@@ -49,11 +49,13 @@ pub use local::{LocalJudge, found_judge};
 pub use metrics::Reading;
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
-pub use recovery::backup::{begin_restore, keep_backup, restore, restore_onto};
+pub use recovery::backup::BackedUp;
+pub use recovery::backup::keeping::keep_backup;
+pub use recovery::backup::restoring::{begin_restore, restore, restore_onto};
 pub use recovery::operator::{
     FoundingState, Operator, OperatorError, OperatorRecord, RecordStore, Salvaged,
 };
-pub use recovery::upgrade::install_upgrade;
+pub use recovery::upgrade::{Converted, install_upgrade, restore_converted};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
 pub use state::TABLES;

@@ -1,21 +1,19 @@
-//! The file of a backup, as every release so far has framed it.
+//! The file of a backup, as releases framed it before payloads left the rows.
 //!
 //! These types are frozen copies: they describe files that exist, and do not follow the judge's own.
 //! A file is a header and then parts. Each part is its length, a protobuf message, and the hash of
 //! all the messages so far.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 
 use bytes::Bytes;
 use prost::Message;
 use tollgate_protocol::ClusterId;
-use tollgate_wire::{Position, Row};
+use tollgate_wire::Row;
 
 const MAGIC: [u8; 18] = *b"tollgate backup 1\n";
-/// A part ends with the row that takes it past this.
-const PART_BYTES: usize = 256 << 10;
 /// Above any part that a release wrote, so a damaged length cannot exhaust memory.
 const MAX_PART_BYTES: u64 = 256 << 20;
 
@@ -107,38 +105,6 @@ impl Iterator for BackupRows {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_row().transpose()
-    }
-}
-
-/// Writes `rows` as a backup of `cluster` at `position`.
-pub fn write(
-    mut file: impl Write,
-    cluster: ClusterId,
-    Position { term, index }: Position,
-    mut rows: impl Iterator<Item = io::Result<Row>>,
-) -> io::Result<()> {
-    file.write_all(&MAGIC)?;
-    file.write_all(&cluster.0)?;
-    let mut hasher = blake3::Hasher::new();
-    loop {
-        let mut part = Part::default();
-        let mut part_bytes = 0;
-        while part_bytes < PART_BYTES && part.end.is_none() {
-            match rows.next().transpose()? {
-                Some(Row { table, key, value }) => {
-                    part_bytes += key.len() + value.len();
-                    part.rows.push(PartRow { table: table.into(), key, value });
-                }
-                None => part.end = Some(End { position: Some(EndPosition { term, index }) }),
-            }
-        }
-        let bytes = part.encode_to_vec();
-        file.write_all(&(bytes.len() as u64).to_le_bytes())?;
-        file.write_all(&bytes)?;
-        file.write_all(hasher.update(&bytes).finalize().as_bytes())?;
-        if part.end.is_some() {
-            return file.flush();
-        }
     }
 }
 

@@ -94,6 +94,12 @@ impl Conversion {
     pub fn payloads(&self) -> io::Result<Payloads> {
         self.state.payloads()
     }
+
+    /// All that a replica's disk is made from.
+    pub(crate) fn for_replica(&self) -> io::Result<tollgate_judge::Converted> {
+        let position = self.position();
+        Ok(tollgate_judge::Converted { position, rows: self.rows()?, payloads: self.payloads()? })
+    }
 }
 
 fn grace_ms(genesis: &Genesis) -> u64 {

@@ -30,7 +30,7 @@ enum Entry {
 
 /// Whether this file or folder is one that the new disk replaces.
 pub fn is_replaced(name: &str) -> bool {
-    ["state", "log", "attendance"].contains(&name) || name.starts_with("born-")
+    ["state", "log", "payloads", "attendance"].contains(&name) || name.starts_with("born-")
 }
 
 /// Fails if `data` is a mirror's.
@@ -72,7 +72,7 @@ pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String
 
 /// Writes the new disk in `draft`.
 pub fn write(draft: &Path, conversion: &Conversion) -> anyhow::Result<()> {
-    Ok(tollgate_judge::install_upgrade(draft, conversion.position(), conversion.rows()?)?)
+    Ok(tollgate_judge::install_upgrade(draft, conversion.for_replica()?)?)
 }
 
 #[cfg(test)]

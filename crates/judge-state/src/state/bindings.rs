@@ -10,6 +10,7 @@ use tollgate_rules::{LiveAnswers, Rules};
 use tollgate_segments::{Live, Store};
 
 use super::Buffer;
+use super::leases::Leases;
 
 /// More claims than fit in one entry.
 const MAX_ENTRY_CLAIMS: u64 = 1 << 14;
@@ -22,6 +23,8 @@ pub struct Bindings {
     pub store: Store,
     /// The first answer whose payload may be lacking, among those that no repair has looked at since.
     pub suspect_from: watch::Sender<Option<u64>>,
+    /// What backups are still copying.
+    pub leases: Leases,
     /// The index of the last durable checkpoint, and the answers that are live in it.
     durable: Mutex<(u64, Arc<Live>)>,
 }
@@ -35,7 +38,7 @@ pub fn live_answers(rules: &Rules<Buffer>) -> Live {
 impl Bindings {
     /// Nothing is known about what `store` lacks.
     pub fn new(store: Store) -> Self {
-        Self { store, suspect_from: watch::Sender::new(Some(0)), durable: Mutex::default() }
+        Self { store, suspect_from: watch::Sender::new(Some(0)), leases: Leases::default(), durable: Mutex::default() }
     }
 
     /// Notes that the payloads of `answer` and of later ones may be lacking.
@@ -47,9 +50,10 @@ impl Bindings {
         });
     }
 
-    /// The index of the last durable checkpoint, and the answers that are live in it.
+    /// The index of the last durable checkpoint, and the answers that are live in it or leased.
     pub fn durable(&self) -> (u64, Arc<Live>) {
-        self.durable.lock().clone()
+        let (index, live) = self.durable.lock().clone();
+        (index, self.leases.widen(live))
     }
 
     pub(super) fn handle_accepted(&self, answer: AnswerNo, claim: &Claim) {
@@ -59,7 +63,9 @@ impl Bindings {
     }
 
     pub(super) fn handle_durable(&self, index: u64, live: Live) {
-        *self.durable.lock() = (index, live.into());
+        let live = Arc::new(live);
+self.leases.handle_checkpoint(index, &live);
+*self.durable.lock() = (index, live);
     }
 
     /// A snapshot has brought `rules`, in place of some that had yet to accept the answer `next`, and to

@@ -350,10 +350,13 @@ impl Replica {
     }
 
     async fn export(&self) -> io::Result<Answers> {
+        let lease = self.payloads.lease();
         let export = tokio::time::timeout(CHECKPOINT_PATIENCE, self.hashed_rows()).await??;
+        let payloads = self.payloads.export(lease.clone(), export.position.index)?;
         let end = End { vote: None, position: Some(raft::log_id(export.position).encode()) };
         let parts = snapshot::parts(export, end, self.host.cpu.clone(), self.halt.clone());
-        Ok(parts.map(|part| Ok(Answer::Exported(part))).boxed())
+        let parts = parts.inspect(move |_| _ = lease.renew(0));
+Ok(parts.map(|part| Ok(Answer::Exported(part))).chain(payloads).boxed())
     }
 
     async fn commit(&self, commands: Commands) -> io::Result<Answer> {

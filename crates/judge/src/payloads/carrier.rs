@@ -17,6 +17,7 @@ use tollgate_segments::Id;
 
 use super::commit_check::CommitCheck;
 use super::disk::{Held, PayloadDisk};
+use super::export::Export;
 use super::fetch::{self, Fetcher};
 use super::push::{self, PushQueue};
 use super::repair::Repair;
@@ -71,6 +72,18 @@ impl Payloads {
 
     pub fn machine(&self) -> &Arc<Machine> {
         &self.disk.machine
+    }
+
+    /// The payloads of the checkpoint at `index`, which `lease` must cover, for a backup.
+    pub fn export(&self, lease: Arc<Lease>, index: u64) -> io::Result<Responses> {
+        let live = lease.choose(index).ok_or_else(|| io::Error::other("the backup has stalled"))?;
+        let export = Export { disk: self.disk.clone(), fetcher: self.fetcher.clone(), live, lease };
+        Ok(export.into_stream().map(|sent| sent.map(response::Kind::ExportedPayloads)).boxed())
+    }
+
+    /// Keeps the payloads of every checkpoint from now on.
+    pub fn lease(&self) -> Arc<Lease> {
+        self.disk.bindings.leases.grant().into()
     }
 
     /// Sends on the payloads of a party's batch, at a follower. The result goes to the leader with the batch.

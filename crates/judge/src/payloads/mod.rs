@@ -14,6 +14,7 @@
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
 //! | [`repair`] | Refills and scrubs the store, and deletes what is dead |
+//! | [`export`] | Sends them to a backup |
 //! | [`transcripts`] | Joins the rules' headers with payloads, for readers |
 //!
 //! Pushes and riders may be lost. Whoever then lacks a payload fetches it, so they only save time.
@@ -21,6 +22,7 @@
 mod carrier;
 mod commit_check;
 mod disk;
+mod export;
 mod fetch;
 mod push;
 mod repair;

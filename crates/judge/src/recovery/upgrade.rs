@@ -1,37 +1,57 @@
-//! The disk with which a replica begins after `tollgate upgrade`.
+//! Disks that are made from an earlier release's backup, which the caller has converted.
 
 use std::io;
 use std::path::Path;
 
-use tollgate_protocol::encode;
-
 use crate::Position;
-use crate::host::os::{FileLog, FileState};
-use crate::host::{LogDisk, Rows, StateDisk, Vote};
-use crate::recovery::fencing::Record;
-use crate::recovery::rejoin::NOBODY;
+use crate::host::Rows;
+use crate::recovery::backup::file::AnswerPayload;
+use crate::recovery::backup::restoring::{NewDisk, Source, restore_with, with_files};
 
-/// How many rows are handed to the store at once.
-const BATCH_ROWS: usize = 256;
+/// How many rows or payloads are handed to their store at once.
+const BATCH: usize = 64;
 
-/// Writes a replica's two stores in the empty `folder`, with `rows` as the state at `position`.
+/// A whole state in this release's format.
+pub struct Converted {
+    /// The last entry that it reflects.
+    pub position: Position,
+    /// All its rows.
+    pub rows: Rows,
+    /// Each live answer's number, and its payload.
+    pub payloads: Box<dyn Iterator<Item = io::Result<AnswerPayload>>>,
+}
+
+/// Writes a replica's stores in the empty `folder`.
 ///
 /// Unlike a restore, this gives nothing up: the caller has made sure that no replica holds anything later.
 /// So the disk is whole, and the judge goes on in the same epoch.
-pub fn install_upgrade(folder: &Path, position: Position, mut rows: Rows) -> io::Result<()> {
-    let state = FileState::open(&folder.join("state"))?;
-    let mut staged = state.stage()?;
-    loop {
-        let batch = rows.by_ref().take(BATCH_ROWS).collect::<io::Result<Vec<_>>>()?;
-        if batch.is_empty() {
-            break;
-        }
-        staged.extend(batch)?;
-    }
-    staged.install(position)?;
+pub fn install_upgrade(folder: &Path, state: Converted) -> io::Result<()> {
+    install(folder, state, Source::Upgrade).map(drop)
+}
 
-    let log: &dyn LogDisk = &FileLog::open(&folder.join("log"))?;
-    log.save_vote(Vote { term: position.term, replica: NOBODY, elected: false })?;
-    log.save_record(encode(&Record::of_upgrade()).into())?;
-    futures::executor::block_on(log.sync())
+/// As [`restore`](crate::restore).
+pub fn restore_converted(state: Converted, data: &Path) -> io::Result<Position> {
+    restore_with(data, |folder| install(folder, state, Source::Backup))
+}
+
+fn install(folder: &Path, converted: Converted, source: Source) -> io::Result<Position> {
+    with_files(folder, async |state, log, payloads| {
+        let mut disk = NewDisk::open(state, payloads)?;
+        in_batches(converted.rows, |rows| disk.rows.extend(rows))?;
+        in_batches(converted.payloads, |payloads| disk.payloads.restore(&payloads))?;
+        disk.finish(log, converted.position, source).await
+    })
+}
+
+fn in_batches<T>(
+    mut items: impl Iterator<Item = io::Result<T>>,
+    mut store: impl FnMut(Vec<T>) -> io::Result<()>,
+) -> io::Result<()> {
+    loop {
+        let batch = items.by_ref().take(BATCH).collect::<io::Result<Vec<_>>>()?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        store(batch)?;
+    }
 }

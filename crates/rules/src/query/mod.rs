@@ -155,8 +155,13 @@ impl<S: Store> Rules<S> {
 
     /// None once the answer's tokens may go.
     pub fn kept_claim(&self, no: AnswerNo) -> Option<KeptClaim> {
+        self.state.keeps_tokens(no).then(|| self.claim_of(no))?
+    }
+
+    /// The same, even if the answer's tokens may have gone.
+    pub fn claim_of(&self, no: AnswerNo) -> Option<KeptClaim> {
         let state = &self.state;
-        let answer = state.keeps_tokens(no).then(|| self.read(&(), || state.answer(no)))??;
+        let answer = self.read(&(), || state.answer(no))?;
         Some(KeptClaim { summary: state.summary(&answer), payload_id: state.payload_id(&answer) })
     }
 

@@ -1,0 +1,131 @@
+//! Puts a new backup in the place of an earlier one, and of nothing else.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use tollgate_protocol::ClusterId;
+use tollgate_rules::Table;
+
+use super::file::{ANY_MAGIC, BackupReader, damaged};
+use crate::Position;
+use crate::consensus::peer::snapshot;
+use crate::state::Milestones;
+
+/// Gives the whole backup in `draft` the name `file`, unless that would replace a later one,
+/// one of a log that the judge has lost, or a file that is no backup.
+///
+/// A backup may stall for any length of time, and another may be confirmed meanwhile.
+pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
+    File::open(draft)?.sync_all()?;
+    let file = &std::path::absolute(file)?;
+    let directory = File::open(file.parent().unwrap_or(file))?;
+    // The lock only keeps two backups from making each other fail. Some network file systems have none,
+    // and it may be held for long, as by `flock` around this very command.
+    let is_held = || matches!(directory.try_lock(), Err(TryLockError::WouldBlock));
+    (0..500)
+        .take_while(|_| is_held())
+        .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+    Successor::check(draft, file)?.replace(file)?;
+    directory.sync_all()
+}
+
+/// A whole backup that is about to replace a file, under a name by which its rivals find it.
+///
+/// Each takes such a name, removes its rivals, and only then checks the file. So one that stalls
+/// after its check has nothing left to rename by the time that another has replaced the file.
+pub(super) struct Successor(PathBuf);
+
+impl Successor {
+pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
+        let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
+        let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
+        let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
+        let new = read_header(draft)?;
+        let successor = Self(file.with_file_name(&own));
+        fs::rename(draft, &successor.0)?;
+        for entry in fs::read_dir(file.parent().unwrap_or(file))? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(|it| it.starts_with(&prefix) && it != own) {
+                match fs::remove_file(entry.path()) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removal => removal?,
+                }
+            }
+        }
+        let why = match earlier_backup(file)?.filter(|found| found.cluster == new.cluster) {
+            Some(found) if found.position > new.position => format!(
+                "it holds a backup of {}, and this one is only of {}",
+                found.position, new.position
+            ),
+            Some(found) if new.milestones.rule_out(&found.milestones) => format!(
+                "it holds a backup of {}, and the judge no longer has that log: it has been \
+                 founded anew on empty disks, or has gone back. Keep that file",
+                found.position
+            ),
+            _ => return Ok(successor),
+        };
+        Err(io::Error::other(format!("{why}; use another name")))
+    }
+
+pub(super) fn replace(self, file: &Path) -> io::Result<()> {
+        fs::rename(&self.0, file).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => {
+                io::Error::other("another backup to that name has overtaken this one; try again")
+            }
+            _ => error,
+        })
+    }
+}
+
+impl Drop for Successor {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.0);
+    }
+}
+
+/// What the first parts of a backup say.
+pub(super) struct BackupHeader {
+    cluster: ClusterId,
+pub(super) position: Position,
+    milestones: Milestones,
+}
+
+/// The backup at `file`, if there is one that this release can read. Fails if anything else than a
+/// backup or an empty file is there: it may be a key.
+fn earlier_backup(file: &Path) -> io::Result<Option<BackupHeader>> {
+    let metadata = match fs::metadata(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        metadata => metadata?,
+    };
+    let mut first = vec![];
+    if metadata.is_file() {
+        File::open(file)?.take(ANY_MAGIC.len() as u64).read_to_end(&mut first)?;
+    }
+    if !metadata.is_file() || !first.is_empty() && first != ANY_MAGIC {
+        return Err(io::Error::other("what is there is not a backup; use another name"));
+    }
+    match read_header(file) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        start => start.map(Some),
+    }
+}
+
+pub(super) fn read_header(file: &Path) -> io::Result<BackupHeader> {
+    let mut file = BackupReader::new(File::open(file)?)?;
+    let mut part = file.read_part()?;
+    let at = part.position.or(part.end.and_then(|end| end.position)).ok_or_else(damaged)?;
+    let position = Position { term: at.term, index: at.index };
+    // Tables come in order.
+    let milestones = loop {
+        let is_last =
+            part.end.is_some() || part.rows.iter().any(|it| it.table > Table::Singles as u32);
+        let mut rows = part.rows.into_iter().filter_map(snapshot::row);
+        match rows.find_map(|row| Milestones::in_row(&row)) {
+            None if !is_last => part = file.read_part()?,
+            found => break found.unwrap_or_default(),
+        }
+    };
+    Ok(BackupHeader { cluster: file.cluster, position, milestones })
+}
+
