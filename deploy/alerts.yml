@@ -151,6 +151,14 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind its leader"
           action: Stop no other replica, and check this one's disk and network.
 
+      - alert: ReplicaDiskFilling
+        expr: tollgate_judge_claims_paused == 1 or predict_linear(tollgate_judge_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within four hours"
+          action: Enlarge it. New claims wait while fewer than three replicas have 512 MiB free.
+
       - alert: ReplicaLinksBroken
         expr: tollgate_judge_links_broken == 1 or rate(tollgate_judge_uncalled_held_clock_seconds[2m]) > 0.5
         for: 1m

@@ -38,7 +38,12 @@ pub fn live_answers(rules: &Rules<Buffer>) -> Live {
 impl Bindings {
     /// Nothing is known about what `store` lacks.
     pub fn new(store: Store) -> Self {
-        Self { store, suspect_from: watch::Sender::new(Some(0)), leases: Leases::default(), durable: Mutex::default() }
+        Self {
+            store,
+            suspect_from: watch::Sender::new(Some(0)),
+            leases: Leases::default(),
+            durable: Mutex::default(),
+        }
     }
 
     /// Notes that the payloads of `answer` and of later ones may be lacking.
@@ -64,8 +69,8 @@ impl Bindings {
 
     pub(super) fn handle_durable(&self, index: u64, live: Live) {
         let live = Arc::new(live);
-self.leases.handle_checkpoint(index, &live);
-*self.durable.lock() = (index, live);
+        self.leases.handle_checkpoint(index, &live);
+        *self.durable.lock() = (index, live);
     }
 
     /// A snapshot has brought `rules`, in place of some that had yet to accept the answer `next`, and to

@@ -143,6 +143,10 @@ fn check_payloads(
             && let Some(encoded) = sent.next()
             && refusals.iter().all(|&(refused, _)| refused != index)
         {
+            if machine.meters.claims_paused.get() > 0 {
+                refusals.push((index, Refusal::Busy { retry_after_ms: 1000 }));
+                continue;
+            }
             match Verified::from_party(machine, claim, encoded) {
                 Ok(payload) => verified.push(payload),
                 Err(refusal) => refusals.push((index, refusal)),

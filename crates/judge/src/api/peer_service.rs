@@ -111,6 +111,7 @@ impl Replica {
                 return Ok(self.payloads.receive_pushes(sender, only!(Asked::Push, all(first))));
             }
             Asked::Fetch(_) => return Ok(self.payloads.serve(only!(Asked::Fetch, all(first)))),
+            Asked::FreeBytes(_) => Answer::FreeBytes(self.machine.meters.disk_free_bytes.get()),
             Asked::Extent(_) => Answer::Extent(self.extent()),
             Asked::Footing(_) => {
                 let footing = Footing {
@@ -356,7 +357,7 @@ impl Replica {
         let end = End { vote: None, position: Some(raft::log_id(export.position).encode()) };
         let parts = snapshot::parts(export, end, self.host.cpu.clone(), self.halt.clone());
         let parts = parts.inspect(move |_| _ = lease.renew(0));
-Ok(parts.map(|part| Ok(Answer::Exported(part))).chain(payloads).boxed())
+        Ok(parts.map(|part| Ok(Answer::Exported(part))).chain(payloads).boxed())
     }
 
     async fn commit(&self, commands: Commands) -> io::Result<Answer> {
@@ -416,6 +417,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Push(_)
         | Asked::Fetch(_)
         | Asked::Extent(_)
+        | Asked::FreeBytes(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)
         | Asked::LogTime(_)

@@ -27,7 +27,7 @@ use super::verified::Verified;
 use crate::consensus::peer::{Peers, others, refuse};
 use crate::halt::Halt;
 use crate::proto::{self, Extent, Fetch, Push, response};
-use crate::state::Machine;
+use crate::state::{Lease, Machine};
 use crate::{Host, Position, ReplicaId};
 
 /// A batch's payloads ride if they come to no more than this.
@@ -55,6 +55,9 @@ impl Payloads {
         let peers = Peers::new(host.network.clone());
         let disk = PayloadDisk::new(host, machine, halt.clone());
         let fetcher = Arc::new(Fetcher::new(id, peers.clone(), disk.clone()));
+        let watching = super::room::watch(id, disk.clone(), host.payloads.clone(), peers.clone());
+        // It fails only when the replica stops.
+        halt.spawn(async { drop(watching.await) });
         let start_pushes = |peer| {
             let queue = Arc::<PushQueue>::default();
             halt.spawn(queue.clone().run(peers.clone(), peer));

@@ -57,7 +57,9 @@ impl Export {
         let (mut answers, lacking) = self.disk.with_store(read).await?;
         let (fetched, is_final) = self.fetcher.fetch_answers(lacking).await;
         if !is_final {
-            return Err(io::Error::other("it lacks some tokens, and a peer that may have them is silent"));
+            return Err(io::Error::other(
+                "it lacks some tokens, and a peer that may have them is silent",
+            ));
         }
         if !self.lease.renew(first) {
             return Err(io::Error::other("the backup stalled, and its tokens are no longer kept"));
@@ -71,7 +73,10 @@ impl Export {
 }
 
 /// The first of `answers` with their payloads' ids, as many as make one message.
-fn name_payloads(rules: &Rules<Buffer>, answers: impl Iterator<Item = u64>) -> io::Result<Vec<(u64, Id)>> {
+fn name_payloads(
+    rules: &Rules<Buffer>,
+    answers: impl Iterator<Item = u64>,
+) -> io::Result<Vec<(u64, Id)>> {
     let mut named = vec![];
     let mut tokens = 0;
     for answer in answers.take(STEP_ANSWERS) {

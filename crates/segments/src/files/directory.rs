@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use hashlink::LruCache;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
-use super::Files;
+use super::{Files, UNLIMITED_BYTES};
 
 const MAX_OPEN_FILES: usize = 32;
 
@@ -73,7 +74,7 @@ impl Files for Directory {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if error.raw_os_error() == Some(libc::EIO) => break,
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => break,
                 Err(error) => return Err(error),
             }
         }
@@ -93,6 +94,11 @@ impl Files for Directory {
             self.named.fetch_max(created, SeqCst);
         }
         Ok(())
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let disk = rustix::fs::statvfs(&self.path).ok().filter(|disk| disk.f_blocks > 0);
+        disk.map_or(UNLIMITED_BYTES, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::Files;
+use super::{Files, UNLIMITED_BYTES};
 
 /// Smaller than any disk's, so that short records are torn too.
 const SECTOR_BYTES: usize = 64;
@@ -23,6 +23,7 @@ struct Folder {
     /// Files removed since the last sync, which a power cut may bring back.
     removed: BTreeMap<String, File>,
     changes_left: Option<u64>,
+    free_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -90,6 +91,11 @@ impl MemoryFiles {
         self.0.lock().changes_left = changes;
     }
 
+    /// Sets how much room it reports. No write fails for that.
+    pub fn set_free_bytes(&self, bytes: u64) {
+        self.0.lock().free_bytes = Some(bytes);
+    }
+
     /// A copy that shares nothing with this one.
     pub fn fork(&self) -> Self {
         Self(Mutex::new(self.0.lock().clone()))
@@ -136,6 +142,10 @@ impl Files for MemoryFiles {
             write_into(durable, range.start, &file.visible[range]);
         }
         Ok(())
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.0.lock().free_bytes.unwrap_or(UNLIMITED_BYTES)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -5,6 +5,8 @@ pub mod memory;
 
 use std::io;
 
+const UNLIMITED_BYTES: u64 = 1 << 50;
+
 /// A flat folder. Every method may block.
 ///
 /// A power cut may keep or lose each sector that was written since its file's last sync. It may also
@@ -24,6 +26,9 @@ pub trait Files: Send + Sync + 'static {
 
     /// Removes the file, if it exists.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// How much more can be written. A disk that does not say counts as having a petabyte.
+    fn free_bytes(&self) -> u64;
 }
 
 /// Serves small reads of one file from larger ones.

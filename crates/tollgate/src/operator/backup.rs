@@ -32,13 +32,16 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     let (peers, survey) = (office.peers()?, status::survey(&office.cluster));
     let leader = survey.leader()?;
     let followers = survey.serving().filter(|&(replica, _)| replica != leader);
-    let replica = followers.max_by_key(|(_, it)| (!it.refilling, it.applied)).map_or(leader, |(replica, _)| replica);
+    let replica = followers
+        .max_by_key(|(_, it)| (!it.refilling, it.applied))
+        .map_or(leader, |(replica, _)| replica);
     let dir = file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let draft = tempfile::NamedTempFile::new_in(dir)
         .with_context(|| format!("cannot write in {}", dir.display()))?;
 
     let (cluster, writer) = (office.cluster.genesis.cluster, BufWriter::new(draft.as_file()));
-    let BackedUp { position, lost_payloads } = peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
+    let BackedUp { position, lost_payloads } =
+        peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
 
     tollgate_judge::keep_backup(draft.path(), &file)
         .with_context(|| format!("cannot save {}", file.display()))?;
@@ -51,7 +54,9 @@ impl fmt::Display for Report {
         let Self { file, replica, index, bytes, lost_payloads } = self;
         let (file, size) = (file.display(), indicatif::HumanBytes(*bytes));
         write!(f, "{file} holds the state at entry {index}, from replica {replica}: {size}.")?;
-if *lost_payloads > 0 { write!(f, " It lacks the tokens of {lost_payloads} answers, which no replica has.")?; }
-Ok(())
+        if *lost_payloads > 0 {
+            write!(f, " It lacks the tokens of {lost_payloads} answers, which no replica has.")?;
+        }
+        Ok(())
     }
 }

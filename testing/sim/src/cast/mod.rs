@@ -139,7 +139,9 @@ impl Actor {
         // An earlier try may have been cut short.
         *self.world.disks[self.node.index()].lock() = Disk::default();
         let genesis = &self.world.scenario.genesis;
-        restore_onto(genesis, &file[..], drive, drive, drive.payload_files()).await.expect("the backup is whole");
+        restore_onto(genesis, &file[..], drive, drive, drive.payload_files())
+            .await
+            .expect("the backup is whole");
         self.milestones.lock().restoring = None;
     }
 

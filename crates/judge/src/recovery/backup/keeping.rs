@@ -37,7 +37,7 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
 pub(super) struct Successor(PathBuf);
 
 impl Successor {
-pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
+    pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
         let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
         let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
@@ -68,7 +68,7 @@ pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
         Err(io::Error::other(format!("{why}; use another name")))
     }
 
-pub(super) fn replace(self, file: &Path) -> io::Result<()> {
+    pub(super) fn replace(self, file: &Path) -> io::Result<()> {
         fs::rename(&self.0, file).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => {
                 io::Error::other("another backup to that name has overtaken this one; try again")
@@ -87,7 +87,7 @@ impl Drop for Successor {
 /// What the first parts of a backup say.
 pub(super) struct BackupHeader {
     cluster: ClusterId,
-pub(super) position: Position,
+    pub(super) position: Position,
     milestones: Milestones,
 }
 
@@ -128,4 +128,3 @@ pub(super) fn read_header(file: &Path) -> io::Result<BackupHeader> {
     };
     Ok(BackupHeader { cluster: file.cluster, position, milestones })
 }
-

@@ -108,7 +108,8 @@ async fn copy_payloads(
         }
         let mut payloads = vec![];
         for proto::AnswerPayload { answer, payload } in sent.answers {
-            let wrong = || io::Error::other(format!("the replica sent wrong tokens for answer {answer}"));
+            let wrong =
+                || io::Error::other(format!("the replica sent wrong tokens for answer {answer}"));
             match payload {
                 Some(payload) => payloads.push(verify(cluster, answer, payload).ok_or_else(wrong)?),
                 None => lost += 1,

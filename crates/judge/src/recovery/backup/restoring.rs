@@ -39,12 +39,17 @@ const FOLDERS: [&str; 3] = ["state", "log", payloads::FOLDER];
 pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Position> {
     restore_with(data, |folder| {
         let file = io::BufReader::new(File::open(file)?);
-        with_files(folder, async |state, log, payloads| restore_onto(genesis, file, state, log, payloads).await)
+        with_files(folder, async |state, log, payloads| {
+            restore_onto(genesis, file, state, log, payloads).await
+        })
     })
 }
 
 /// The same, where `unpack` writes the stores in the folder that it is given.
-pub(crate) fn restore_with(data: &Path, unpack: impl FnOnce(&Path) -> io::Result<Position>) -> io::Result<Position> {
+pub(crate) fn restore_with(
+    data: &Path,
+    unpack: impl FnOnce(&Path) -> io::Result<Position>,
+) -> io::Result<Position> {
     let unfinished = data.join(UNFINISHED);
     let directory = begin_restore(data)?;
     clear(data)?;
@@ -114,7 +119,6 @@ pub(crate) fn refuse_unfinished_restore(data: &Path) -> io::Result<()> {
     };
     Err(io::Error::new(io::ErrorKind::Unsupported, why))
 }
-
 
 /// Has `fill` write to a replica's three stores, which it creates in `folder`.
 pub(crate) fn with_files<T>(
@@ -186,7 +190,12 @@ impl NewDisk {
     }
 
     /// Makes it durable, as the state at `position`.
-    pub async fn finish(self, log: &dyn LogDisk, position: Position, source: Source) -> io::Result<Position> {
+    pub async fn finish(
+        self,
+        log: &dyn LogDisk,
+        position: Position,
+        source: Source,
+    ) -> io::Result<Position> {
         let (term, record) = match source {
             Source::Backup => ((position.epoch() + 1) * TERMS_PER_EPOCH, Record::of_backup()),
             Source::Upgrade => (position.term, Record::of_upgrade()),

@@ -70,7 +70,10 @@ async fn a_backup_is_made_only_of_rows_whose_hash_three_replicas_have() {
     let (peers, [leader, wrong, right, ..]) = (operator(&bench), bench.roles());
     for source in [leader, right] {
         let before = leader.replica.status().applied;
-        assert!(peers.back_up(source.id, genesis().cluster, vec![]).await.unwrap().position.index > before);
+        assert!(
+            peers.back_up(source.id, genesis().cluster, vec![]).await.unwrap().position.index
+                > before
+        );
     }
     lose_purchases(wrong);
     let refusal = peers.back_up(wrong.id, genesis().cluster, vec![]).await.unwrap_err();

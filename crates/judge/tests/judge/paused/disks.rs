@@ -112,3 +112,26 @@ async fn the_log_stays_within_its_retention() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn claims_wait_while_no_quorum_has_room_and_all_else_goes_on() {
+    let bench = Bench::new().await;
+    let nodes = bench.roles();
+    let set_free_bytes = async |nodes: &[&Node], bytes| {
+        nodes.iter().for_each(|node| node.state.payloads.set_free_bytes(bytes));
+        sleep(3 * SECOND).await;
+    };
+    set_free_bytes(&nodes[..2], 1 << 20).await;
+    assert!(nodes.iter().all(|node| node.reading("claims_paused") == 0));
+    timeout(SECOND, bench.sell(0)).await.unwrap();
+
+    set_free_bytes(&nodes, 1 << 20).await;
+    let stored_bytes = nodes.map(|node| node.reading("payload_disk_bytes"));
+    let mut sale = std::pin::pin!(bench.sell(1));
+    assert!(timeout(5 * SECOND, &mut sale).await.is_err());
+    timeout(SECOND, bench.test_market.party(&bench.client, 2)).await.unwrap();
+    assert_eq!(nodes.map(|node| node.reading("payload_disk_bytes")), stored_bytes);
+
+    set_free_bytes(&nodes, 1 << 30).await;
+    timeout(5 * SECOND, sale).await.unwrap();
+}

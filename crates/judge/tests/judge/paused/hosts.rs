@@ -49,7 +49,9 @@ pub struct Start {
 impl Start {
     pub async fn restored(backup: &[u8]) -> Self {
         let start = Self { is_restored: true, ..Self::default() };
-        restore_onto(&genesis(), backup, &*start.state, &start.log).await.unwrap();
+        restore_onto(&genesis(), backup, &*start.state, &start.log, start.state.payloads.clone())
+            .await
+            .unwrap();
         start
     }
 }
@@ -90,7 +92,7 @@ impl Hosts {
         let cable =
             Cable { switch: names.clone(), id, is_mute: is_mute.clone(), delays: Arc::default() };
         let host = Host {
-            payloads: Arc::new(MemoryFiles::default()),
+            payloads: start.state.payloads.clone(),
             draw_secret: [7; 32],
             log: log.clone(),
             state: start.state.clone(),

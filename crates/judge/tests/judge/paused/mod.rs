@@ -25,6 +25,7 @@ use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 use crate::test_market::{TestMarket, identity};
 
 mod admission;
+mod backups;
 mod boasting;
 mod clock;
 mod comparison;

@@ -8,7 +8,8 @@ async fn the_backup_of_a_judge_that_was_founded_anew_does_not_replace_the_lost_j
     let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
     let back_up = async |hosts: &Hosts, process: usize| {
         let (peers, writer) = (hosts.peers(process), std::fs::File::create(&draft).unwrap());
-        let position = peers.back_up(hosts[process].id, genesis().cluster, writer).await.unwrap().position;
+        let position =
+            peers.back_up(hosts[process].id, genesis().cluster, writer).await.unwrap().position;
         (position, tollgate_judge::keep_backup(&draft, &file).is_ok())
     };
     let (mut hosts, mut all) = Hosts::founded().await;
