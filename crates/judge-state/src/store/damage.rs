@@ -1,11 +1,12 @@
 //! Damage to the files of a state that has been flushed, compacted and pruned.
 //!
-//! `DAMAGES=2000 cargo test -p tollgate-judge --lib random_damage -- --nocapture` tries more.
+//! `DAMAGES=2000 cargo test -p tollgate-judge-state --lib random_damage -- --nocapture` tries more.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::AbstractTree;
@@ -17,6 +18,7 @@ use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 use super::FileState;
 use super::footprint::files_under;
 use super::generation::Generation;
+use super::scrub::Doubt;
 use crate::halt::Stopped;
 use crate::host::{Changes, Key, Row, StateDisk};
 use crate::{Position, TABLES};
@@ -54,8 +56,13 @@ impl Specimen {
         specimen
     }
 
+    fn generation(&self) -> Generation {
+        let directory = self.directory.path();
+        Generation::reopen(directory.join("0"), &Doubt::in_directory(directory), u64::MAX).unwrap()
+    }
+
     fn grow(&mut self, checkpoints: usize, flushes_all: bool) {
-        let generation = Generation::reopen(self.directory.path().join("0")).unwrap();
+        let generation = self.generation();
         for nth in 0..checkpoints {
             let changes = self.next_changes();
             let position = Position { term: 1, index: self.history.len() as u64 - 1 };
@@ -119,20 +126,31 @@ impl Specimen {
         copy
     }
 
-    /// The checkpoint that a copy opens at. Panics if it has any other rows than that one's.
+    /// The checkpoint that a copy opens at, if every table counts as large. Panics if it gives any other
+    /// row than that one's, or if it opens and only a digest then shows the damage.
     fn open(&self, copy: &Path, damage: &str) -> io::Result<u64> {
-        let state = FileState::open(copy)?;
+        let state = open_as_large(copy)?;
         let export = state.export()?;
         let expected = &self.history[export.position.index as usize];
         // Each table is asked first as the rules would ask, since an export checks itself.
         for ((table, key), value) in expected {
             assert!(state.get(*table, key)?.as_ref() == Some(value), "a wrong row after {damage}");
         }
-        let rows = export.rows.map(|row| row.map(|it| ((it.table, it.key), it.value)));
-        let rows = rows.collect::<io::Result<Rows>>();
-        assert!(rows.is_ok_and(|rows| rows == *expected), "wrong rows after {damage}");
+        let mut rows = Rows::new();
+        for row in export.rows {
+            let is_wrong =
+                row.as_ref().is_err_and(|it| it.to_string().contains("that were written"));
+            assert!(!is_wrong, "wrong rows after {damage}");
+            let Row { table, key, value } = row?;
+            rows.insert((table, key), value);
+        }
+        assert!(rows == *expected, "wrong rows after {damage}");
         Ok(export.position.index)
     }
+}
+
+fn open_as_large(directory: &Path) -> io::Result<FileState> {
+    FileState::open_with(directory, 0, Duration::MAX)
 }
 
 fn kind(file: &Path) -> &'static str {
@@ -200,6 +218,11 @@ fn random_damage_to_any_file_is_refused_or_leaves_the_rows_of_one_checkpoint() {
             Ok(_) => "an earlier checkpoint",
             Err(error) => {
                 assert!(matches!(Stopped::disk(&error), Stopped::DiskFailed(_)), "{what}: {error}");
+                if open_as_large(copy.path()).is_ok() {
+                    // A compaction reads no filter, so it can replace a file in which only that is damaged.
+                    assert!(!copy.path().join(file).exists(), "it opened again after {what}");
+                    specimen.open(copy.path(), &what).unwrap();
+                }
                 "refused"
             }
         };
@@ -217,7 +240,10 @@ fn a_journal_cut_under_tables_that_have_later_rows_is_refused() {
         // The tag of the first row.
         bytes[13] ^= 0x10;
         fs::write(copy.path().join(journal), bytes).unwrap();
-        assert!(specimen.open(copy.path(), journal).is_err());
+        // The first try may merge what is left of the journals into the files.
+        for _ in 0..3 {
+            assert!(open_as_large(copy.path()).is_err());
+        }
     }
 }
 
@@ -251,7 +277,7 @@ fn a_state_with_a_wrong_list_or_a_missing_part_is_refused_and_loses_no_more_file
 #[test]
 fn a_checkpoint_with_any_sector_unwritten_opens_as_the_one_before() {
     let mut specimen = Specimen::new();
-    let generation = Generation::reopen(specimen.directory.path().join("0")).unwrap();
+    let generation = specimen.generation();
     let journal = specimen.directory.path().join("0/2.jnl");
     let whole_bytes = journal.metadata().unwrap().len() as usize;
     let before = generation.position().unwrap();
@@ -272,7 +298,7 @@ fn a_checkpoint_with_any_sector_unwritten_opens_as_the_one_before() {
 #[test]
 fn rows_that_change_under_a_running_replica_are_not_handed_on() {
     let specimen = Specimen::new();
-    let generation = Generation::reopen(specimen.directory.path().join("0")).unwrap();
+    let generation = specimen.generation();
     generation.tables[Table::Answers as usize].insert(7_u64.to_be_bytes(), "other").unwrap();
     let export = std::sync::Arc::new(generation).export().unwrap();
     assert!(export.rows.collect::<io::Result<Vec<Row>>>().is_err());
@@ -307,4 +333,54 @@ fn a_kill_while_the_first_generation_is_made_is_not_damage() {
     File::create(directory.path().join("unfinished")).unwrap();
     fs::create_dir_all(directory.path().join("0/keyspaces")).unwrap();
     assert_eq!(FileState::open(directory.path()).unwrap().position().unwrap(), Position::default());
+}
+
+#[test]
+fn a_start_passes_over_a_large_tables_rows_and_the_scrub_then_finds_their_damage() {
+    let specimen = Specimen::new();
+    let copy = specimen.copy();
+    let tables = copy.path().join(format!("0/keyspaces/{}/tables", Table::Answers as usize + 1));
+    let (file, _) = files_under(&tables).into_iter().max_by_key(|(_, file)| file.len()).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(file, bytes).unwrap();
+
+    let state = FileState::open_with(copy.path(), 0, Duration::ZERO).unwrap();
+    let has_failed = |_| {
+        std::thread::sleep(Duration::from_millis(5));
+        state.get(Table::Singles as u8, FIRST_GAMES).is_err()
+    };
+    assert!((0..24_000).any(has_failed));
+    assert!(state.checkpoint(&Changes::new(), Position::default()).is_err());
+    drop(state);
+    assert!(open_as_large(copy.path()).is_err());
+}
+
+#[test]
+fn a_table_whose_folder_is_of_another_time_than_the_rest_is_refused() {
+    let mut specimen = Specimen::new();
+    let earlier = specimen.copy();
+    specimen.grow(2, true);
+    let later = specimen.copy();
+    fs::write(later.path().join("0/2.jnl"), []).unwrap();
+    let answers = format!("0/keyspaces/{}", Table::Answers as usize + 1);
+    let [first, second] = [&earlier, &later].map(|copy| copy.path().join(&answers));
+    let aside = earlier.path().join("aside");
+    for (from, to) in [(&first, &aside), (&second, &first), (&aside, &second)] {
+        fs::rename(from, to).unwrap();
+    }
+    assert!(open_as_large(earlier.path()).is_err() && open_as_large(later.path()).is_err());
+}
+
+#[test]
+fn a_damaged_filter_is_found_though_no_scan_reads_it() {
+    let specimen = Specimen::new();
+    let generation = specimen.generation();
+    let version = generation.tables[Table::Purchases as usize].tree.current_version();
+    let file = version.iter_tables().last().unwrap();
+    let mut bytes = fs::read(&*file.path).unwrap();
+    bytes[*file.regions.filter.unwrap().offset() as usize + 60] ^= 1;
+    fs::write(&*file.path, bytes).unwrap();
+    assert!(std::sync::Arc::new(generation).check_all().unwrap().any(|step| step.is_err()));
+    assert!(FileState::open(specimen.directory.path()).is_err());
 }

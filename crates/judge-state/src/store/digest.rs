@@ -71,6 +71,20 @@ pub fn damaged(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("damaged state: {what}"))
 }
 
+pub fn explain(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
+        fjall::Error::Locked => {
+            io::Error::new(io::ErrorKind::ResourceBusy, "another replica is using it")
+        }
+        fjall::Error::Poisoned => {
+            let why = "an earlier write to the state failed, perhaps for lack of room";
+            io::Error::new(io::ErrorKind::WriteZero, why)
+        }
+        other => damaged(other),
+    }
+}
+
 /// Which rows are part of the state. Which pruned ones are still in a file differs between replicas,
 /// and neither a digest nor a hash may.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,7 @@
 //! One database of the [state](super::state), and the directory that it is in.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::ops::Bound;
 use std::path::PathBuf;
@@ -15,9 +17,11 @@ use lsm_tree::Guard;
 use parking_lot::Mutex;
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 
-use super::digest::{Digest, Digests, FILLER, Kept, Keys, combine, damaged, loses_rows};
+use super::digest::{Digest, Digests, FILLER, Kept, Keys, combine, damaged, explain, loses_rows};
 use super::directory::flush_directory;
-use super::inspection::inspect;
+use super::inspection::{check_files, inspect};
+use super::recent_writes::{FoundWrites, RecentWrites};
+use super::scrub::{Checks, Doubt};
 use super::tuning::{open_database, options};
 use super::undo::{Undo, UndoWriter};
 use super::warming::warm;
@@ -27,6 +31,7 @@ use crate::state::{TABLES, with_changes};
 
 pub const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
+const RECENT_WRITES: &str = "recent writes";
 const ANCHOR: &str = "anchor";
 /// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
 const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
@@ -69,9 +74,16 @@ impl Generation {
         Ok(Self { tables, position, database, writing, forgotten, forgotten_games, directory })
     }
 
-    /// Opens one that has been chosen, if its rows are exactly those of a checkpoint. Reads them all.
-    pub fn reopen(path: PathBuf) -> io::Result<Self> {
-        inspect(&path, TABLES + 1)?;
+    /// Opens one that has been chosen, if its tables are all as of one checkpoint.
+    ///
+    /// It reads the rows of those that are under `small_bytes`, or whose [`RecentWrites`] do not show that.
+    pub fn reopen(path: PathBuf, doubt: &Doubt, small_bytes: u64) -> io::Result<Self> {
+        let mut found = inspect(&path, TABLES + 1)?;
+        if doubt.exists()? {
+            found.clear();
+        }
+        // Opening may merge a journal into the files, and a gap in it could then no longer be seen.
+        doubt.raise()?;
         let generation = Self::open(path, true)?;
         let seal = generation.seal()?.ok_or_else(|| damaged("it has no checkpoint"))?;
         let kept = generation.kept().map_err(explain)?;
@@ -80,12 +92,15 @@ impl Generation {
             for row in generation.rows(table, kept.keys(table), SeqNo::MAX) {
                 row.map(|(key, value)| found.add(&key, &value))?;
             }
-            seal.digests[table as usize].require(found, table)
+            seal.digests[table as usize].require(found, table)?;
+            check_files(&generation.tables[table as usize].tree).collect::<io::Result<()>>()
         };
+        let unproven = generation.tables_to_read(&found, small_bytes)?;
         thread::scope(|scope| {
-            let proofs = Table::ALL.map(|table| scope.spawn(move || prove(table)));
+            let proofs = Vec::from_iter(unproven.iter().map(|&it| scope.spawn(move || prove(it))));
             proofs.into_iter().try_for_each(|proof| proof.join().expect("reading does not panic"))
         })?;
+        doubt.clear()?;
         // This is how an operator has the last copy of the state taken as it is.
         if generation.anchor()?.is_some_and(|it| it.position.index < seal.position.index)
             && !generation.undo().exists()?
@@ -96,6 +111,30 @@ impl Generation {
             generation.position.remove(ANCHOR).map_err(explain)?;
         }
         Ok(generation)
+    }
+
+    fn tables_to_read(
+        &self,
+        found: &BTreeMap<OsString, FoundWrites>,
+        small_bytes: u64,
+    ) -> io::Result<Vec<Table>> {
+        let Some((recorded, checkpoint)) = self.recent_writes()? else {
+            return Ok(Table::ALL.into());
+        };
+        let must_read = |&table: &Table| {
+            let keyspace = &self.tables[table as usize];
+            let found = keyspace.path().file_name().and_then(|folder| found.get(folder));
+            keyspace.disk_space() < small_bytes
+                || !found.is_some_and(|found| recorded[table as usize].are(found, checkpoint))
+        };
+        Ok(Table::ALL.into_iter().filter(must_read).collect())
+    }
+
+    /// What the last checkpoint recorded, and the number of its batch.
+    fn recent_writes(&self) -> io::Result<Option<([RecentWrites; TABLES], SeqNo)>> {
+        let row = self.position.tree.get_internal_entry(RECENT_WRITES.as_bytes(), SeqNo::MAX);
+        let row = row.map_err(|error| explain(error.into()))?;
+        row.map(|row| Ok((borsh::from_slice(&row.value)?, row.key.seqno))).transpose()
     }
 
     /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
@@ -133,6 +172,13 @@ impl Generation {
         });
         drop(writing);
         Ok(Export { position, rows: Box::new(tables.into_iter().flatten()) })
+    }
+
+    /// Checks every row, and then every file, in short steps.
+    pub fn check_all(self: Arc<Self>) -> io::Result<Checks> {
+        let rows = self.clone().export()?.rows.map(|row| row.map(drop));
+        let files = (0..TABLES).flat_map(move |table| check_files(&self.tables[table].tree));
+        Ok(Box::new(rows.chain(files)))
     }
 
     /// Pruned rows that the anchor had are still in their files.
@@ -249,14 +295,21 @@ impl Generation {
 
     pub fn commit(&self, changes: &Changes, seal: &Seal) -> io::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        for (table, rows) in self.tables.iter().zip(changes) {
-            for (key, value) in rows {
+        let (mut writes, _) = self.recent_writes()?.unwrap_or_default();
+        for (number, (table, writes)) in self.tables.iter().zip(&mut writes).enumerate() {
+            let rows = changes.get(number).filter(|rows| !rows.is_empty());
+            writes.advance(
+                table.tree.get_highest_persisted_seqno(),
+                rows.map(|_| self.database.seqno()),
+            );
+            for (key, value) in rows.into_iter().flatten() {
                 match value {
                     Some(value) => batch.insert(table, &key[..], value.clone()),
                     None => batch.remove(table, &key[..]),
                 }
             }
         }
+        batch.insert(&self.position, RECENT_WRITES, borsh::to_vec(&writes)?);
         batch.insert(&self.position, POSITION, borsh::to_vec(seal)?);
         let _writing = self.writing.lock();
         batch.commit().map_err(explain)
@@ -378,20 +431,6 @@ impl Generation {
         flush_directory(&path.join("keyspaces"))?;
         File::create(path.join(CHOSEN))?.sync_all()?;
         path.ancestors().take(2).try_for_each(flush_directory)
-    }
-}
-
-pub fn explain(error: fjall::Error) -> io::Error {
-    match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
-        fjall::Error::Locked => {
-            io::Error::new(io::ErrorKind::ResourceBusy, "another replica is using it")
-        }
-        fjall::Error::Poisoned => {
-            let why = "an earlier write to the state failed, perhaps for lack of room";
-            io::Error::new(io::ErrorKind::WriteZero, why)
-        }
-        other => damaged(other),
     }
 }
 

@@ -8,6 +8,8 @@ mod footprint;
 mod generation;
 mod inspection;
 mod log;
+mod recent_writes;
+mod scrub;
 mod state;
 #[cfg(test)]
 mod tests;

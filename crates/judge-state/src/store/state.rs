@@ -16,14 +16,18 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tollgate_rules::Table;
 
-use super::digest::{Digests, FILLER, Kept, combine, damaged, loses_rows};
+use super::digest::{Digests, FILLER, Kept, combine, damaged, explain, loses_rows};
 use super::directory::create_directory;
-use super::generation::{CHOSEN, Generation, Seal, explain};
+use super::generation::{CHOSEN, Generation, Seal};
+use super::scrub::{Doubt, FIRST_PAUSE, Scrub};
 use crate::Position;
 use crate::host::{Anchor, Changes, Export, Row, Rows, Staged, StateDisk, TableNo};
 
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
+
+/// A start reads every row of a table whose files are smaller than this, since that takes little time.
+const SMALL_TABLE_BYTES: u64 = 32 << 20;
 
 /// This file is there until the first generation has been chosen.
 const UNFINISHED: &str = "unfinished";
@@ -34,6 +38,9 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(200);
 
 /// A [`StateDisk`] in one directory.
 pub struct FileState {
+    /// First, so that it has stopped reading before the lock is given up.
+    scrub: Scrub,
+    doubt: Doubt,
     directory: PathBuf,
     current: Arc<RwLock<Arc<Generation>>>,
     next_number: AtomicU64,
@@ -41,8 +48,17 @@ pub struct FileState {
 }
 
 impl FileState {
-    /// Fails unless the rows are exactly those of one checkpoint, and reads them all to find out.
+    /// Fails unless all tables are as of one checkpoint. Damage inside a large table may be found only
+    /// later: by the first read that meets it, or by a scrub in the background, which fails the next call.
     pub fn open(directory: &Path) -> io::Result<Self> {
+        Self::open_with(directory, SMALL_TABLE_BYTES, FIRST_PAUSE)
+    }
+
+    pub(super) fn open_with(
+        directory: &Path,
+        small_table_bytes: u64,
+        scrub_after: Duration,
+    ) -> io::Result<Self> {
         create_directory(directory)?;
         let lock = Lock::take(directory)?;
         let deviant = directory.join(DEVIANT);
@@ -64,7 +80,9 @@ impl FileState {
             return Err(damaged(format_args!("no folder in {} is chosen", directory.display())));
         }
         let began_at = Instant::now();
-        let found = chosen.map(|number| Generation::reopen(path(number))).transpose()?;
+        let doubt = Doubt::in_directory(directory);
+        let reopen = |number| Generation::reopen(path(number), &doubt, small_table_bytes);
+        let found = chosen.map(reopen).transpose()?;
         tracing::info!("checked the state in {:.1?}", began_at.elapsed());
         for stale in numbers.into_iter().filter(|&number| Some(number) != chosen) {
             fs::remove_dir_all(path(stale))?;
@@ -84,9 +102,17 @@ impl FileState {
             fs::remove_file(unfinished)?;
         }
         generation.warm();
+        let current = Arc::new(RwLock::new(Arc::new(generation)));
+        let scrubbed = current.clone();
+        let all_rows = move || {
+            let generation = scrubbed.read().clone();
+            generation.check_all()
+        };
         Ok(Self {
+            scrub: Scrub::start(scrub_after, doubt.clone(), all_rows)?,
+            doubt,
             directory: directory.to_owned(),
-            current: Arc::new(RwLock::new(Arc::new(generation))),
+            current,
             next_number: AtomicU64::new(chosen.unwrap_or(0) + 1),
             _lock: lock,
         })
@@ -107,8 +133,9 @@ impl StateDisk for FileState {
         if key == FILLER && loses_rows(Table::ALL[usize::from(table)]) {
             return Ok(None);
         }
-        let value = self.current.read().tables[usize::from(table)].get(key).map_err(explain)?;
-        Ok(value.map(Bytes::from))
+        self.scrub.check()?;
+        let value = self.current.read().tables[usize::from(table)].get(key).map_err(explain);
+        Ok(self.doubt.raise_on_error(value)?.map(Bytes::from))
     }
 
     fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
@@ -116,9 +143,10 @@ impl StateDisk for FileState {
     }
 
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
+        self.scrub.check()?;
         let generation = self.current();
-        generation.checkpoint(changes, position)?;
-        generation.make_room().map_err(explain)?;
+        self.doubt.raise_on_error(generation.checkpoint(changes, position))?;
+        self.doubt.raise_on_error(generation.make_room().map_err(explain))?;
         generation.release_journals().map_err(explain)?;
         generation.forget_pruned()
     }
@@ -142,7 +170,9 @@ impl StateDisk for FileState {
     }
 
     fn export(&self) -> io::Result<Export> {
-        self.current().export()
+        let Export { position, rows } = self.current().export()?;
+        let doubt = self.doubt.clone();
+        Ok(Export { position, rows: Box::new(rows.map(move |row| doubt.raise_on_error(row))) })
     }
 
     fn without_pruned(&self, rows: Rows) -> Rows {

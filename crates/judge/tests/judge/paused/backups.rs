@@ -25,7 +25,7 @@ impl Bench {
     }
 
     fn operators_peers(&self) -> Peers {
-        crate::memory::operator(&self.switch, &genesis(), identity(0), &Mutex::default()).peers
+        crate::memory::operator(&self.switch, &genesis(), identity(0), &<_>::default()).peers
     }
 
     /// How many of the sales have their very tokens on the disk that `backup` restores.
