@@ -32,9 +32,7 @@ struct Status {
     #[serde(flatten)]
     measures: Measures,
     log_bytes: u64,
-    #[serde(default)]
     sent_bytes: u64,
-    #[serde(default)]
     disk_bytes: u64,
     cpu_ms: u64,
     resident_bytes: Option<u64>,

@@ -100,7 +100,8 @@ impl Tap {
         let Traffic { open, received_bytes } = &mut *self.traffic.lock();
         open.retain_mut(|(judge, counted)| {
             let Some(bytes) = judge.upgrade().map(|it| it.received_bytes()) else { return false };
-            *received_bytes += bytes - std::mem::replace(counted, bytes);
+            // A connection takes padding off its count again.
+            *received_bytes += bytes.saturating_sub(std::mem::replace(counted, bytes));
             true
         });
         *received_bytes
