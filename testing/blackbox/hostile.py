@@ -11,7 +11,9 @@ import logging
 import resource
 import ssl
 import struct
+import subprocess
 import sys
+import tempfile
 import tomllib
 from collections import Counter
 from pathlib import Path
@@ -279,11 +281,24 @@ async def abandon(gateway, key, server):
     await asyncio.gather(*map(order, range(1500)))
 
 
-async def listen(serve):
+def tls_of(key_file: str) -> ssl.SSLContext:
+    """What the server with this key shows to gateways."""
+    secret = bytes.fromhex("302e020100300506032b657004220420" + tomllib.loads(Path(key_file).read_text())["secret"])
+    key = subprocess.check_output(["openssl", "pkey", "-inform", "DER"], input=secret)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.set_alpn_protocols(["h2"])
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(key)
+        file.write(subprocess.check_output(["openssl", "req", "-x509", "-key", file.name, "-subj", "/CN=server"]))
+        context.load_cert_chain(file.name)
+    return context
+
+
+async def listen(serve, tls=None):
     async def guarded(reader, writer):
         with contextlib.suppress(*ENDED), contextlib.closing(writer):
             await serve(reader, writer)
-    await (await asyncio.start_server(guarded, port=8420, host="0.0.0.0")).serve_forever()
+    await (await asyncio.start_server(guarded, port=8420, host="0.0.0.0", ssl=tls)).serve_forever()
 
 
 async def relay(server):
@@ -299,8 +314,8 @@ async def relay(server):
     await listen(serve)
 
 
-async def drip():
-    """Takes every order, and sends one log-probability that nobody asked for every 5 s. It signs nothing, so it risks nothing."""
+async def drip(key_file):
+    """Takes every order, and sends one log-probability that nobody asked for every 5 s. It signs no token, so it risks nothing."""
     filler = message(field(4, struct.pack("<IIII", 1, 1, 35, 0)))
 
     async def serve(reader, writer):
@@ -319,7 +334,7 @@ async def drip():
                 sales[stream] = asyncio.create_task(stall(stream))
             if kind == RESET and stream in sales:
                 sales.pop(stream).cancel()
-    await listen(serve)
+    await listen(serve, tls_of(key_file))
 
 
 async def lying_upstream():

@@ -873,7 +873,7 @@ def dripping_server(s):
     m, (dripper, honest) = s.m, s.servers
     sleep(5)
     m.kill([s.relay])
-    relaying, s.relay.argv = s.relay.argv, ["drip"]
+    relaying, s.relay.argv = s.relay.argv, ["drip", m.dir / f"keys/{dripper.name}.key"]
     with m.attacked("drip", [s.relay, m.add_hostile("abandon", s.gateways[0].host, "sk-user-4", dripper.name)]):
         s.stand_by(30, s.gateways[0], honest)
         # Its orders stand, and are not in the record. A restart keeps the gateway from placing them later.
@@ -908,7 +908,7 @@ def combined_attack(s):
     s.c.buy_at_once(20, **{"from": [dripper.name]})
     s.c.buy_at_once(400, **{"from": [besieged.name], "words": 30})
     m.kill([s.relay])
-    relaying, s.relay.argv = s.relay.argv, ["drip"]
+    relaying, s.relay.argv = s.relay.argv, ["drip", m.dir / f"keys/{dripper.name}.key"]
     more = [s.c.buy_steadily(5, **{"from": [cheater.name for cheater in s.cheaters]}),
             s.c.buy_steadily(1, schema={"type": "string", "maxLength": 280}, words=2, tokens=4, **{"from": [other.name]})]
     with contextlib.ExitStack() as attacked:

@@ -47,17 +47,8 @@ pub async fn serve_tls(
     router: Router,
     stop: impl Future<Output = ()>,
 ) {
-    let serve_one = move |connection: Connection, mut stopping: Stopping| {
-        let usage = connection.tab().clone();
-        let router = router.clone();
-        let handshake = tls.accept(connection);
-        async move {
-            if let Some(Ok(socket)) = stopping.unless_due(handshake).await {
-                converse(usage, socket, router, stopping).await;
-            }
-        }
-    };
-    listener.serve(serve_one, stop).await;
+    let serve_one = move |usage, socket, stopping| converse(usage, socket, router, stopping);
+    listener.serve_tls(tls, serve_one, stop).await;
     crate::unreceived::until_none_lingers().await;
 }
 

@@ -1,4 +1,4 @@
-//! Serving gRPC without TLS, for services whose requests are one message each.
+//! Serving gRPC, for services whose requests are one message each.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,12 +11,14 @@ use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 use tower::{Service, ServiceExt};
 
 use crate::grpc::{CALL_BYTES, Requests, charge_response};
 use crate::listener::Stopping;
-use crate::{Connection, Executor, Listener, charge_tables, in_one_task};
+use crate::{Connection, Executor, Listener, Usage, charge_tables, in_one_task};
 
 /// The most calls on a connection. They are charged only once they start, so this bounds a burst.
 const MAX_CALLS: u32 = 4096;
@@ -25,39 +27,74 @@ pub const MAX_HEADER_BYTES: u32 = 2048;
 /// A caller that vanishes without closing its connection is forgotten after twice this long.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Serves `service` until `stop` resolves, and then until the calls under way have ended.
-///
-/// Each request has its connection's [`Usage`](crate::Usage) among its extensions.
-pub async fn serve<S>(
-    listener: Listener,
-    service: S,
-    requests: Requests,
-    stop: impl Future<Output = ()>,
-) where
+/// A gRPC service, as tonic makes them.
+pub trait Grpc:
+    Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send>
+    + Clone
+    + Send
+    + 'static
+{
+}
+
+impl<S> Grpc for S
+where
     S: Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send>,
     S: Clone + Send + 'static,
 {
-    let serve_one = move |connection: Connection, stopping: Stopping| {
-        let (service, usage) = (service.clone(), connection.tab().clone());
-        let (socket, open_calls) = charge_tables(connection, &usage);
-        let call = move |mut request: Request<Incoming>| {
-            request.extensions_mut().insert(usage.clone());
-            let decoder = Arc::new(usage.charge(CALL_BYTES));
-            let uri = request.uri().clone();
-            let request = request.map(|body| {
-                let frames = Body::new(body).into_data_stream();
-                let frames = requests.charge(uri.path(), frames, decoder.clone());
-                Body::new(axum::body::Body::from_stream(frames))
-            });
-            let (usage, call) = (usage.clone(), open_calls.add());
-            let response = service.clone().oneshot(request);
-            response.map_ok(move |response| charge_response(response, usage, (decoder, call)))
-        };
-        let (executor, calls) = in_one_task();
-        let connection = server(executor).serve_connection(TokioIo::new(socket), service_fn(call));
-        calls.beside(stopping.drive(connection, http2::Connection::graceful_shutdown))
+}
+
+/// Serves `service` until `stop` resolves, and then until the calls under way have ended.
+///
+/// Each request has its connection's [`Usage`] among its extensions.
+pub async fn serve(
+    listener: Listener,
+    service: impl Grpc,
+    requests: Requests,
+    stop: impl Future<Output = ()>,
+) {
+    let serve_one = move |connection: Connection, stopping| {
+        converse(connection.tab().clone(), connection, service.clone(), requests, stopping)
     };
     listener.serve(serve_one, stop).await;
+}
+
+/// The same, under TLS.
+pub async fn serve_tls(
+    listener: Listener,
+    tls: TlsAcceptor,
+    service: impl Grpc,
+    requests: Requests,
+    stop: impl Future<Output = ()>,
+) {
+    let serve_one =
+        move |usage, socket, stopping| converse(usage, socket, service, requests, stopping);
+    listener.serve_tls(tls, serve_one, stop).await;
+}
+
+fn converse(
+    usage: Usage,
+    socket: impl AsyncRead + AsyncWrite + Send + 'static,
+    service: impl Grpc,
+    requests: Requests,
+    stopping: Stopping,
+) -> impl Future<Output = ()> + Send {
+    let (socket, open_calls) = charge_tables(socket, &usage);
+    let call = move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(usage.clone());
+        let decoder = Arc::new(usage.charge(CALL_BYTES));
+        let uri = request.uri().clone();
+        let request = request.map(|body| {
+            let frames = Body::new(body).into_data_stream();
+            let frames = requests.charge(uri.path(), frames, decoder.clone());
+            Body::new(axum::body::Body::from_stream(frames))
+        });
+        let (usage, call) = (usage.clone(), open_calls.add());
+        let response = service.clone().oneshot(request);
+        response.map_ok(move |response| charge_response(response, usage, (decoder, call)))
+    };
+    let (executor, calls) = in_one_task();
+    let connection = server(executor).serve_connection(TokioIo::new(socket), service_fn(call));
+    calls.beside(stopping.drive(connection, http2::Connection::graceful_shutdown))
 }
 
 fn server(executor: Executor) -> http2::Builder<Executor> {

@@ -7,6 +7,8 @@ use std::time::Duration;
 use futures::{Stream, stream};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use crate::open_files::files;
 use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler, Usage};
@@ -126,6 +128,26 @@ impl Listener {
         drop(self);
         stopping.send_replace(());
         stopping.closed().await;
+    }
+
+    /// The same, for each connection whose TLS handshake succeeds.
+    pub(crate) async fn serve_tls<F: Future<Output = ()> + Send + 'static>(
+        self,
+        tls: TlsAcceptor,
+        serve_one: impl FnOnce(Usage, TlsStream<Connection>, Stopping) -> F + Clone + Send + 'static,
+        stop: impl Future<Output = ()>,
+    ) {
+        let shake_hands = move |connection: Connection, mut stopping: Stopping| {
+            let usage = connection.tab().clone();
+            let serve_one = serve_one.clone();
+            let handshake = tls.accept(connection);
+            async move {
+                if let Some(Ok(socket)) = stopping.unless_due(handshake).await {
+                    serve_one(usage, socket, stopping).await;
+                }
+            }
+        };
+        self.serve(shake_hands, stop).await;
     }
 
     async fn admit(&self) -> Connection {

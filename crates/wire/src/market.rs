@@ -3,17 +3,19 @@
 mod connections;
 mod orders;
 mod reach;
+mod tls;
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
-use tollgate_protocol::{Delivery, Order, PlacedOrder, Signed, Token};
+use tollgate_protocol::{Delivery, Order, PartyKey, PlacedOrder, Signed, Token};
 
 pub use self::connections::{Connections, Dialler};
 pub use self::orders::{MAX_CHECKS, OrderTaker, TakenOrder, serve};
 pub use self::reach::{Network, Reach};
+pub use self::tls::{acceptor, connector};
 
 /// All that a server offers to buyers.
 pub trait Seller: Send + Sync {
@@ -31,6 +33,6 @@ pub trait Seller: Send + Sync {
 
 /// The way to any server.
 pub trait Sellers: Send + Sync {
-    /// The server at the `endpoint` of an offer.
-    fn at(&self, endpoint: &str) -> Arc<dyn Seller>;
+    /// The `server` at the `endpoint` of its offer. Nothing is sent to whoever else answers there.
+    fn at(&self, server: PartyKey, endpoint: &str) -> Arc<dyn Seller>;
 }

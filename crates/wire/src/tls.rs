@@ -19,7 +19,7 @@ use tonic::transport::ClientTlsConfig;
 use crate::cluster::tls_name;
 use crate::{Cluster, PADDED_HTTP2, ReplicaId, ReplicaSecrets};
 
-const HTTP2: &[u8] = b"h2";
+pub(crate) const HTTP2: &[u8] = b"h2";
 
 /// Always says that the year 2000 begins. A cluster's certificates are valid from 1975 to 4096, and are
 /// never renewed. So the true time could only shut out a host whose clock is wrong.

@@ -1,13 +1,20 @@
-//! A server's port under a flood of orders.
+//! A server's port: who can read what is sent there, and how it bears a flood of orders.
 
 mod unfinished;
 
 use std::future::{pending, ready};
+use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
-use tokio::net::TcpListener;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::HandshakeKind;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_listener::Listener;
 use tollgate_protocol::{
     ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, PlacedOrder,
@@ -15,9 +22,10 @@ use tollgate_protocol::{
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{
-    Connections, MAX_CHECKS, OrderTaker, Reach, Sellers, TakenOrder, serve,
+    Connections, MAX_CHECKS, OrderTaker, Reach, Sellers, TakenOrder, acceptor, connector, serve,
 };
 use tollgate_wire::new_identity;
+use tonic::transport::{Endpoint, Uri};
 
 use self::unfinished::{unfinished_call, until};
 
@@ -38,6 +46,29 @@ impl OrderTaker for Doubter {
     }
 
     fn take_shorter(&self, _: tollgate_protocol::Signed<Order>) {}
+}
+
+fn seller(number: u8) -> Identity {
+    Identity::from_secret([number; 32])
+}
+
+/// For a port that sellers 1 and 2 share.
+fn tls() -> TlsAcceptor {
+    acceptor(&[seller(1), seller(2)]).unwrap()
+}
+
+async fn handshake(tls: &TlsConnector, port: u16) -> io::Result<TlsStream<TcpStream>> {
+    tls.connect(Ipv4Addr::LOCALHOST.into(), TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?)
+        .await
+}
+
+/// The port of a server that knows `customer`.
+async fn open_port(customer: &Identity) -> u16 {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = socket.local_addr().unwrap().port();
+    let server = Arc::new(Doubter { customer: customer.key(), in_doubt: <_>::default() });
+    tokio::spawn(serve(Listener::for_many(socket, 64 << 20), tls(), server, pending()));
+    port
 }
 
 fn order(user: &Identity) -> PlacedOrder {
@@ -68,8 +99,9 @@ async fn strangers_orders_wait_for_each_other_and_a_customers_do_not_wait_for_th
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
     let (customer, stranger) = (new_identity(), new_identity());
     let server = Arc::new(Doubter { customer: customer.key(), in_doubt: <_>::default() });
-    tokio::spawn(serve(Listener::for_many(socket, 64 << 20), server.clone(), pending()));
-    let [known, unknown] = [(); 2].map(|()| Connections::new(Reach::anywhere()).at(&endpoint));
+    tokio::spawn(serve(Listener::for_many(socket, 64 << 20), tls(), server.clone(), pending()));
+    let [known, unknown] =
+        [(); 2].map(|()| Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint));
     let buy = async || known.sell(order(&customer), vec![1]).next().await;
     assert_eq!(buy().await, Some(Delivery::Declined(Decline::NotOffered)));
 
@@ -91,14 +123,73 @@ async fn an_order_that_is_never_finished_is_charged_for_its_prompt_as_decoded() 
     let server = Arc::new(Doubter { customer: customer.key(), in_doubt: <_>::default() });
     let listener = Listener::for_many(socket, 64 << 20);
     let held_bytes = listener.held_bytes();
-    tokio::spawn(serve(listener, server, pending()));
+    tokio::spawn(serve(listener, tls(), server, pending()));
 
-    let seller = Connections::new(Reach::anywhere()).at(&endpoint);
-    let delivery = seller.sell(order(&customer), vec![1; TOKENS]).next().await;
+    let remote = Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint);
+    let delivery = remote.sell(order(&customer), vec![1; TOKENS]).next().await;
     assert_eq!(delivery, Some(Delivery::Declined(Decline::NotOffered)));
 
     let mut message = vec![];
     prost::encoding::uint32::encode_packed(2, &vec![1; TOKENS], &mut message);
-    let _call = unfinished_call(&endpoint, "/tollgate.v1.Seller/Sell", &message).await;
+    let connect = tower::service_fn(async |uri: Uri| {
+        handshake(&connector(seller(1).key()), uri.port_u16().unwrap()).await.map(TokioIo::new)
+    });
+    let channel = Endpoint::from_shared(endpoint).unwrap().connect_with_connector_lazy(connect);
+    let _call = unfinished_call(channel, "/tollgate.v1.Seller/Sell", &message);
     until(|| held_bytes() > 2 * message.len() + TOKENS * size_of::<Token>()).await;
+}
+
+#[tokio::test]
+async fn an_order_reaches_only_the_holder_of_the_offers_key() {
+    let customer = new_identity();
+    let port = open_port(&customer).await;
+    let connections = Connections::new(Reach::anywhere());
+    for scheme in ["http", "https"] {
+        for (number, is_there) in [(1, true), (2, true), (3, false)] {
+            let remote =
+                connections.at(seller(number).key(), &format!("{scheme}://127.0.0.1:{port}"));
+            assert_eq!(remote.sell(order(&customer), vec![1]).next().await.is_some(), is_there);
+        }
+    }
+}
+
+#[tokio::test]
+async fn orders_share_one_connection_on_which_no_prompt_can_be_read() {
+    const PROMPT: &[u8] = b"marmalade";
+    let customer = new_identity();
+    let port = open_port(&customer).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", proxy.local_addr().unwrap());
+    let remote = Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint);
+    let mut overheard = Vec::new();
+    let relay_one_connection = async {
+        let (mut from_buyer, mut to_buyer) = proxy.accept().await.unwrap().0.into_split();
+        let onward = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap();
+        let (mut from_server, mut to_server) = onward.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_buyer).await });
+        while let Ok(read @ 1..) = from_buyer.read_buf(&mut overheard).await {
+            to_server.write_all(&overheard[overheard.len() - read..]).await.unwrap();
+        }
+    };
+    let buy = async {
+        for _ in 0..3 {
+            let prompt = PROMPT.repeat(100).into_iter().map(Token::from).collect();
+            assert!(remote.sell(order(&customer), prompt).next().await.is_some());
+        }
+    };
+    tokio::select! { () = relay_one_connection => panic!("the buyer has hung up"), () = buy => {} }
+    assert!(overheard.len() > 300 * PROMPT.len());
+    assert!(!overheard.windows(PROMPT.len()).any(|it| it == PROMPT));
+}
+
+#[tokio::test]
+async fn a_later_connection_resumes_the_session() {
+    let port = open_port(&new_identity()).await;
+    let tls = connector(seller(2).key());
+    for kind in [HandshakeKind::Full, HandshakeKind::Resumed, HandshakeKind::Resumed] {
+        let mut stream = handshake(&tls, port).await.unwrap();
+        // The session's ticket comes ahead of the server's first bytes.
+        stream.read_u8().await.unwrap();
+        assert_eq!(stream.get_ref().1.handshake_kind(), Some(kind));
+    }
 }

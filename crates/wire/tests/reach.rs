@@ -38,8 +38,9 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         audit: false,
         shortened_by: 0,
     };
-    let sale =
-        Connections::new(reach).at(endpoint).sell(user.place(ClusterId([0; 32]), order), vec![]);
+    let sale = Connections::new(reach)
+        .at(user.key(), endpoint)
+        .sell(user.place(ClusterId([0; 32]), order), vec![]);
     // Nobody answers, so a sale that was dialled outlasts the accept by seconds.
     tokio::select! { biased; dialled = accept.map(|_| true) => dialled, _ = sale.count() => false }
 }

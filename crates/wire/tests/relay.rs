@@ -17,6 +17,7 @@ use tollgate_wire::{
     Ack, Addresses, Cursor, Dial, EventBatch, Heartbeat, Judge, LogPart, LogRequest, MirrorUrl,
     Pace, REPLICAS, REQUESTS, Row, Submission, Unavailable, found,
 };
+use tonic::transport::Endpoint;
 
 use self::unfinished::{unfinished_call, until};
 
@@ -73,9 +74,10 @@ async fn a_request_that_is_never_finished_is_charged_as_decoded_and_a_long_hones
     let (endpoint, held_bytes) = relay(vec![], 16 << 20).await;
     let empty_keys = |count| field(2, field(4, vec![]).repeat(count));
 
-    let modest = unfinished_call(&endpoint, FEED, &empty_keys(50_000)).await;
+    let connect = || Endpoint::from_shared(endpoint.clone()).unwrap().connect_lazy();
+    let modest = unfinished_call(connect(), FEED, &empty_keys(50_000));
     until(|| held_bytes() > 50_000 * size_of::<bytes::Bytes>()).await;
-    let greedy = unfinished_call(&endpoint, FEED, &empty_keys(524_000)).await;
+    let greedy = unfinished_call(connect(), FEED, &empty_keys(524_000));
     until(|| greedy.is_finished()).await;
 
     let servers = (0..30_000u32).map(|n| PartyKey(*blake3::hash(&n.to_le_bytes()).as_bytes()));

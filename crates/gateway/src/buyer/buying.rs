@@ -393,7 +393,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let Purchase { user, early_end, logprobs, .. } = self.purchase;
         let stop_strings = early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect();
         let placed = PlacedOrder { logprobs: *logprobs, stop_strings, ..placed };
-        let seller = sellers.at(&listing.endpoint);
+        let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
         let mut deliveries = seller.sell(placed, self.purchase.input());
         let mut shortening = Shortening::new(early_end, &order.task);

@@ -16,7 +16,7 @@ impl Buyer {
         let (cluster, model) = (self.client.cluster(), self.manifest.root());
         let (order, prompt) =
             PlacedOrder::probe(cluster, [0; 16], listing.server, model, listing.tariff);
-        let mut deliveries = self.sellers.at(&listing.endpoint).sell(order, prompt);
+        let mut deliveries = self.sellers.at(listing.server, &listing.endpoint).sell(order, prompt);
         matches!(
             tokio::time::timeout(TIMEOUT, deliveries.next()).await,
             Ok(Some(Delivery::Declined(Decline::Expiring { .. } | Decline::Busy { .. })))

@@ -17,7 +17,7 @@ use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Credits, Economics, Funds, GameParams, Identity, Manifest,
-    Order, PlacedOrder, Refusal, Sampling, Status, Tariff, Task, Token, Transaction,
+    Order, PartyKey, PlacedOrder, Refusal, Sampling, Status, Tariff, Task, Token, Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -46,7 +46,7 @@ pub struct Square {
 pub struct Endpoints(Mutex<BTreeMap<String, Arc<dyn Seller>>>);
 
 impl Sellers for Endpoints {
-    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+    fn at(&self, _: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
         self.0.lock().unwrap()[endpoint].clone()
     }
 }
@@ -161,7 +161,7 @@ impl Square {
     }
 
     pub fn seller(&self, listing: &Listing) -> Arc<dyn Seller> {
-        self.endpoints.at(&listing.endpoint)
+        self.endpoints.at(listing.server, &listing.endpoint)
     }
 
     /// An order for the same answer as [`purchase`]'s, after `adapt`.

@@ -38,7 +38,6 @@ impl FromStr for Endpoint {
         let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
         let has_port = !authority.as_str().ends_with(host);
         match url.scheme_str() {
-            Some("https") => Err("gateways do not dial https://; write it as http://HOST:PORT"),
             _ if text.len() > MAX_BYTES => Err("an offer has room for only 256 bytes of it"),
             _ if ip.is_ok_and(|ip| ip.is_unspecified()) => {
                 Err("gateways cannot dial that host; give this machine's public name or address")
@@ -46,7 +45,7 @@ impl FromStr for Endpoint {
             _ if has_port && url.port_u16().is_none_or(|port| port == 0) => {
                 Err("its port must be from 1 to 65535")
             }
-            Some("http") if !host.is_empty() => Ok(Self(text.to_owned())),
+            Some("http" | "https") if !host.is_empty() => Ok(Self(text.to_owned())),
             _ => Err(FORM),
         }
     }
@@ -83,13 +82,13 @@ impl Reception {
         offer: &Offer,
     ) -> anyhow::Result<()> {
         let Offer { endpoint, model, tariff, .. } = offer;
-        let seller = Connections::new(Reach::anywhere()).at(endpoint);
-        let mut outcome = "nothing answers there";
+        let seller = Connections::new(Reach::anywhere()).at(key, endpoint);
+        let mut outcome = "nothing answers there with its key";
         let probing = async {
             loop {
                 let (order, prompt) = PlacedOrder::probe(cluster, self.nonce, key, *model, *tariff);
                 if seller.sell(order, prompt).next().await.is_some() {
-                    outcome = "another server answers there";
+                    outcome = "another server with its key answers there";
                 }
                 sleep(BETWEEN_PROBES).await;
             }
@@ -132,14 +131,17 @@ mod tests {
 
     #[test]
     fn only_a_url_that_gateways_dial_is_an_endpoint() {
-        for good in
-            ["http://a.example:8420", "http://a.example", "http://[::1]:1", "http://10.0.0.1:9/"]
-        {
+        for good in [
+            "https://a.example",
+            "http://a.example:8420",
+            "http://a.example",
+            "http://[::1]:1",
+            "http://10.0.0.1:9/",
+        ] {
             assert_eq!(good.parse::<Endpoint>().unwrap().to_string(), good);
         }
         let long = format!("http://{}.example", "a".repeat(MAX_BYTES));
         for (bad, cause) in [
-            ("https://a.example", "https"),
             ("a.example:8420", "http://HOST:PORT"),
             ("grpc://a.example:8420", "http://HOST:PORT"),
             ("http://:8420", "http://HOST:PORT"),

@@ -185,7 +185,8 @@ impl Sales {
         let orders = tollgate_service::listen(self.listen)?;
         let reception = Arc::new(Reception::new());
         let (close, closed) = oneshot::channel::<()>();
-        let mut serving = pin!(market::serve(orders, reception.clone(), closed.map(drop)));
+        let tls = market::acceptor(std::slice::from_ref(&self.provider.identity))?;
+        let mut serving = pin!(market::serve(orders, tls, reception.clone(), closed.map(drop)));
         let server = tokio::select! {
             server = self.open(&reception, speeds) => server?,
             () = &mut serving => bail!("the port for orders has closed"),

@@ -4,6 +4,11 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
+use tokio_rustls::rustls::{ClientConnection, Stream};
+use tollgate_devnet::Layout;
+use tollgate_wire::market::connector;
+use tollgate_wire::read_key;
+
 use crate::by_hand::Hand;
 use crate::local::{Local, get, tollgate};
 
@@ -44,11 +49,14 @@ fn a_server_whose_ports_are_flooded_keeps_its_memory_and_files_and_sells_and_def
     drop(idle);
 
     let attack = unfinished_orders();
+    let tls = connector(read_key(&Layout::key_path(local.dir, "server-0")).unwrap().key());
     let flood = |number| {
         let mut stream = TcpStream::connect(orders).unwrap();
         if number % 10 == 0 {
+            let name = stream.peer_addr().unwrap().ip().into();
+            let mut session = ClientConnection::new(tls.config().clone(), name).unwrap();
             // It may be hung up on.
-            let _ = stream.write_all(&attack);
+            let _ = Stream::new(&mut session, &mut stream).write_all(&attack);
         }
         stream
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,10 +13,12 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tollgate_protocol::{Delivery, Order, PlacedOrder, Signed, Token, encode};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tollgate_protocol::{Delivery, Order, PartyKey, PlacedOrder, Signed, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
 
+use super::tls::connector;
 use super::{Reach, Seller, Sellers};
 use crate::convert::Convert;
 use crate::proto::seller_client::SellerClient;
@@ -31,10 +33,10 @@ const MAX_CONNECTIONS: usize = 8192;
 /// A lookup holds a thread for as long as its name server likes, even after it has timed out here.
 const MAX_LOOKUPS: usize = 128;
 
-/// One connection to each endpoint, made when it is first needed and again whenever it breaks.
+/// One TLS connection to each server, made when it is first needed and again whenever it breaks.
 pub struct Connections {
     dialler: Arc<Dialler>,
-    remotes: Mutex<BTreeMap<String, Arc<Remote>>>,
+    remotes: Mutex<BTreeMap<(PartyKey, String), Arc<Remote>>>,
 }
 
 impl Connections {
@@ -45,16 +47,17 @@ impl Connections {
 }
 
 impl Sellers for Connections {
-    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+    fn at(&self, server: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
+        let name = (server, endpoint.to_owned());
         let mut remotes = self.remotes.lock().expect("no holder panics");
-        if let Some(remote) = remotes.get(endpoint) {
+        if let Some(remote) = remotes.get(&name) {
             return remote.clone();
         }
         if remotes.len() == MAX_CONNECTIONS {
             remotes.clear();
         }
-        let remote = Arc::new(Remote::new(endpoint, self.dialler.clone()));
-        remotes.entry(endpoint.to_owned()).or_insert(remote).clone()
+        let remote = Arc::new(Remote::new(server, endpoint, self.dialler.clone()));
+        remotes.entry(name).or_insert(remote).clone()
     }
 }
 
@@ -85,7 +88,7 @@ impl Dialler {
     }
 
     async fn resolve(&self, uri: &Uri) -> io::Result<Vec<SocketAddr>> {
-        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let host = host(uri).to_owned();
         let port =
             uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
         if let Ok(ip) = host.parse() {
@@ -100,22 +103,35 @@ impl Dialler {
     }
 }
 
-/// None for an endpoint that is no `http://` URL.
+fn host(uri: &Uri) -> &str {
+    uri.host().unwrap_or_default().trim_matches(['[', ']'])
+}
+
+/// None for an endpoint that is no `http://` or `https://` URL. Both are dialled with TLS.
 struct Remote(Option<SellerClient<Channel>>);
 
 impl Remote {
-    fn new(endpoint: &str, dialler: Arc<Dialler>) -> Self {
-        let uri = endpoint.parse().ok().filter(|uri: &Uri| uri.scheme_str() == Some("http"));
-        Self(uri.map(|uri| {
-            let channel = Endpoint::from(uri)
-                .connect_timeout(TIMEOUT)
-                .http2_keep_alive_interval(TIMEOUT)
-                .keep_alive_timeout(TIMEOUT)
-                .connect_with_connector_lazy(tower::service_fn(move |uri| {
-                    dialler.clone().dial(uri)
-                }));
-            SellerClient::new(channel).max_decoding_message_size(MAX_DELIVERY_BYTES)
-        }))
+    fn new(server: PartyKey, endpoint: &str, dialler: Arc<Dialler>) -> Self {
+        let is_http = |uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https"));
+        let Some(uri) = endpoint.parse().ok().filter(is_http) else { return Self(None) };
+        // The name is only for proxies. A host that TLS cannot spell is left out, as an address is.
+        let name = ServerName::try_from(host(&uri).to_owned());
+        let name = name.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let tls = connector(server);
+        // The connector ignores this address. With `https` in it, tonic would add TLS of its own.
+        let endpoint = Endpoint::from_static("http://server").origin(uri.clone());
+        let connect = move |_| {
+            let (tls, name) = (tls.clone(), name.clone());
+            let dialling = dialler.clone().dial(uri.clone());
+            async move { tls.connect(name, dialling.await?.into_inner()).await.map(TokioIo::new) }
+        };
+        let channel = endpoint
+            // A round trip for TCP, and one for TLS.
+            .connect_timeout(2 * TIMEOUT)
+            .http2_keep_alive_interval(TIMEOUT)
+            .keep_alive_timeout(TIMEOUT)
+            .connect_with_connector_lazy(tower::service_fn(connect));
+        Self(Some(SellerClient::new(channel).max_decoding_message_size(MAX_DELIVERY_BYTES)))
     }
 }
 

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 use tollgate_listener::grpc::Requests;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Usage, http2};
 use tollgate_protocol::{
@@ -57,13 +58,14 @@ pub struct TakenOrder {
 /// Takes orders until `stop` resolves, and then until their buyers have been answered.
 pub async fn serve(
     listener: Listener,
+    tls: TlsAcceptor,
     server: Arc<dyn OrderTaker>,
     stop: impl Future<Output = ()>,
 ) {
     let checks = FairSemaphore::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
     let service =
         SellerServer::new(Edge { server, checks }).max_decoding_message_size(MAX_REQUEST_BYTES);
-    http2::serve(listener, service, REQUESTS, stop).await;
+    http2::serve_tls(listener, tls, service, REQUESTS, stop).await;
 }
 
 /// Translates between protobuf and an [`OrderTaker`].

@@ -10,12 +10,11 @@ use hyper::Request;
 use hyper::body::Frame;
 use tokio::task::JoinHandle;
 use tonic::body::Body;
-use tonic::transport::Endpoint;
+use tonic::transport::Channel;
 use tower::ServiceExt;
 
-/// On a connection of its own. The task ends when the call is refused or hung up on.
-pub async fn unfinished_call(endpoint: &str, path: &str, message: &[u8]) -> JoinHandle<()> {
-    let channel = Endpoint::from_shared(endpoint.to_owned()).unwrap().connect().await.unwrap();
+/// The task ends when the call is refused or hung up on.
+pub fn unfinished_call(channel: Channel, path: &str, message: &[u8]) -> JoinHandle<()> {
     let bytes = [&[0], &(message.len() as u32).to_be_bytes()[..], message].concat();
     let frame = Ok::<_, Infallible>(Frame::data(Bytes::from(bytes)));
     let body = StreamBody::new(stream::iter([frame]).chain(stream::pending()));

@@ -66,7 +66,14 @@ pub async fn start(
         tokio::spawn(server.clone().remeasure_when_full(measure));
     }
     let orders = Listener::for_many(orders, ROOM_BYTES);
-    tokio::spawn(tollgate_wire::market::serve(orders, Arc::new(server), std::future::pending()));
+    let keys = Vec::from_iter(stage.members.iter().map(|it| stage.briefing.cast.identity(*it)));
+    let tls = tollgate_wire::market::acceptor(&keys)?;
+    tokio::spawn(tollgate_wire::market::serve(
+        orders,
+        tls,
+        Arc::new(server),
+        std::future::pending(),
+    ));
     Ok(Box::new(move || player_runtime.stats().replays))
 }
 

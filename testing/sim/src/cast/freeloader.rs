@@ -28,7 +28,7 @@ impl Actor {
         let listing = purchase.servers.iter().find(|it| it.endpoint == Node::SERVER.to_string());
         let listing = listing.expect("every purchase may go to the honest server");
         let (user, cluster) = (&purchase.user, client.cluster());
-        let seller = self.interface().at(&listing.endpoint);
+        let seller = self.interface().at(listing.server, &listing.endpoint);
         let full = Order {
             nonce: purchase.nonce,
             server: listing.server,

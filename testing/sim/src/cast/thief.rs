@@ -6,8 +6,8 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tollgate_protocol::{
-    AnswerNo, CertifiedReceipt, Credits, Delivery, Order, PlacedOrder, Receipt, ReceiptRoot,
-    RootSignature, Signed, SignedTokens, Token,
+    AnswerNo, CertifiedReceipt, Credits, Delivery, Order, PartyKey, PlacedOrder, Receipt,
+    ReceiptRoot, RootSignature, Signed, SignedTokens, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{Seller, Sellers};
@@ -21,10 +21,10 @@ pub struct WithThief<S> {
 }
 
 impl<S: Sellers> Sellers for WithThief<S> {
-    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+    fn at(&self, server: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
         match self.world.scenario.has_thief && endpoint == Node::CHEATER.to_string() {
             true => Arc::new(Thief(self.world.clone())),
-            false => self.sellers.at(endpoint),
+            false => self.sellers.at(server, endpoint),
         }
     }
 }

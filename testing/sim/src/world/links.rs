@@ -270,7 +270,7 @@ impl Judge for Line {
 }
 
 impl Sellers for Interface {
-    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+    fn at(&self, _: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
         let server = Node::all().find(|node| node.to_string() == endpoint);
         Arc::new(self.line(server.expect("an endpoint is a node's name")))
     }
