@@ -46,7 +46,7 @@ def bulletins(cluster):
 def describe(event):
     if event.HasField("claimed"):
         claim = event.claimed
-        return f"{claim.id.hex()} claimed: {len(claim.prompt)} tokens in, {len(claim.output)} out"
+        return f"{claim.id.hex()} claimed: {claim.lengths.prompt} tokens in, {claim.lengths.output} out"
     status = answer_pb.Status.Name(event.settled.status).removeprefix("STATUS_")
     return f"{event.settled.id.hex()} {status.lower().replace('_', ' ')}"
 

@@ -367,8 +367,8 @@ class Clients:
                   limit=transcript["task"]["max_tokens"],
                   **{key: transcript[key] for key in ("no", "id", "server", "output", "root", "closes")})
 
-    def fill_in(self, judge):
-        first = next(no for no in range(len(self.claims) + 1) if no not in self.claims)
+    def fill_in(self, judge, first=None):
+        first = first or next(no for no in range(len(self.claims) + 1) if no not in self.claims)
         for transcript in judge.pages("transcripts", lambda start: field(7, field(1, max(start, first)))):
             if transcript["no"] not in self.claims:
                 self.learn(transcript, "query")
@@ -387,8 +387,8 @@ class Clients:
                               claimed=[t["no"] for t in events["claimed"]], deadlines=[d["deadline"] for d in events["demanded"]],
                               dismissed=events["dismissed"], settled=[{**s, "status": STATUSES[s["status"]]} for s in events["settled"]])
                     cursor, since = bulletin["cursor"], bulletin["now"]
-                    for transcript in events["claimed"]:
-                        self.learn(transcript, "feed")
+                    if unknown := [claim["no"] for claim in events["claimed"] if claim["no"] not in self.claims]:
+                        self.fill_in(asker, unknown[0])
                     if bulletin["gap"]:
                         self.fill_in(asker)
                     if now() > leave or self.is_over or not self.market.watching.is_set():

@@ -38,6 +38,7 @@ mod receipts;
 mod relayed;
 mod rollback_check;
 mod routes;
+mod sample;
 mod stats;
 mod timings;
 

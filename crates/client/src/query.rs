@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, GameHistory, Identity,
-    LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView, Query,
-    ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
+    Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, ClaimNote, GameHistory,
+    Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView,
+    Query, ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
 };
 use tollgate_wire::ReplicaId;
 
@@ -20,7 +20,7 @@ use crate::{Client, RETRY_PAUSE};
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
 /// How often a reader that is not admitted asks again.
-const ADMISSION_POLL: Duration = Duration::from_secs(1);
+pub(crate) const ADMISSION_POLL: Duration = Duration::from_secs(1);
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
 /// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
@@ -285,8 +285,11 @@ impl Client {
     }
 
     async fn transcripts_or_warn(&self, scope: Scope) -> Option<Page<Transcript>> {
-        let warn = |refusal: &_| self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
-        self.try_transcripts(scope).await.inspect_err(warn).ok()
+        self.try_transcripts(scope).await.inspect_err(|refusal| self.warn_once(refusal)).ok()
+    }
+
+    pub(crate) fn warn_once(&self, refusal: &Refusal) {
+        self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
     }
 
     /// The transcripts of all those `answers` that exist, have not been pruned, and may be read.
@@ -295,6 +298,11 @@ impl Client {
             self.transcripts_or_warn(scope).await.unwrap_or(Page { items: vec![], next: None })
         };
         all_pages(Scope::Only(answers), page).await
+    }
+
+    /// One page of the notes of claims, `from` one on.
+    pub async fn claim_notes(&self, from: AnswerNo) -> Page<ClaimNote> {
+        ask!(self, Query::ClaimNotes(from) => ClaimNotes)
     }
 
     /// One page of the answers that have been overturned, `from` one on.

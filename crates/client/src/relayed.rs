@@ -1,6 +1,6 @@
 //! Taking claims from a mirror, without trusting it.
 //!
-//! The claims' tokens are nearly all of what a watcher costs the judge. So they come from a mirror, and
+//! The feed costs the judge a little for each claim and each watcher. So claims may come from a mirror, and
 //! wait here until the judge's [hash of all claims](tollgate_protocol::Overview::claims_hash) has
 //! confirmed them. Nothing else that the mirror says is used, not even the time.
 //!
@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{AnswerNo, Event, Overview, Root, Token, Topics, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimSummary, Event, Overview, Root, Topics};
 use tollgate_wire::{Dial, EventBatch, Pace};
 
 use crate::{Client, Feed, Landmark, News};
@@ -27,8 +27,8 @@ const PATIENCES_PER_WINDOW: u64 = 16;
 const MOST_PATIENCE: Duration = Duration::from_secs(30);
 /// A mirror that has been left is tried again after twice the patience, then four times, and so on.
 const MOST_DOUBLINGS: u32 = 7;
-/// The memory for claims that are not yet confirmed.
-const ROOM_BYTES: usize = 128 << 20;
+/// So many claims may wait to be confirmed, in about 128 MiB.
+const ROOM: usize = 1 << 19;
 
 /// A mirror that claims are taken from, and how that has gone.
 pub struct Relay {
@@ -71,8 +71,8 @@ enum Fault {
 }
 
 impl Client {
-    /// Every claim, by way of `relay` while that serves, and every overturning. All of it is the
-    /// judge's word. An overturning may come ahead of its claim.
+    /// Every claim and every overturning. Claims come as summaries while `relay` serves, and otherwise as
+    /// notes. All of it is the judge's word. An overturning may come ahead of its claim.
     pub fn claims_via(&self, relay: Arc<Relay>) -> Feed {
         let client = self.clone();
         self.spawn_feed(|reader| async move {
@@ -119,7 +119,7 @@ impl Follower {
     }
 
     async fn follow_judge(&self) {
-        let mut feed = self.client.feed(claims());
+        let mut feed = self.client.feed(Topics { claim_notes: true, ..Topics::default() });
         loop {
             self.tell(feed.next().await).await;
         }
@@ -128,7 +128,8 @@ impl Follower {
     async fn follow_mirror(&self) -> Result<std::convert::Infallible, Fault> {
         let subscribing = async {
             let mirror = self.relay.mirror.dial(0).await.ok()?;
-            let mut event_batches = mirror.feed(None, Topics { resting: true, ..claims() });
+            let mut event_batches =
+                mirror.feed(None, Topics { claims: true, resting: true, ..Topics::default() });
             event_batches.next().await.map(|_| event_batches)
         };
         let event_batches = timeout(self.patience, subscribing).await.ok().flatten();
@@ -147,7 +148,7 @@ impl Follower {
                 tokio::select! {
                     biased;
                     overview = &mut asking => break overview,
-                    read = waiting.read(), if waiting.bytes < ROOM_BYTES / 2 => read?,
+                    read = waiting.read(), if waiting.claims.len() < ROOM / 2 => read?,
                 }
             };
             let events = timeout(self.patience, waiting.confirm(&overview)).await;
@@ -164,16 +165,11 @@ impl Follower {
     }
 }
 
-fn claims() -> Topics {
-    Topics { claims: true, ..Topics::default() }
-}
-
 /// What a mirror has sent since the last confirmation.
 struct Unconfirmed {
     event_batches: BoxStream<'static, EventBatch>,
     /// In order, from the first answer that is not confirmed.
-    claims: VecDeque<Arc<Transcript>>,
-    bytes: usize,
+    claims: VecDeque<Arc<ClaimSummary>>,
     confirmed: u64,
     /// That of the confirmed claims.
     hash: Root,
@@ -182,7 +178,7 @@ struct Unconfirmed {
 impl Unconfirmed {
     fn new(event_batches: BoxStream<'static, EventBatch>, start: &Overview) -> Self {
         let (confirmed, hash) = (start.counts.claimed, start.claims_hash);
-        Self { event_batches, claims: VecDeque::new(), bytes: 0, confirmed, hash }
+        Self { event_batches, claims: VecDeque::new(), confirmed, hash }
     }
 
     fn next(&self) -> AnswerNo {
@@ -198,11 +194,10 @@ impl Unconfirmed {
             if claim.answer > self.next() {
                 return Err(Fault::Omission);
             } else if claim.answer == self.next() {
-                self.bytes += size(&claim);
                 self.claims.push_back(claim);
             }
         }
-        if self.bytes > ROOM_BYTES { Err(Fault::Excess) } else { Ok(()) }
+        if self.claims.len() > ROOM { Err(Fault::Excess) } else { Ok(()) }
     }
 
     /// Waits for all the claims that `overview` counts, and gives them up if they have its hash.
@@ -213,16 +208,10 @@ impl Unconfirmed {
         let count = overview.counts.claimed.saturating_sub(self.confirmed);
         let mut events = vec![];
         for claim in self.claims.drain(..count as usize) {
-            self.hash = claim.summary().ok_or(Fault::Forgery)?.hash_after(self.hash);
-            self.bytes -= size(&claim);
+            self.hash = claim.hash_after(self.hash);
             events.push(Event::Claimed(claim));
         }
         self.confirmed += count;
         if self.hash == overview.claims_hash { Ok(events) } else { Err(Fault::Forgery) }
     }
-}
-
-fn size(claim: &Transcript) -> usize {
-    let tokens = claim.prompt.len() + claim.output.len() + claim.task.stop.len();
-    size_of::<Transcript>() + size_of::<Token>() * tokens
 }

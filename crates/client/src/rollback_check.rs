@@ -17,8 +17,8 @@ use futures::StreamExt;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Effect, Event, LogTime, Query, Receipt, Reply, Root, Topics,
-    Transcript,
+    AnswerId, AnswerNo, AnswerRef, ClaimNote, Effect, Event, LogTime, Prefix, Query, Receipt,
+    Reply, Root, Topics, Transcript,
 };
 use tollgate_wire::{Backoff, Cursor, ReplicaId, Response};
 
@@ -35,24 +35,33 @@ pub struct Landmark {
     pub answer: AnswerNo,
     /// This tells it from the same claim, if that is made again at another moment.
     pub window_closes_at: LogTime,
-    /// What was ordered.
-    pub id: AnswerId,
-    /// What was claimed.
-    pub root: Root,
+    /// The start of its id.
+    pub id: Prefix,
+    /// The first four bytes of the state that was claimed.
+    pub root: u32,
 }
 
 impl Landmark {
-    fn of_receipt(&Receipt { answer, window_closes_at, id, root, .. }: &Receipt) -> Self {
-        Self { answer, window_closes_at, id, root }
+    fn new(answer: AnswerNo, window_closes_at: LogTime, id: AnswerId, root: Root) -> Self {
+        Self { answer, window_closes_at, id: id.into(), root: Prefix::from(root).half() }
     }
 
-    fn of_transcript(&Transcript { answer, window_closes_at, id, root, .. }: &Transcript) -> Self {
+    fn of_receipt(it: &Receipt) -> Self {
+        Self::new(it.answer, it.window_closes_at, it.id, it.root)
+    }
+
+    fn of_transcript(it: &Transcript) -> Self {
+        Self::new(it.answer, it.window_closes_at, it.id, it.root)
+    }
+
+    fn of_note(&ClaimNote { answer, window_closes_at, id, root, .. }: &ClaimNote) -> Self {
         Self { answer, window_closes_at, id, root }
     }
 
     pub(crate) fn in_events(events: &[Event]) -> Option<Self> {
         events.iter().rev().find_map(|event| match event {
-            Event::Claimed(transcript) => Some(Self::of_transcript(transcript)),
+            Event::Claimed(it) => Some(Self::new(it.answer, it.window_closes_at, it.id, it.root)),
+            Event::Noted(notes) => notes.last().map(Self::of_note),
             _ => None,
         })
     }
@@ -61,6 +70,7 @@ impl Landmark {
         match reply {
             Reply::Answer(Some(view)) => Some(Self::of_receipt(&view.receipt)),
             Reply::Transcripts(page) => page.items.iter().map(Self::of_transcript).max(),
+            Reply::ClaimNotes(page) => page.items.last().map(Self::of_note),
             _ => None,
         }
     }

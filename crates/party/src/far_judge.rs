@@ -18,8 +18,7 @@ const CLUSTER: ClusterId = ClusterId([1; 32]);
 
 /// The claim that the judge has under that number.
 pub fn landmark(answer: u64) -> Landmark {
-    let (id, root) = (AnswerId([0; 32]), Root::from([0; 32]));
-    Landmark { answer: AnswerNo(answer), window_closes_at: LogTime(1), id, root }
+    Landmark { answer: AnswerNo(answer), window_closes_at: LogTime(1), id: Prefix(0), root: 0 }
 }
 
 /// A connection takes two round trips, and every call one.
@@ -111,7 +110,7 @@ impl FarJudge {
     }
 
     fn claim(&self, answer: AnswerNo, window_closes_at: LogTime) -> Transcript {
-        let Landmark { id, root, .. } = landmark(answer.0);
+        let (id, root) = (AnswerId([0; 32]), Root::from([0; 32]));
         let task = Task {
             prompt_len: 1,
             steering_len: 0,
@@ -125,14 +124,14 @@ impl FarJudge {
         Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
     }
 
-    fn lies_from(&self, from: AnswerNo) -> Page<Transcript> {
+    fn lies(&self, is_wanted: impl Fn(&AnswerNo) -> bool) -> Vec<Transcript> {
         let closes_at = LogTime(GameParams::default().challenge_window_ms);
-        let lies = self.lies.iter().filter(|&&it| it >= from);
-        Page { items: lies.map(|&it| self.claim(it, closes_at)).collect(), next: None }
+        self.lies.iter().copied().filter(is_wanted).map(|it| self.claim(it, closes_at)).collect()
     }
 
     fn view(&self, answer: AnswerNo) -> AnswerView {
-        let Landmark { answer, window_closes_at, id, root } = landmark(answer.0);
+        let claim = self.claim(answer, landmark(answer.0).window_closes_at);
+        let Transcript { id, server, model, root, window_closes_at, .. } = claim;
         let receipt = Receipt {
             id,
             answer,
@@ -143,8 +142,6 @@ impl FarJudge {
             claimed_at: LogTime(0),
             window_closes_at,
         };
-        let claim = self.claim(answer, window_closes_at);
-        let Transcript { server, model, .. } = claim;
         AnswerView {
             receipt,
             status: Status::Pending,
@@ -245,8 +242,14 @@ impl Judge for FarJudge {
             Query::LateServers(_) => Reply::LateServers(Page { items: vec![], next: None }),
             Query::Overview => Reply::Overview(overview(&self.lies)),
             Query::Overturned { .. } => Reply::Overturned(Page { items: vec![], next: None }),
-            Query::Transcripts(Scope::From(from)) => Reply::Transcripts(self.lies_from(from)),
-            Query::Transcripts(_) => Reply::Transcripts(Page { items: vec![], next: None }),
+            Query::ClaimNotes(from) => {
+                let note = |it: Transcript| it.summary(&self.manifest.image).unwrap().note();
+                let items = self.lies(|&it| it >= from).into_iter().map(note).collect();
+                Reply::ClaimNotes(Page { items, next: None })
+            }
+            Query::Transcripts(Scope::Only(named)) => {
+                Reply::Transcripts(Page { items: self.lies(|it| named.contains(it)), next: None })
+            }
             other => unimplemented!("{other:?}"),
         };
         self.clone().carry(self.trip, Ok(reply)).boxed()

@@ -30,7 +30,7 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::PartyNo;
 use tollgate_player::{GameTracker, Role, Trace};
-use tollgate_protocol::{AnswerNo, Event, PartyKey, Refusal, Speed, Transcript};
+use tollgate_protocol::{AnswerNo, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
@@ -124,19 +124,6 @@ impl PlayerRuntime<Challenger> {
     /// accept or to refuse for good. `from` must never go back.
     pub async fn first_unchallenged(&self, from: AnswerNo) -> Option<AnswerNo> {
         self.0.shared.unchallenged.first(from, &self.0.shared.inboxes).await
-    }
-
-    /// Tells it of the new claims among `events`, so that it need not fetch those that it is drawn to audit.
-    pub fn handle_claims(&self, events: &[Event]) {
-        let Shared { setup, solver, .. } = &*self.0.shared;
-        let model = setup.manifest.root();
-        let own = events.iter().filter_map(|event| match event {
-            Event::Claimed(transcript) if transcript.model == model => Some(transcript.clone()),
-            _ => None,
-        });
-        if own.clone().next().is_some() {
-            solver.plan(|scheduler| own.for_each(|it| scheduler.handle_claim(it)));
-        }
     }
 
     /// How far it is with its audit of `answer`. None if it has none, or no longer.

@@ -61,7 +61,7 @@ fn bit(key: &PartyKey) -> u64 {
     1 << (key.0[0] % 64)
 }
 
-/// The memory that `event` holds, apart from a claim's tokens.
+/// The memory that an assertion's `event` holds.
 fn size(event: &Event) -> usize {
     let cuts =
         if let Event::Asserted { assertion, .. } = event { assertion.dissection.len() } else { 0 };
@@ -223,6 +223,7 @@ impl Audiences {
                 None
             }
             Event::Claimed(_)
+            | Event::Noted(_)
             | Event::Demanded { .. }
             | Event::ServerLate { .. }
             | Event::Refunded { .. }

@@ -7,17 +7,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, tokens_root};
 
 use crate::{
-    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, Lengths, LogTime, PartyKey,
-    Root, SequenceNo, Side, Status, Task, Token,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, ClaimNote, ClaimSummary,
+    Lengths, LogTime, PartyKey, Root, SequenceNo, Side, Status, Task, Token,
 };
 
 /// Something that an entry in the log brought about.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Event {
     /// A claim is complete, and its window is open.
-    Claimed(Arc<Transcript>),
+    Claimed(Arc<ClaimSummary>),
+    /// One or more claims of an entry, in short. The feed makes this from the rules' events.
+    Noted(Arc<[ClaimNote]>),
     /// A challenge has opened a contest, or a move has made a new assertion.
     Asserted {
         /// The answer.
@@ -119,10 +122,11 @@ pub enum Event {
 }
 
 impl Event {
-    /// The answer that it is about.
+    /// The answer that it is about, or the first of them.
     pub fn answer(&self) -> AnswerNo {
         match *self {
-            Self::Claimed(ref transcript) => transcript.answer,
+            Self::Claimed(ref claim) => claim.answer,
+            Self::Noted(ref notes) => notes.first().map_or(AnswerNo(0), |note| note.answer),
             Self::Demanded { answer, .. }
             | Self::Asserted { answer, .. }
             | Self::ServerLate { answer, .. }
@@ -144,9 +148,11 @@ impl Event {
             | Self::Dismissed { server, .. }
             | Self::Cleared { server, .. }
             | Self::Settled { server, .. } => Some(server),
-            Self::Claimed(_) | Self::Called { .. } | Self::Refunded { .. } | Self::Audit { .. } => {
-                None
-            }
+            Self::Claimed(_)
+            | Self::Noted(_)
+            | Self::Called { .. }
+            | Self::Refunded { .. }
+            | Self::Audit { .. } => None,
         }
     }
 }
@@ -180,13 +186,34 @@ impl Transcript {
     pub fn lengths(&self) -> Lengths {
         Lengths::of(&self.task, self.output.len() as u32)
     }
+
+    /// The claim that these tokens belong to, on the model of `image`. None if they cannot be any claim's.
+    pub fn summary(&self, image: &Image) -> Option<ClaimSummary> {
+        let Self { answer, id, server, model, root, window_closes_at, ref task, .. } = *self;
+        let is_possible = self.output.len() <= MAX_TOKENS
+            && task.stop.len() <= MAX_STOP_TOKENS
+            && task.has_input(&self.prompt);
+        is_possible.then(|| ClaimSummary {
+            answer,
+            id,
+            server,
+            model,
+            lengths: self.lengths(),
+            start_root: image.start_root(task),
+            output_root: tokens_root(&self.output),
+            root,
+            window_closes_at,
+        })
+    }
 }
 
 /// The part of the feed that a party wants. The default is heartbeats alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topics {
-    /// Every claim, with its tokens.
+    /// The summary of every claim.
     pub claims: bool,
+    /// A note of every claim, which is all that a watcher needs to draw its sample.
+    pub claim_notes: bool,
     /// What a challenger needs: every assertion, demand, call, dismissal, clearing and overturning.
     pub games: bool,
     /// Narrows `games`, unless it is empty. These parties are sent only their own demands and dismissals. They
@@ -218,6 +245,7 @@ impl Topics {
             *self;
         let audits = audits || !self.auditors.is_empty();
         let is_wider = claims
+            || self.claim_notes
             || self.late_servers
             || games
             || settlements
@@ -232,6 +260,7 @@ impl Topics {
     pub fn include(&self, event: &Event) -> bool {
         match event {
             Event::Claimed(_) => self.claims,
+            Event::Noted(_) => self.claim_notes,
             Event::Asserted { .. } | Event::Cleared { .. } => {
                 self.games || self.include_for_servers(event)
             }

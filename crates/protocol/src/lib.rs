@@ -18,7 +18,7 @@ mod bisection;
 mod certificate;
 mod chain;
 mod claim;
-mod claims_hash;
+mod claim_summary;
 mod economics;
 mod event;
 mod fingerprint;
@@ -57,7 +57,7 @@ pub use certificate::{
 };
 pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{Claim, ClaimPart, Equivocation, Receipt, SignedTokens};
-pub use claims_hash::ClaimSummary;
+pub use claim_summary::{ClaimNote, ClaimSummary, Prefix};
 pub use economics::Economics;
 pub use event::{Event, Topics, Transcript};
 pub use fingerprint::{Cut, Fingerprint};

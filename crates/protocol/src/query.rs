@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Access, AnswerId, AnswerNo, AssertionNo, AuditView, Credits, Economics, Fingerprint,
+    Access, AnswerId, AnswerNo, AssertionNo, AuditView, ClaimNote, Credits, Economics, Fingerprint,
     GameParams, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, ReadRequest,
     Receipt, Refusal, Root, SeatView, SequenceNo, Side, Signed, Span, Speed, Staffing, Status,
     Total, Transcript, Verdict, Work,
@@ -59,8 +59,11 @@ pub enum Query {
     SignedRead(Box<Signed<ReadRequest>>),
     /// Whether a key may read every answer.
     Access(PartyKey),
+    /// The notes of the claims whose transcripts would be listed from this one on. A page's `next` is the
+    /// number to go on from.
+    ClaimNotes(AnswerNo),
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
-    /// transcripts that starts there, and its `next` is the number to go on from.
+    /// notes or transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
     /// The contests, on this answer and later ones, whose server has been [late](crate::Event::ServerLate)
     /// and is still in play. A page's `next` is the number to go on from.
@@ -88,6 +91,7 @@ pub enum Reply {
     GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
     Access(Access),
+    ClaimNotes(Page<ClaimNote>),
     Overturned(Page<AnswerNo>),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
@@ -116,6 +120,7 @@ impl Query {
             | Self::GameHistory { .. }
             | Self::Transcripts(_)
             | Self::SignedRead(_)
+            | Self::ClaimNotes(_)
             | Self::Overturned(_)
             | Self::LateServers(_)
             | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, CHUNK_TOKENS, ClaimPart, ClaimSummary, Credits, Effect, Fund, Manifest, Order,
+    AnswerNo, CHUNK_TOKENS, ClaimPart, ClaimSummary, Credits, Effect, Event, Fund, Manifest,
     Refusal, Side, Status, Stream, Task, Token, Transcript, Work,
 };
 
@@ -90,7 +90,6 @@ impl State {
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
             return Ok(Effect::Partial);
         };
-        self.add_to_claims_hash(&answer, order);
         self.file(&answer, tokens);
         if let Some(commission) = commission {
             charge(Unit::Step, 1);
@@ -127,19 +126,18 @@ impl State {
         Ok(())
     }
 
-    fn add_to_claims_hash(&mut self, answer: &Answer, order: &Order) {
-        let summary = ClaimSummary {
+    pub fn summary(&self, answer: &Answer) -> ClaimSummary {
+        ClaimSummary {
             answer: answer.no,
             id: answer.id,
-            server: order.server,
-            model: order.model,
-            task: &order.task,
-            output_len: answer.lengths.output,
+            server: self.ledger[answer.server].key,
+            model: self.manifest(answer.model).root(),
+            lengths: answer.lengths,
+            start_root: answer.start_root,
             output_root: answer.output_root,
             root: answer.root,
             window_closes_at: answer.window_closes_at,
-        };
-        self.head.claims_hash = summary.hash_after(self.head.claims_hash);
+        }
     }
 
     fn file(&mut self, answer: &Answer, tokens: Bytes) {
@@ -149,8 +147,10 @@ impl State {
         self.ledger[answer.server].obligations.open(Side::Server, answer);
         self.ledger[answer.server].recent.sell(answer.no, answer.claimed_at);
         self.head.counts.claimed += 1;
-        self.keep_claim(answer, tokens.clone());
-        self.events.push_claim(answer.clone(), tokens);
+        self.keep_claim(answer, tokens);
+        let summary = self.summary(answer);
+        self.head.claims_hash = summary.hash_after(self.head.claims_hash);
+        self.events.push(Event::Claimed(summary.into()));
     }
 }
 

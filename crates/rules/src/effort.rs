@@ -10,6 +10,10 @@ use tollgate_vm::MAX_PROOF_BYTES;
 /// More than any move takes beside its fingerprints or its proof.
 pub(crate) const FRAMING_BYTES: usize = 28;
 
+/// What an auditor is given to fetch each token: four bytes at a megabyte a second. The response window
+/// covers the round trip.
+const FETCH_US_A_TOKEN: u64 = 4;
+
 /// What one move takes. A faster party computes it sooner, but cannot deliver it sooner.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
@@ -42,11 +46,14 @@ impl Effort {
         Self { computing, delivery: settings.delivery(FRAMING_BYTES + payload_bytes) }
     }
 
-    /// The effort of an auditor's replay, and of its pass or challenge.
+    /// The effort of an auditor's fetch of the tokens, of its replay, and of its pass or challenge.
     pub fn of_audit(settings: &GameParams, manifest: &Manifest, lengths: Lengths) -> Self {
+        let tokens: u64 =
+            [lengths.prompt, lengths.steering, lengths.output].map(u64::from).iter().sum();
+        let sending = settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>());
         Self {
             computing: manifest.floor.work(Side::Challenger, lengths, 0),
-            delivery: settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>()),
+            delivery: Work(sending.0.saturating_add(tokens * FETCH_US_A_TOKEN)),
         }
     }
 

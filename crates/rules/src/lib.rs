@@ -280,9 +280,7 @@ impl<S: Store> Rules<S> {
 
     /// Takes the same, with the challengers who have come to need a dispute's events at once.
     pub fn news(&mut self) -> (Vec<Event>, Vec<Insider>) {
-        std::mem::take(&mut self.state.events).unpack(|answer, tokens| {
-            Event::Claimed(self.state.transcript(answer, packed::read(tokens)).into())
-        })
+        std::mem::take(&mut self.state.events).unpack()
     }
 
     /// Whether `party` is owed a share of the judge under overload: it has the least stake, or had

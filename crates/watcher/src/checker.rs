@@ -5,19 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use tollgate_client::{Client, News};
 use tollgate_player_runtime::{Audit, Challenger, PlayerRuntime, SpareWork};
-use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
+use tollgate_protocol::{
+    AnswerNo, ClaimNote, Event, LogTime, Overview, PartyKey, Prefix, Topics, Transcript,
+};
 
 use crate::handful::Handful;
+use crate::prefetch::{Fetch, Prefetch};
 use crate::reporting::Marks;
 use crate::worklist::{Read, Worklist};
 use crate::{Config, Progress};
 
-/// 16 MiB.
-const ROOM_TOKENS: usize = 1 << 22;
+/// About 3 MiB.
+const ROOM_NOTES: usize = 1 << 15;
 
 /// As many as one answer of ordinary length has, so that nothing waits much longer for a worker.
 const HANDFUL_POSITIONS: u32 = 256;
@@ -48,6 +53,7 @@ pub(crate) struct Checker {
     player_runtime: PlayerRuntime<Challenger>,
     config: Config,
     worklist: Worklist,
+    prefetch: Prefetch,
     marks: Arc<Marks>,
     /// Each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, InHand>,
@@ -66,8 +72,10 @@ impl Checker {
         config: Config,
         marks: Arc<Marks>,
     ) -> Self {
-        let (model, select) = (player_runtime.setup().manifest.root(), config.select.clone());
-        let select = Box::new(move |it: &Transcript| it.model == model && select(it));
+        let model = Prefix::from(player_runtime.setup().manifest.root());
+        let prefetch = Prefetch::new(player_runtime.setup().workers.count().get());
+        let select = config.select.clone();
+        let select = Box::new(move |it: &ClaimNote| it.model == model && select(it));
         let settings = client.genesis().settings;
         let worklist = Worklist::new(
             settings,
@@ -75,7 +83,7 @@ impl Checker {
             config.from,
             &config.checked,
             select,
-            ROOM_TOKENS,
+            ROOM_NOTES,
         );
         let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
         Self {
@@ -83,6 +91,7 @@ impl Checker {
             player_runtime,
             config,
             worklist,
+            prefetch,
             marks,
             in_hand,
             in_audit,
@@ -93,12 +102,13 @@ impl Checker {
     }
 
     pub async fn run(mut self, publisher: watch::Sender<Progress>) {
-        let topics = Topics { claims: true, overturnings: true, ..Topics::default() };
+        let topics = Topics { claim_notes: true, overturnings: true, ..Topics::default() };
         let mut feed = match self.config.mirror.clone() {
             Some(mirror) => self.client.claims_via(mirror),
             None => self.client.feed(topics),
         };
         let mut reads = JoinSet::<Update>::new();
+        let mut fetches = JoinSet::new();
         let mut rereads = JoinSet::new();
         let (sender, mut findings) = mpsc::unbounded_channel();
         loop {
@@ -108,13 +118,8 @@ impl Checker {
                 Some(Ok((answer, found))) = rereads.join_next() => {
                     self.check_unaudited(answer, found, sender.clone());
                 }
-                news = feed.next() => {
-                    if let News::Events { events, .. } = &news {
-                        self.player_runtime.handle_claims(events);
-                    }
-                    self.worklist.handle_news(news);
-                    self.progress.is_following = true;
-                }
+                Some(Ok((fetch, found))) = fetches.join_next() => self.handle_fetched(fetch, found),
+                news = feed.next() => self.handle_news(news),
                 Some(finding) = findings.recv() => self.handle_finding(finding),
             }
             while let Ok(finding) = findings.try_recv() {
@@ -137,16 +142,60 @@ impl Checker {
             {
                 self.check(handful, sender.clone());
             }
+            while self.prefetch.has_room(Instant::now())
+                && let Some(note) = self.worklist.take(now)
+            {
+                self.prefetch.choose(note);
+            }
+            while let Some(fetch) = self.prefetch.poll_fetch(Instant::now()) {
+                fetches.spawn(self.fetch(fetch));
+            }
             if reads.is_empty()
                 && let Some(read) = self.worklist.poll_read()
             {
-                reads.spawn(ask_judge(self.client.clone(), read, self.worklist.claimed()));
+                reads.spawn(ask_judge(
+                    self.client.clone(),
+                    read,
+                    self.worklist.claimed(),
+                    self.worklist.sweep_start(),
+                ));
             }
             self.update_progress();
             publisher.send_replace(self.progress);
             // Only now, so that whoever reads the set and then the frontier misses nothing.
             self.config.checked.forget_before(self.progress.frontier);
         }
+    }
+
+    fn handle_news(&mut self, news: News) {
+        if let News::Events { events, .. } = &news {
+            for fallen in events.iter().filter(|event| matches!(event, Event::Settled { .. })) {
+                self.prefetch.forget(fallen.answer(), Instant::now());
+            }
+        }
+        self.worklist.handle_news(news);
+        self.progress.is_following = true;
+    }
+
+    fn fetch(&self, fetch: Fetch) -> impl Future<Output = (Fetch, Vec<Transcript>)> + use<> {
+        let client = self.client.clone();
+        let player_runtime = self.player_runtime.clone();
+        async move {
+            let manifest = &player_runtime.setup().manifest;
+            let found = client.noted_transcripts(&fetch.notes, manifest).await;
+            (fetch, found)
+        }
+    }
+
+    /// If the judge has dropped an answer's tokens, that was settled long ago.
+    fn handle_fetched(&mut self, fetch: Fetch, found: Vec<Transcript>) {
+        (found.len()..fetch.notes.len()).for_each(|_| self.worklist.count_missed());
+        let wanted = found.into_iter().map(Arc::new).filter(&*self.config.replays).collect();
+        self.prefetch.handle_fetched(fetch, wanted, Instant::now());
+    }
+
+    fn can_be_challenged(&self, transcript: &Transcript, now: LogTime) -> bool {
+        transcript.window_closes_at > now || self.worklist.is_held(transcript.window_closes_at)
     }
 
     /// An audit is taken away when its seat is lost or barred, and nobody else may replay the answer.
@@ -169,9 +218,7 @@ impl Checker {
         sender: mpsc::UnboundedSender<Finding>,
     ) {
         self.unaudited.remove(&answer);
-        match found
-            .filter(|it| it.window_closes_at > self.client.now() || self.worklist.is_held(it))
-        {
+        match found.filter(|it| self.can_be_challenged(it, self.client.now())) {
             Some(transcript) => self.check(vec![transcript.into()], sender),
             None => self.worklist.count_missed(),
         }
@@ -190,11 +237,14 @@ impl Checker {
     /// leaves some for the others.
     fn take_handful(&mut self, now: LogTime) -> Option<Vec<Arc<Transcript>>> {
         let (mut handful, mut positions) = (vec![], 0);
-        let workers = self.workers() as u64;
-        while let Some(transcript) = self.worklist.take(now) {
+        while let Some(transcript) = self.prefetch.take(Instant::now()) {
+            if !self.can_be_challenged(&transcript, now) {
+                self.worklist.count_missed();
+                continue;
+            }
             positions += transcript.lengths().positions();
             handful.push(transcript);
-            if positions >= HANDFUL_POSITIONS || self.worklist.backlog() < workers {
+            if positions >= HANDFUL_POSITIONS || self.prefetch.count_ready() < self.workers() {
                 break;
             }
         }
@@ -223,15 +273,15 @@ impl Checker {
         self.progress.checked += answers - audited.len() as u64;
         self.in_audit.extend(audited);
         self.progress.wrong += liars.len() as u64;
-        liars.into_iter().for_each(|liar| self.worklist.suspect(liar));
+        liars.into_iter().for_each(|liar| self.worklist.suspect(liar.into()));
     }
 
     fn update_progress(&mut self) {
         let (lag_ms, missed) = (self.worklist.lag_ms(), self.worklist.missed());
         let in_hand = self.in_hand.values().map(|handful| handful.answers);
-        let put_off = (self.in_audit.len() + self.unaudited.len()) as u64;
+        let put_off = (self.in_audit.len() + self.unaudited.len() + self.prefetch.count()) as u64;
         let backlog = self.worklist.backlog() + in_hand.sum::<u64>() + put_off;
-        let firsts = [self.in_hand.keys().next(), self.unaudited.first()];
+        let firsts = [self.in_hand.keys().next(), self.unaudited.first(), self.prefetch.oldest()];
         let unchecked =
             firsts.into_iter().flatten().copied().fold(self.worklist.frontier(), Ord::min);
         // An audit keeps its own answer pending, so no report need wait for one.
@@ -253,29 +303,41 @@ impl Checker {
     }
 }
 
-async fn ask_judge(client: Client, read: Read, claimed: AnswerNo) -> Update {
+/// See [`Worklist::claimed`] and [`Worklist::sweep_start`].
+async fn ask_judge(
+    client: Client,
+    read: Read,
+    claimed: AnswerNo,
+    sweep_start: Option<AnswerNo>,
+) -> Update {
     match read {
         Read::Overview => {
-            let overview = client.overview().await;
+            let Overview { first_open, counts, .. } = client.overview().await;
+            let claimed = AnswerNo(counts.claimed);
             // It passes over the closed answers unread, so it must learn which those were.
-            if let Some(last_closed) = overview.first_open.0.checked_sub(1) {
-                client.landmark_at(AnswerNo(last_closed)).await;
-            }
-            let claimed = AnswerNo(overview.counts.claimed);
-            Box::new(move |worklist| worklist.handle_overview(overview.first_open, claimed))
-        }
-        Read::Sweep(from) | Read::Search(from) => {
-            // The feed did not tell of these claims, so it may not have told of their ends either.
-            let (page, overturned) =
-                tokio::join!(client.transcripts(Scope::From(from)), client.overturned(from));
+            let landmark = first_open.0.checked_sub(1).map(|it| client.landmark_at(AnswerNo(it)));
+            // The sweep's first page shares that round trip.
+            let from = sweep_start.map(|it| it.max(first_open)).filter(|&it| it < claimed);
+            let page = from.map(|from| read_page(&client, Read::Sweep(from), from, claimed));
+            let (_, page) = tokio::join!(OptionFuture::from(landmark), OptionFuture::from(page));
             Box::new(move |worklist| {
-                for transcript in &page.items {
-                    if overturned.items.binary_search(&transcript.answer).is_ok() {
-                        worklist.handle_overturned(transcript.answer, transcript.server);
-                    }
-                }
-                worklist.handle_page(read, claimed, page);
+                worklist.handle_overview(first_open, claimed);
+                page.into_iter().for_each(|update| update(worklist));
             })
         }
+        Read::Sweep(from) | Read::Search(from) => read_page(&client, read, from, claimed).await,
     }
+}
+
+async fn read_page(client: &Client, read: Read, from: AnswerNo, claimed: AnswerNo) -> Update {
+    // The feed did not tell of these claims, so it may not have told of their ends either.
+    let (page, overturned) = tokio::join!(client.claim_notes(from), client.overturned(from));
+    Box::new(move |worklist| {
+        for note in &page.items {
+            if overturned.items.binary_search(&note.answer).is_ok() {
+                worklist.handle_overturned(note.answer, note.server);
+            }
+        }
+        worklist.handle_page(read, claimed, page);
+    })
 }

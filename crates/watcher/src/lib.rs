@@ -1,18 +1,21 @@
 //! Checks answers by running them again, and has the wrong ones challenged.
 //!
-//! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It checks them
+//! A watcher needs nothing from any server: the judge has the prompts and outputs. The feed gives it a short note
+//! of each claim, from which it draws its sample, and it fetches the tokens of that sample alone. It checks them
 //! in log order, which is also the order in which their windows close. If it falls behind it also
 //! checks by secret lot, and favours the answers of servers that have been caught. Its audits come before
 //! all that: they are moves that it owes, so its player runtime makes them.
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
+//! The `prefetch` has their tokens ready in time.
 //! Finality waits for a seat's `reports` of how far it has got, which `reporting` sends.
 //! The [`role`] is the process around them.
 
 mod checked;
 mod checker;
 mod handful;
+mod prefetch;
 mod reporting;
 mod reports;
 pub mod role;
@@ -27,11 +30,14 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
-use tollgate_protocol::{AnswerId, AnswerNo, Identity, LogTime, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote, Identity, LogTime, Transcript};
 
 pub use crate::checked::{Checked, Words};
 use crate::checker::Checker;
 use crate::reporting::Marks;
+
+/// Says yes or no to an answer. It must not block.
+pub type Filter<T> = Arc<dyn Fn(&T) -> bool + Send + Sync>;
 
 /// What a watcher checks, and what it does with what it finds.
 #[derive(Clone)]
@@ -47,7 +53,9 @@ pub struct Config {
     /// A mirror to take the claims from, which spares the judge. It need not be honest.
     pub mirror: Option<Arc<Relay>>,
     /// Whether to check an answer. It may be asked again about one that it has said yes to.
-    pub select: Arc<dyn Fn(&Transcript) -> bool + Send + Sync>,
+    pub select: Filter<ClaimNote>,
+    /// Whether to replay a selected answer, once its tokens have been fetched and found to be the claim's.
+    pub replays: Filter<Arc<Transcript>>,
     /// Called with each wrong answer, to [challenge](PlayerRuntime::challenge) it. It must not
     /// block.
     pub accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
@@ -136,11 +144,11 @@ impl Drop for Watcher {
 }
 
 /// Selects about `share` of all answers, from 0 to 1. Only one who knows the watcher's secret key can
-/// tell which, and they are the same after a restart.
-pub fn secret_share(watcher: &Identity, share: f64) -> impl Fn(AnswerId) -> bool + use<> {
+/// tell which, and they are the same after a restart. It goes by the answer's number, which no server can use twice.
+pub fn secret_share(watcher: &Identity, share: f64) -> impl Fn(AnswerNo) -> bool + use<> {
     let key = blake3::derive_key("tollgate 1 share of answers to check", &watcher.secret());
-    move |id| {
-        let [a, b, c, d, ..] = *blake3::keyed_hash(&key, &id.0).as_bytes();
+    move |answer| {
+        let [a, b, c, d, ..] = *blake3::keyed_hash(&key, &answer.0.to_le_bytes()).as_bytes();
         f64::from(u32::from_le_bytes([a, b, c, d])) < share * 2f64.powi(32)
     }
 }
@@ -151,11 +159,11 @@ mod tests {
 
     #[test]
     fn a_secret_share_is_about_that_share_and_independent_of_other_watchers() {
-        let ids = || (0..4000u32).map(|n| AnswerId(*blake3::hash(&n.to_le_bytes()).as_bytes()));
+        let all = || (0..4000).map(AnswerNo);
         let share = |secret, share| secret_share(&Identity::from_secret([secret; 32]), share);
         let (one, other) = (share(1, 0.25), share(2, 0.25));
-        assert!((900..1100).contains(&ids().filter(|&id| one(id)).count()));
-        assert!((200..300).contains(&ids().filter(|&id| one(id) && other(id)).count()));
-        assert!(ids().all(share(1, 1.0)) && !ids().any(share(1, 0.0)));
+        assert!((900..1100).contains(&all().filter(|&no| one(no)).count()));
+        assert!((200..300).contains(&all().filter(|&no| one(no) && other(no)).count()));
+        assert!(all().all(share(1, 1.0)) && !all().any(share(1, 0.0)));
     }
 }

@@ -1,9 +1,8 @@
 //! Answers in a secret order, of which only as many are kept as there is room for.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Identity, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote, Identity};
 
 /// An answer's place in one watcher's secret order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,49 +23,39 @@ impl Lottery {
 }
 
 pub(crate) struct Shortlist {
-    answers: BTreeMap<Lot, Arc<Transcript>>,
-    tokens: usize,
-    room_tokens: usize,
+    answers: BTreeMap<Lot, ClaimNote>,
+    room: usize,
     /// Whether an answer that belongs here may be missing.
     is_partial: bool,
 }
 
 impl Shortlist {
     /// It starts without the answers that came before it.
-    pub fn new(room_tokens: usize) -> Self {
-        Self { answers: BTreeMap::new(), tokens: 0, room_tokens, is_partial: true }
+    pub fn new(room: usize) -> Self {
+        Self { answers: BTreeMap::new(), room, is_partial: true }
     }
 
     /// The last lots make room, so what stays does not depend on what came first.
-    pub fn put(&mut self, lot: Lot, transcript: &Arc<Transcript>) {
-        if self.answers.insert(lot, transcript.clone()).is_none() {
-            self.tokens += weight(transcript);
-        }
-        while self.tokens > self.room_tokens
-            && let Some((_, last)) = self.answers.pop_last()
-        {
-            self.tokens -= weight(&last);
+    pub fn put(&mut self, lot: Lot, note: &ClaimNote) {
+        self.answers.insert(lot, *note);
+        if self.answers.len() > self.room {
+            self.answers.pop_last();
             self.is_partial = true;
         }
     }
 
     pub fn remove(&mut self, lot: Lot) {
-        self.tokens -= self.answers.remove(&lot).as_deref().map_or(0, weight);
+        self.answers.remove(&lot);
     }
 
-    pub fn first(&self) -> Option<&Arc<Transcript>> {
+    pub fn first(&self) -> Option<&ClaimNote> {
         self.answers.values().next()
     }
 
     /// Whether it has room for answers that it lacks. The caller must then put them all in again.
     pub fn poll_refill(&mut self) -> bool {
-        let is_due = self.is_partial && self.tokens < self.room_tokens / 2;
+        let is_due = self.is_partial && self.answers.len() < self.room / 2;
         self.is_partial &= !is_due;
         is_due
     }
-}
-
-/// Its memory, in tokens.
-pub(crate) fn weight(transcript: &Transcript) -> usize {
-    transcript.prompt.len() + transcript.output.len() + size_of::<Transcript>() / 4
 }

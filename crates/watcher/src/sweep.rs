@@ -1,18 +1,15 @@
 //! The answers in log order, and the account of which have been dealt with.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote};
 
 use crate::checked::{Words, bit_of};
-use crate::shortlist::weight;
 
 pub(crate) struct Sweep {
     /// Every answer before `next` that has not been dealt with.
-    queue: BTreeMap<AnswerNo, Arc<Transcript>>,
-    tokens: usize,
-    room_tokens: usize,
+    queue: BTreeMap<AnswerNo, ClaimNote>,
+    room: usize,
     next: AnswerNo,
     /// A bit for each answer from `next` on that has been dealt with, in words of 64.
     ahead: Words,
@@ -21,11 +18,10 @@ pub(crate) struct Sweep {
 
 impl Sweep {
     /// It starts at `next`, and the answers in `ahead` have been dealt with.
-    pub fn new(next: AnswerNo, ahead: Words, room_tokens: usize) -> Self {
+    pub fn new(next: AnswerNo, ahead: Words, room: usize) -> Self {
         let ahead_count = ahead.values().map(|bits| u64::from(bits.count_ones())).sum();
         let queue = BTreeMap::new();
-        let mut sweep =
-            Self { queue, tokens: 0, room_tokens, next: AnswerNo(0), ahead, ahead_count };
+        let mut sweep = Self { queue, room, next: AnswerNo(0), ahead, ahead_count };
         sweep.skip_to(next);
         sweep
     }
@@ -36,11 +32,11 @@ impl Sweep {
     }
 
     /// The answers that it has reached and that wait, oldest first.
-    pub fn queue(&self) -> impl ExactSizeIterator<Item = &Arc<Transcript>> {
+    pub fn queue(&self) -> impl ExactSizeIterator<Item = &ClaimNote> {
         self.queue.values()
     }
 
-    pub fn oldest(&self) -> Option<&Arc<Transcript>> {
+    pub fn oldest(&self) -> Option<&ClaimNote> {
         self.queue.values().next()
     }
 
@@ -50,11 +46,11 @@ impl Sweep {
     }
 
     pub fn has_room(&self) -> bool {
-        self.tokens < self.room_tokens
+        self.queue.len() < self.room
     }
 
     pub fn is_low(&self) -> bool {
-        self.tokens < self.room_tokens / 2
+        self.queue.len() < self.room / 2
     }
 
     /// Whether `answer` is beyond its reach, and has not been dealt with.
@@ -64,12 +60,11 @@ impl Sweep {
     }
 
     /// Takes in the next answer.
-    pub fn push(&mut self, transcript: Arc<Transcript>) {
-        assert_eq!(transcript.answer, self.next, "the sweep leaves no answer out");
+    pub fn push(&mut self, note: ClaimNote) {
+        assert_eq!(note.answer, self.next, "the sweep leaves no answer out");
         let still_waits = self.skip_to(self.next.next()) > 0;
         if still_waits {
-            self.tokens += weight(&transcript);
-            self.queue.insert(transcript.answer, transcript);
+            self.queue.insert(note.answer, note);
         }
     }
 
@@ -81,9 +76,7 @@ impl Sweep {
             self.ahead_count += 1;
             return true;
         }
-        let Some(transcript) = self.queue.remove(&answer) else { return false };
-        self.tokens -= weight(&transcript);
-        true
+        self.queue.remove(&answer).is_some()
     }
 
     /// Goes on from `next`, if that is further. Counts those passed that had not been dealt with.

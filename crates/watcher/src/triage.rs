@@ -10,9 +10,8 @@
 //!   caught on purpose could shield the rest.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Identity, PartyKey, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote, Identity, Prefix};
 
 use crate::shortlist::{Lottery, Shortlist};
 
@@ -25,54 +24,51 @@ pub(crate) struct Triage {
     anyone: Shortlist,
     anyone_turn: Turn,
     suspects: VecDeque<Suspect>,
-    suspect_room_tokens: usize,
+    suspect_room: usize,
     /// The turn that was taken last.
     now: Turn,
 }
 
 struct Suspect {
-    server: PartyKey,
+    server: Prefix,
     shortlist: Shortlist,
     turn: Turn,
 }
 
-/// When a kind of answer is next served, on a clock that counts positions replayed. Counting answers
+/// When a kind of answer is next served, on a clock that counts tokens replayed. Counting answers
 /// would favour whoever made its own long.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn(u64);
 
 impl Triage {
-    /// The suspects together have four times `room_tokens`.
-    pub fn new(watcher: &Identity, room_tokens: usize) -> Self {
+    /// The suspects together have four times `room`.
+    pub fn new(watcher: &Identity, room: usize) -> Self {
         Self {
             lottery: Lottery::new(watcher),
             oldest_turn: Turn::default(),
-            anyone: Shortlist::new(room_tokens),
+            anyone: Shortlist::new(room),
             anyone_turn: Turn::default(),
             suspects: VecDeque::new(),
-            suspect_room_tokens: 4 * room_tokens / MAX_SUSPECTS,
+            suspect_room: 4 * room / MAX_SUSPECTS,
             now: Turn::default(),
         }
     }
 
-    pub fn suspect(&mut self, server: PartyKey) {
+    pub fn suspect(&mut self, server: Prefix) {
         let place = self.suspects.iter().position(|it| it.server == server);
         let known = place.and_then(|place| self.suspects.remove(place));
-        let new = || Suspect {
-            server,
-            shortlist: Shortlist::new(self.suspect_room_tokens),
-            turn: self.now,
-        };
+        let new =
+            || Suspect { server, shortlist: Shortlist::new(self.suspect_room), turn: self.now };
         self.suspects.push_front(known.unwrap_or_else(new));
         self.suspects.truncate(MAX_SUSPECTS);
     }
 
-    pub fn put(&mut self, transcript: &Arc<Transcript>) {
-        let lot = self.lottery.lot(transcript.answer);
-        self.shortlists(transcript.server).for_each(|shortlist| shortlist.put(lot, transcript));
+    pub fn put(&mut self, note: &ClaimNote) {
+        let lot = self.lottery.lot(note.answer);
+        self.shortlists(note.server).for_each(|shortlist| shortlist.put(lot, note));
     }
 
-    pub fn remove(&mut self, answer: AnswerNo, server: PartyKey) {
+    pub fn remove(&mut self, answer: AnswerNo, server: Prefix) {
         let lot = self.lottery.lot(answer);
         self.shortlists(server).for_each(|shortlist| shortlist.remove(lot));
     }
@@ -86,7 +82,7 @@ impl Triage {
     }
 
     /// The answer whose turn it is. It stays until it is removed.
-    pub fn choose(&mut self, oldest: Option<&Arc<Transcript>>) -> Option<Arc<Transcript>> {
+    pub fn choose(&mut self, oldest: Option<&ClaimNote>) -> Option<ClaimNote> {
         // The suspects share one part, so each waits as many times longer as there are of them.
         let sharers =
             self.suspects.iter().filter(|it| it.shortlist.first().is_some()).count() as u64;
@@ -94,16 +90,16 @@ impl Triage {
             self.suspects.iter_mut().map(|it| (it.shortlist.first(), &mut it.turn, sharers));
         let others =
             [(self.anyone.first(), &mut self.anyone_turn, 1), (oldest, &mut self.oldest_turn, 1)];
-        let (transcript, turn, sharers) = (suspects.chain(others))
+        let (note, turn, sharers) = (suspects.chain(others))
             .filter_map(|(first, turn, sharers)| Some((first?, turn, sharers)))
             .min_by_key(|(_, turn, _)| **turn)?;
         // Turns that went unused are not saved up.
         self.now = self.now.max(*turn);
-        *turn = Turn(self.now.0 + sharers * u64::from(transcript.lengths().positions()));
-        Some(transcript.clone())
+        *turn = Turn(self.now.0 + sharers * u64::from(note.tokens));
+        Some(*note)
     }
 
-    fn shortlists(&mut self, server: PartyKey) -> impl Iterator<Item = &mut Shortlist> {
+    fn shortlists(&mut self, server: Prefix) -> impl Iterator<Item = &mut Shortlist> {
         let suspect = self.suspects.iter_mut().find(|it| it.server == server);
         suspect.map(|it| &mut it.shortlist).into_iter().chain([&mut self.anyone])
     }

@@ -146,7 +146,11 @@ impl Recorder {
         for event in events {
             let answer = event.answer();
             match event {
-                Event::Claimed(transcript) => note(Fact::Claimed(transcript.clone())),
+                Event::Claimed(_) => {
+                    if let Some(transcript) = state::transcript(state, answer) {
+                        note(Fact::Claimed(transcript.into()));
+                    }
+                }
                 Event::Demanded { .. } | Event::Settled { status: Status::Overturned(_), .. } => {
                     self.played.insert(answer);
                 }

@@ -310,7 +310,7 @@ impl Judge for Replica {
                 after.filter(|after| after.index >= script.oldest_cursor).map(|at| at.index + 1);
             let tick = next.unwrap_or(script.ticks);
             let (cursor, now) = (Cursor::at(tick), LogTime(tick * TICK_MS));
-            let events = Vec::from_iter(script.claim.map(|it| Event::Claimed(it.into())));
+            let events = Vec::from_iter(script.claim.map(|it| Event::Noted([note(&it)].into())));
             let event_batch = EventBatch { cursor, now, gap: next.is_none(), events };
             Some((event_batch, (replica, Some(cursor))))
         };
@@ -319,6 +319,16 @@ impl Judge for Replica {
             Duration::ZERO => event_batches.boxed(),
             delay => sleep(delay).map(|()| event_batches).flatten_stream().boxed(),
         }
+    }
+}
+
+fn note(&Transcript { answer, window_closes_at, id, root, .. }: &Transcript) -> ClaimNote {
+    ClaimNote {
+        answer,
+        window_closes_at,
+        id: id.into(),
+        root: Prefix::from(root).half(),
+        ..ClaimNote::default()
     }
 }
 

@@ -80,10 +80,31 @@ impl Market {
 
     pub fn claim(&mut self) -> Event {
         let answer = AnswerNo(self.counts.claimed);
-        let Sale { id, server, user, lengths, mut random } = sale(answer.0);
+        let Sale { server, user, .. } = sale(answer.0);
         self.counts.claimed += 1;
         self.sales[server as usize] += 1;
         self.changed.extend([server, user]);
+        let transcript = self.transcript(answer);
+        let Transcript { id, server, model, root, window_closes_at, .. } = transcript;
+        let lengths = transcript.lengths();
+        Event::Claimed(
+            ClaimSummary {
+                answer,
+                id,
+                server,
+                model,
+                lengths,
+                start_root: root,
+                output_root: root,
+                root,
+                window_closes_at,
+            }
+            .into(),
+        )
+    }
+
+    fn transcript(&self, answer: AnswerNo) -> Transcript {
+        let Sale { id, server, lengths, mut random, .. } = sale(answer.0);
         let vocabulary = self.manifest.vocabulary;
         let mut tokens = |len| (0..len).map(|_| random.random_range(0..vocabulary)).collect();
         let task = Task {
@@ -94,7 +115,7 @@ impl Market {
             stop: vec![],
             max_tokens: lengths.output,
         };
-        let transcript = Transcript {
+        Transcript {
             answer,
             id,
             server: key(server),
@@ -104,8 +125,7 @@ impl Market {
             output: tokens(lengths.output),
             root: id.0.into(),
             window_closes_at: self.now,
-        };
-        Event::Claimed(transcript.into())
+        }
     }
 
     pub fn settle(&mut self, answer: u64, status: Status) -> Event {
@@ -208,6 +228,10 @@ impl State for Market {
         match *query {
             Query::Answer { answer: AnswerRef::No(no), .. } => {
                 Reply::Answer(Some(self.answer(no.0)))
+            }
+            Query::Transcripts(Scope::Only(ref answers)) => {
+                let items = answers.iter().map(|&answer| self.transcript(answer)).collect();
+                Reply::Transcripts(Page { items, next: None })
             }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::Staffing => Reply::Staffing(vec![Staffing {

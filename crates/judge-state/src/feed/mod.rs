@@ -76,7 +76,7 @@ impl Feed {
 
     /// The entry before `cursor` has been applied.
     pub fn publish(&self, cursor: Cursor, now: LogTime, events: Vec<Event>, insiders: &[Insider]) {
-        let events = self.audiences.lock().address(now, events, insiders);
+        let events = self.audiences.lock().address(now, with_notes(events), insiders);
         let mut ring = self.ring.write();
         ring.advance(cursor, now);
         if !events.is_empty() {
@@ -147,6 +147,17 @@ impl Feed {
     }
 }
 
+/// Puts the notes of an entry's claims before its events. They are one event, so that a listener costs the same
+/// for a hundred claims as for one.
+fn with_notes(mut events: Vec<Event>) -> Vec<Event> {
+    let note = |event: &Event| if let Event::Claimed(it) = event { Some(it.note()) } else { None };
+    let notes = Vec::from_iter(events.iter().filter_map(note));
+    if !notes.is_empty() {
+        events.insert(0, Event::Noted(notes.into()));
+    }
+    events
+}
+
 fn games() -> Topics {
     Topics { games: true, ..Topics::default() }
 }
@@ -157,7 +168,9 @@ fn is_draw(event: &Event) -> bool {
 
 fn is_games_alone(topics: &Topics) -> bool {
     let Topics { claims, games, overturnings, settlements, refunds, ref servers, .. } = *topics;
-    (games || overturnings) && !(claims || settlements || refunds) && servers.is_empty()
+    (games || overturnings)
+        && !(claims || topics.claim_notes || settlements || refunds)
+        && servers.is_empty()
 }
 
 struct Subscriber {

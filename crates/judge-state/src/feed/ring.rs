@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_protocol::{Addressed, Event, LogTime, PartyKey, Token, Transcript};
+use tollgate_protocol::{Addressed, Event, LogTime, PartyKey};
 use tollgate_wire::Cursor;
 
 pub(super) const RING_BYTES: usize = 64 << 20;
@@ -154,10 +154,8 @@ impl Ring {
 pub(super) fn size(event: &Event) -> usize {
     size_of::<Event>()
         + match event {
-            Event::Claimed(claim) => {
-                size_of::<Transcript>()
-                    + size_of::<Token>() * (claim.prompt.len() + claim.output.len())
-            }
+            Event::Claimed(claim) => size_of_val(&**claim),
+            Event::Noted(notes) => size_of_val(&**notes),
             Event::Asserted { assertion, .. } => size_of_val(&*assertion.dissection),
             _ => 0,
         }

@@ -112,7 +112,10 @@ impl Crowd {
             follow(server.client(), Topics { servers: [server.key()].into(), ..Topics::default() });
         }
         for watcher in &watchers {
-            follow(watcher.client(), Topics { claims: true, settlements: true, ..<_>::default() });
+            follow(
+                watcher.client(),
+                Topics { claim_notes: true, overturnings: true, ..<_>::default() },
+            );
             follow(watcher.client(), Topics { games: true, ..Topics::default() });
         }
         Arc::new(Self { market: market.clone(), servers: parties, watchers })

@@ -18,7 +18,6 @@
 mod fetches;
 mod lag;
 mod pace;
-mod recent;
 mod running_jobs;
 mod turns;
 mod urgency;
@@ -36,7 +35,6 @@ use tollgate_protocol::{
 use self::fetches::Fetches;
 use self::lag::{Lag, Reading};
 use self::pace::Pace;
-use self::recent::Recent;
 pub(crate) use self::running_jobs::RunningJobs;
 use self::running_jobs::{JobNo, RunningJob};
 pub(crate) use self::turns::MOST_KEYS;
@@ -74,7 +72,6 @@ pub(crate) struct Scheduler {
     /// The memory of the transcripts that the entries have.
     transcript_bytes: usize,
     fetches: Fetches,
-    recent: Recent,
     pace: Pace,
     lag: Lag,
     hands: RunningJobs,
@@ -170,7 +167,7 @@ impl Scheduler {
     pub fn new(hands: RunningJobs, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        let (turns, transcript_bytes, fetches, recent, lag) = Default::default();
+        let (turns, transcript_bytes, fetches, lag) = Default::default();
         Self {
             entries,
             fresh,
@@ -181,7 +178,6 @@ impl Scheduler {
             turns,
             transcript_bytes,
             fetches,
-            recent,
             pace,
             lag,
             hands,
@@ -246,7 +242,7 @@ impl Scheduler {
         let (answer, new) = (pending_move.answer, (line, pending_move));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
-            let at_hand = self.cache.transcript(answer).or_else(|| self.recent.get(answer));
+            let at_hand = self.cache.transcript(answer);
             entry.set_transcript(at_hand.cloned(), &mut self.transcript_bytes);
         }
         self.stats.backlog += usize::from(entry.insert(new));
@@ -314,14 +310,6 @@ impl Scheduler {
     pub fn open(&mut self, transcript: Arc<Transcript>) {
         self.entries.entry(transcript.answer).or_default();
         self.supply(transcript);
-    }
-
-    /// Takes a new claim, in case it is drawn for an audit. News of that may have come first.
-    pub fn handle_claim(&mut self, transcript: Arc<Transcript>) {
-        if self.entries.get(&transcript.answer).is_some_and(|it| it.transcript.is_none()) {
-            self.supply(transcript.clone());
-        }
-        self.recent.insert(transcript);
     }
 
     /// Supplies a transcript, if its answer has an entry.

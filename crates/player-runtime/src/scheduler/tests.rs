@@ -660,35 +660,13 @@ fn audit(answer: u64) -> PendingMove {
     PendingMove { turn: Turn::Audit, ..pick(answer, Some(answer)) }
 }
 
-/// The claim and the draw come by two feeds, in either order.
-#[test]
-fn an_audit_of_a_new_claim_waits_for_no_fetch() {
-    let mut scheduler = scheduler(2, usize::MAX);
-    scheduler.handle_claim(transcript(0));
-    assert!(!scheduler.add(Line::default(), audit(0)));
-    assert_eq!(scheduler.take().unwrap().pending_move.answer, AnswerNo(0));
-
-    assert!(scheduler.add(Line::default(), audit(1)));
-    scheduler.handle_claim(transcript(1));
-    assert_eq!(scheduler.take().unwrap().pending_move.answer, AnswerNo(1));
-}
-
-#[test]
-fn only_the_latest_claims_are_kept_for_their_audits() {
-    let mut scheduler = scheduler(1, usize::MAX);
-    let room = (recent::RECENT_BYTES / bytes_of(&transcript(0))) as u64;
-    (0..=room).for_each(|answer| scheduler.handle_claim(transcript(answer)));
-    assert!(scheduler.add(Line::default(), audit(0)));
-    assert!(!scheduler.add(Line::default(), audit(1)));
-}
-
 /// Nobody challenges an orphan that turns out wrong, so a late cheater would escape the check.
 #[test]
 fn a_check_leaves_its_answer_to_an_audit_and_never_to_an_orphans_replay() {
     for (sequence, is_check_needed) in [(Some(SequenceNo(0)), false), (None, true)] {
         let mut scheduler = scheduler(1, usize::MAX);
-        scheduler.handle_claim(transcript(0));
         scheduler.add(Line::default(), PendingMove { sequence, ..audit(0) });
+        scheduler.supply(transcript(0));
         assert_eq!(scheduler.begin_check(AnswerNo(0)), is_check_needed);
         assert_eq!(scheduler.end_check(&transcript(0), ballast()).is_some(), is_check_needed);
     }

@@ -156,7 +156,7 @@ impl GameTracker {
             Event::Cleared { answer, .. } => self.clear(answer),
             Event::Settled { answer, status, .. } => self.close(answer, Some(status)),
             Event::Audit { answer, ref audit, .. } => self.handle_audit(answer, audit),
-            Event::Claimed(_) | Event::Refunded { .. } => {}
+            Event::Claimed(_) | Event::Noted(_) | Event::Refunded { .. } => {}
         }
     }
 

@@ -6,8 +6,8 @@ mod tree;
 use std::iter;
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Overview, Page, PurchaseView, Query, Refusal,
-    Reply, Scope, Status, Transcript,
+    AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, Overview, Page, PurchaseView, Query,
+    Refusal, Reply, Scope, Status, Transcript,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
@@ -52,6 +52,7 @@ impl<S: Store> Rules<S> {
                 Reply::Refused(Refusal::malformed("only a replica takes a signed read"))
             }
             Query::Access(key) => Reply::Access(self.state.access(*key)),
+            Query::ClaimNotes(from) => Reply::ClaimNotes(self.claim_notes(*from)),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
             Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
@@ -157,13 +158,22 @@ impl<S: Store> Rules<S> {
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
-            Scope::From(from) => {
-                let kept = self.first_listed().max(*from);
-                let disputed = self.dispute_cache.live(*from..kept).map(|no| no.0);
-                let numbers = disputed.chain(kept.0..state.head.counts.claimed);
-                page(numbers.map(|no| (no, AnswerNo(no))), read)
-            }
+            Scope::From(from) => page(self.listed(*from), read),
         }
+    }
+
+    fn claim_notes(&self, from: AnswerNo) -> Page<ClaimNote> {
+        let state = &self.state;
+        page(self.listed(from), |no| {
+            (1, self.read(&(), || state.answer(no)).map(|answer| state.summary(&answer).note()))
+        })
+    }
+
+    /// The answers from `from` on that may need a check, each with its cursor.
+    fn listed(&self, from: AnswerNo) -> impl Iterator<Item = (u64, AnswerNo)> {
+        let kept = self.first_listed().max(from);
+        let disputed = self.dispute_cache.live(from..kept).map(|no| no.0);
+        disputed.chain(kept.0..self.state.head.counts.claimed).map(|no| (no, AnswerNo(no)))
     }
 
     /// Before this answer, only those that are still in dispute may need a check.
@@ -179,7 +189,7 @@ impl<S: Store> Rules<S> {
             let status = self.unpruned(no, |dispute| dispute.status(state));
             let of_row = || Some(self.read(&(), || state.answer(no))?.settled);
             let is_overturned = matches!(status.or_else(of_row), Some(Status::Overturned(_)));
-            (TRANSCRIPT_UNITS, is_overturned.then_some(no))
+            (1, is_overturned.then_some(no))
         })
     }
 }

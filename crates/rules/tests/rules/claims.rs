@@ -60,7 +60,12 @@ fn a_long_claim_counts_only_once_its_last_piece_is_in() {
     assert_eq!(room.overview().counts.claimed, 0);
     let Effect::Claimed(receipt) = room.must(SERVER, withheld) else { panic!() };
     assert_eq!(receipt.window_closes_at.0, 5000 + SETTINGS.challenge_window_ms);
-    assert!(matches!(&room.rules.events()[..], [Event::Claimed(seen)] if seen.prompt == prompt));
+    let scope = tollgate_protocol::Scope::Only(vec![receipt.answer]);
+    let reply = room.rules.query(&tollgate_protocol::Query::Transcripts(scope));
+    assert!(
+        matches!(reply, tollgate_protocol::Reply::Transcripts(page) if page.items[0].prompt == prompt)
+    );
+    assert!(matches!(&room.rules.events()[..], [Event::Claimed(seen)] if seen.id == receipt.id));
 }
 
 #[test]

@@ -176,14 +176,21 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::far_judge::{FarJudge, landmark};
+    use crate::far_judge::FarJudge;
 
     /// That judge has pruned its transcripts, so the command ends once two replicas have said so.
     async fn error_at(trip: Duration) -> String {
         let (place, subject) = (Place { dir: PathBuf::new() }, PathBuf::new());
         let args = Args { place, subject, model: None, challenge: true, key: None };
         let client = FarJudge::connect(trip);
-        let report = verify(&client, landmark(0).id, &args, &Cell::new(true), Output::Text).await;
+        let report = verify(
+            &client,
+            tollgate_protocol::AnswerId([0; 32]),
+            &args,
+            &Cell::new(true),
+            Output::Text,
+        )
+        .await;
         report.err().unwrap().to_string()
     }
 

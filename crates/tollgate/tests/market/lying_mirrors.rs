@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use serde_json::json;
 use tokio::runtime::Runtime;
-use tollgate_protocol::{By, Event, LogTime, Query, Reply, Status, Topics, Transcript};
+use tollgate_protocol::{By, ClaimSummary, Event, LogTime, Query, Reply, Status, Topics};
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, Encodings, EventBatch, Founding, Heartbeat, Judge, Pace,
     Submission, Unavailable,
@@ -19,9 +19,9 @@ use crate::local::{Local, eventually};
 use crate::monitoring::level;
 
 /// What a mirror sends in place of a claim.
-type Lie = fn(Transcript) -> Vec<Event>;
+type Lie = fn(ClaimSummary) -> Vec<Event>;
 
-fn claimed(claim: Transcript) -> Vec<Event> {
+fn claimed(claim: ClaimSummary) -> Vec<Event> {
     vec![Event::Claimed(claim.into())]
 }
 
@@ -32,12 +32,12 @@ const LIES: [(&str, Lie); 6] = [
         claimed(claim)
     }),
     ("changes prompts", |mut claim| {
-        claim.prompt[1] ^= 1;
+        claim.start_root = [7; 32].into();
         claimed(claim)
     }),
-    ("names another model", |claim| claimed(Transcript { model: [7; 32].into(), ..claim })),
-    ("closes windows", |claim| claimed(Transcript { window_closes_at: LogTime(0), ..claim })),
-    ("says that answers have fallen", |Transcript { answer, id, server, .. }| {
+    ("names another model", |claim| claimed(ClaimSummary { model: [7; 32].into(), ..claim })),
+    ("closes windows", |claim| claimed(ClaimSummary { window_closes_at: LogTime(0), ..claim })),
+    ("says that answers have fallen", |ClaimSummary { answer, id, server, .. }| {
         vec![Event::Settled { answer, id, server, status: Status::Overturned(By::Step) }]
     }),
 ];
@@ -49,7 +49,7 @@ impl Judge for Liar {
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         let lie = self.1;
         let alter = move |event| match event {
-            Event::Claimed(claim) => lie(Transcript::clone(&claim)),
+            Event::Claimed(claim) => lie(ClaimSummary::clone(&claim)),
             other => vec![other],
         };
         let alter = move |event_batch: EventBatch| EventBatch {

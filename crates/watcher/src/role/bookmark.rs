@@ -18,7 +18,9 @@ use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use tollgate_client::{Client, Landmark};
 use tollgate_player_runtime::thread_time;
-use tollgate_protocol::{AnswerId, AnswerNo, ClusterId, LogTime, PartyKey, Root, Transcript};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, ClusterId, LogTime, PartyKey, Prefix, Root, Transcript,
+};
 use tollgate_wire::Cursor;
 
 /// A watcher that is restarted every second still gets on.
@@ -354,7 +356,7 @@ impl Watch {
         lines.push('\n');
         lines.extend(mark.landmarks.iter().map(
             |Landmark { answer, window_closes_at, id, root }| {
-                format!("{} {} {id} {root};", answer.0, window_closes_at.0)
+                format!("{} {} {id} {root:08x};", answer.0, window_closes_at.0)
             },
         ));
         lines.push('\n');
@@ -363,15 +365,20 @@ impl Watch {
             mark.finds.iter().map(|(no, Find { id, root })| format!(";{} {id} {root}", no.0)),
         );
         lines.extend(mark.checked.iter().map(|(word, bits)| format!("\n{word} {bits:x}")));
+        format!("{HEADER}{lines}\n{}\n", self.hash(&lines))
+    }
+
+    fn hash(&self, lines: &str) -> String {
         let Self { cluster, epoch, model, key, share } = self;
         let covered = format!("{cluster} {epoch} {model} {key} {share} {lines}");
-        format!("{HEADER}{lines}\n{}\n", blake3::hash(covered.as_bytes()))
+        blake3::hash(covered.as_bytes()).to_string()
     }
 
     fn unseal(&self, bytes: &[u8]) -> Option<Mark> {
         let text = str::from_utf8(bytes).ok()?;
         let text = text.strip_prefix(HEADER).unwrap_or(text);
-        let mut lines = text.lines();
+        let (lines, hash) = text.strip_suffix('\n')?.rsplit_once('\n')?;
+        let mut lines = (self.hash(lines) == hash).then(|| lines.split('\n'))?;
         let mut numbers = lines.next()?.split(' ').map(|it| it.parse().ok().map(AnswerNo));
         let word = |line: &str| {
             let (word, bits) = line.split_once(' ')?;
@@ -382,8 +389,9 @@ impl Watch {
             Some(Landmark {
                 answer: AnswerNo(fields.next()?.parse().ok()?),
                 window_closes_at: LogTime(fields.next()?.parse().ok()?),
-                id: fields.next()?.parse().ok()?,
-                root: fields.next()?.parse().ok()?,
+                // Earlier releases wrote the whole id and root.
+                id: Prefix(u64::from_str_radix(fields.next()?.get(..16)?, 16).ok()?),
+                root: u32::from_str_radix(fields.next()?.get(..8)?, 16).ok()?,
             })
         };
         let find = |text: &str| {
@@ -396,15 +404,14 @@ impl Watch {
         };
         let landmarks = lines.next()?.split_terminator(';').map(landmark).collect::<Option<_>>()?;
         let mut fields = lines.next()?.split(';');
-        let mark = Mark {
+        Some(Mark {
             landmarks,
             place: word(fields.next()?).map(|(index, seal)| Cursor { index, seal }),
             finds: fields.map(find).collect::<Option<_>>()?,
             frontier: numbers.next()??,
             exceptions: numbers.collect::<Option<_>>()?,
-            checked: lines.map_while(word).collect(),
-        };
-        (self.seal(&mark)[HEADER.len()..] == *text).then_some(mark)
+            checked: lines.map(word).collect::<Option<_>>()?,
+        })
     }
 }
 
@@ -508,6 +515,31 @@ mod tests {
         assert_eq!([open().start(), open().start()], [AnswerNo(0); 2]);
         save(&open(), 3);
         assert_eq!(open().start(), AnswerNo(3));
+    }
+
+    #[test]
+    fn a_bookmark_of_the_release_that_wrote_whole_ids_and_no_header_is_read_in_full() {
+        let Watch { cluster, epoch, model, key, share } = watch(1);
+        let Find { id, root } = find();
+        let lines = format!("9 5\n8 70 {id} {root};\n3 a;5 {id} {root}\n1 f");
+        let covered = format!("{cluster} {epoch} {model} {key} {share} {lines}");
+        let file = format!("{lines}\n{}\n", blake3::hash(covered.as_bytes()));
+        let landmark = Landmark {
+            answer: AnswerNo(8),
+            window_closes_at: LogTime(70),
+            id: id.into(),
+            root: 0x0808_0808,
+        };
+        let expected = Mark {
+            frontier: AnswerNo(9),
+            exceptions: [AnswerNo(5)].into(),
+            checked: [(1, 15)].into(),
+            finds: [(AnswerNo(5), find())].into(),
+            landmarks: [landmark].into(),
+            place: Some(Cursor { index: 3, seal: 10 }),
+        };
+        assert_eq!(watch(1).unseal(file.as_bytes()).as_ref(), Some(&expected));
+        assert_eq!(watch(1).unseal(watch(1).seal(&expected).as_bytes()), Some(expected));
     }
 
     /// Its games must be played, whatever is wrong with the disk.

@@ -332,7 +332,8 @@ fn checks(
         from: bookmark.start(),
         checked: bookmark.checked().clone(),
         mirror,
-        select: Arc::new(move |it| earlier.selects(it.answer, || is_in_share(it.id))),
+        select: Arc::new(move |it| earlier.selects(it.answer, || is_in_share(it.answer))),
+        replays: Arc::new(|_| true),
         accuse: Arc::new(accuse),
     }
 }

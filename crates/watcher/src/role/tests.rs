@@ -209,7 +209,7 @@ async fn a_start_forgets_its_bookmark_if_any_one_of_those_reads_shows_a_loss() {
     assert_eq!(restart_on_a_slow_link(&kept, LAST_INDEX + 1).await.0, AnswerNo(0));
     for lost in 0..kept.len() {
         let mut landmarks = kept;
-        landmarks[lost].root = Root::from([1; 32]);
+        landmarks[lost].root = 1;
         assert_eq!(restart_on_a_slow_link(&landmarks, 1).await.0, AnswerNo(0));
     }
 }

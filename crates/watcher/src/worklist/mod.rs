@@ -1,4 +1,5 @@
-//! Which answers wait, which is next, and what must be read from the judge. It does no I/O.
+//! Which answers wait, which is next, and which notes must be read from the judge. It does no I/O, and holds no
+//! tokens.
 //!
 //! Answers that do not fit in memory wait at the judge, and are read again in two ways. The *sweep*
 //! goes through them once, in order, as it has room. While the watcher is behind, a *search* runs
@@ -6,18 +7,17 @@
 
 use std::mem;
 use std::ops::Range;
-use std::sync::Arc;
 
 use tollgate_client::News;
 use tollgate_protocol::{
-    AnswerNo, Event, GameParams, Identity, LogTime, Page, PartyKey, Status, Transcript,
+    AnswerNo, ClaimNote, Event, GameParams, Identity, LogTime, Page, Prefix, Status,
 };
 
 use crate::Checked;
 use crate::sweep::Sweep;
 use crate::triage::Triage;
 
-pub(crate) type Select = Box<dyn Fn(&Transcript) -> bool + Send>;
+pub(crate) type Select = Box<dyn Fn(&ClaimNote) -> bool + Send>;
 
 /// Something to ask the judge. Only one is under way at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,20 +46,20 @@ pub(crate) struct Worklist {
 }
 
 impl Worklist {
-    /// It holds transcripts of at most six times `room_tokens`, and a page.
+    /// It holds at most six times `room` notes, and a page.
     pub fn new(
         settings: GameParams,
         watcher: &Identity,
         from: AnswerNo,
         checked: &Checked,
         select: Select,
-        room_tokens: usize,
+        room: usize,
     ) -> Self {
         Self {
             settings,
             select,
-            sweep: Sweep::new(from, checked.words(), room_tokens),
-            triage: Triage::new(watcher, room_tokens),
+            sweep: Sweep::new(from, checked.words(), room),
+            triage: Triage::new(watcher, room),
             claimed: from,
             unsearched: from..from,
             passed_before: LogTime(u64::MAX),
@@ -80,27 +80,30 @@ impl Worklist {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Claimed(transcript) => {
-                self.learn_of(transcript.answer);
-                self.claimed = self.claimed.max(transcript.answer.next());
-                self.consider(&transcript);
-                if transcript.answer == self.sweep.next() && self.sweep.has_room() {
-                    self.sweep.push(transcript);
-                }
-            }
+            Event::Noted(notes) => notes.iter().for_each(|&note| self.handle_note(note)),
+            Event::Claimed(summary) => self.handle_note(summary.note()),
             Event::Settled { answer, server, status: Status::Overturned(_), .. } => {
-                self.handle_overturned(answer, server);
+                self.handle_overturned(answer, server.into());
             }
             _ => {}
         }
     }
 
-    pub fn handle_overturned(&mut self, answer: AnswerNo, server: PartyKey) {
+    fn handle_note(&mut self, note: ClaimNote) {
+        self.learn_of(note.answer);
+        self.claimed = self.claimed.max(note.answer.next());
+        self.consider(&note);
+        if note.answer == self.sweep.next() && self.sweep.has_room() {
+            self.sweep.push(note);
+        }
+    }
+
+    pub fn handle_overturned(&mut self, answer: AnswerNo, server: Prefix) {
         self.strike(answer, server);
         self.suspect(server);
     }
 
-    pub fn suspect(&mut self, server: PartyKey) {
+    pub fn suspect(&mut self, server: Prefix) {
         self.triage.suspect(server);
     }
 
@@ -108,11 +111,15 @@ impl Worklist {
         if mem::take(&mut self.needs_overview) {
             return Some(Read::Overview);
         }
-        let is_sweep_due = self.sweep.next() < self.claimed && self.sweep.is_low();
-        let sweep = is_sweep_due.then_some(Read::Sweep(self.sweep.next()));
+        let sweep = self.sweep_start().filter(|&start| start < self.claimed).map(Read::Sweep);
         let search = self.poll_search().map(Read::Search);
         self.is_search_next = !self.is_search_next;
         if self.is_search_next { search.or(sweep) } else { sweep.or(search) }
+    }
+
+    /// Where the sweep goes on, if it has room for a page.
+    pub fn sweep_start(&self) -> Option<AnswerNo> {
+        self.sweep.is_low().then(|| self.sweep.next())
     }
 
     /// One search ends before the next begins, so that no run of new suspects keeps it from the end.
@@ -122,7 +129,7 @@ impl Worklist {
         }
         self.unsearched.start = self.unsearched.start.max(self.sweep.next());
         if self.unsearched.is_empty() && self.triage.poll_refill() {
-            self.sweep.queue().for_each(|transcript| self.triage.put(transcript));
+            self.sweep.queue().for_each(|note| self.triage.put(note));
             self.unsearched = self.sweep.next()..self.claimed;
         }
         (!self.unsearched.is_empty()).then_some(self.unsearched.start)
@@ -137,15 +144,15 @@ impl Worklist {
     }
 
     /// `asked_until` is what [`claimed`](Self::claimed) was when the page was asked for.
-    pub fn handle_page(&mut self, read: Read, asked_until: AnswerNo, page: Page<Transcript>) {
+    pub fn handle_page(&mut self, read: Read, asked_until: AnswerNo, page: Page<ClaimNote>) {
         let end = page.next.map_or(asked_until, AnswerNo);
         let is_for_sweep = matches!(read, Read::Sweep(_));
-        for transcript in page.items.into_iter().map(Arc::new) {
-            self.consider(&transcript);
-            if is_for_sweep && transcript.answer >= self.sweep.next() {
+        for note in page.items {
+            self.consider(&note);
+            if is_for_sweep && note.answer >= self.sweep.next() {
                 // What a page leaves out has been pruned.
-                self.missed += self.sweep.skip_to(transcript.answer);
-                self.sweep.push(transcript);
+                self.missed += self.sweep.skip_to(note.answer);
+                self.sweep.push(note);
             }
         }
         if is_for_sweep {
@@ -156,11 +163,11 @@ impl Worklist {
     }
 
     /// The answer to check next. It counts as dealt with.
-    pub fn take(&mut self, now: LogTime) -> Option<Arc<Transcript>> {
+    pub fn take(&mut self, now: LogTime) -> Option<ClaimNote> {
         loop {
             let oldest = self.sweep.oldest();
             let chosen = match oldest {
-                Some(oldest) if !self.is_behind => oldest.clone(),
+                Some(oldest) if !self.is_behind => *oldest,
                 _ => self.triage.choose(oldest)?,
             };
             let is_late = self.is_late(&chosen, now);
@@ -195,12 +202,12 @@ impl Worklist {
 
     /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
     /// each lie too late. So, while others wait, it passes over those that have next to no time left.
-    fn is_late(&self, transcript: &Transcript, now: LogTime) -> bool {
+    fn is_late(&self, note: &ClaimNote, now: LogTime) -> bool {
         let GameParams { response_window_ms, challenge_window_ms, .. } = self.settings;
         let do_others_wait = self.backlog() > 1;
         let margin_ms =
             if do_others_wait { response_window_ms.min(challenge_window_ms) / 20 } else { 0 };
-        transcript.window_closes_at.since(now) <= margin_ms && !self.is_held(transcript)
+        note.window_closes_at.since(now) <= margin_ms && !self.is_held(note.window_closes_at)
     }
 
     /// See [`Plan::passed_before`](crate::reports::Plan::passed_before).
@@ -209,8 +216,8 @@ impl Worklist {
     }
 
     /// Whether an answer waits for the watcher's report, so that its window does not matter.
-    pub fn is_held(&self, transcript: &Transcript) -> bool {
-        transcript.window_closes_at >= self.passed_before.after(self.settings.challenge_window_ms)
+    pub fn is_held(&self, window_closes_at: LogTime) -> bool {
+        window_closes_at >= self.passed_before.after(self.settings.challenge_window_ms)
     }
 
     /// An answer that was taken has not been checked after all.
@@ -253,19 +260,19 @@ impl Worklist {
     }
 
     /// Shows the triage an answer that the sweep has not reached, or strikes it if it is not selected.
-    fn consider(&mut self, transcript: &Arc<Transcript>) {
-        if !self.sweep.awaits(transcript.answer) {
+    fn consider(&mut self, note: &ClaimNote) {
+        if !self.sweep.awaits(note.answer) {
             return;
         }
-        if (self.select)(transcript) {
-            self.triage.put(transcript);
+        if (self.select)(note) {
+            self.triage.put(note);
         } else {
-            self.sweep.strike(transcript.answer);
+            self.sweep.strike(note.answer);
         }
     }
 
     /// Notes that `answer` has been dealt with, and says whether that is news.
-    fn strike(&mut self, answer: AnswerNo, server: PartyKey) -> bool {
+    fn strike(&mut self, answer: AnswerNo, server: Prefix) -> bool {
         self.triage.remove(answer, server);
         self.sweep.strike(answer)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_game_tree::{Allowance, Frontier};
-use tollgate_protocol::{AnswerId, By, ReportView, Root, Sampling, Task};
+use tollgate_protocol::{AnswerId, By, PartyKey, ReportView};
 
 use super::*;
 use crate::reports::ReportPlanner;
@@ -16,7 +16,7 @@ const ROOM_ANSWERS: usize = 320;
 struct Market {
     worklist: Worklist,
     now: LogTime,
-    log: Vec<Arc<Transcript>>,
+    log: Vec<ClaimNote>,
     lies: BTreeSet<AnswerNo>,
     checked: Vec<AnswerNo>,
     /// What a restart is given besides the frontier.
@@ -48,8 +48,8 @@ impl Market {
         let first = self.log.len() as u64;
         let answers = Vec::from_iter((first..).map(AnswerNo).take(count));
         for &answer in &answers {
-            self.log.push(Arc::new(transcript(answer, server, self.now)));
-            self.tell(Event::Claimed(self.log[answer.0 as usize].clone()));
+            self.log.push(note(answer, server, self.now));
+            self.tell(Event::Noted([self.log[answer.0 as usize]].into()));
         }
         answers
     }
@@ -60,8 +60,8 @@ impl Market {
         answers
     }
 
-    fn overturn(&mut self, answer: AnswerNo) {
-        let Transcript { id, server, .. } = *self.log[answer.0 as usize];
+    fn overturn(&mut self, answer: AnswerNo, server: u8) {
+        let (id, server) = (AnswerId([0; 32]), PartyKey([server; 32]));
         self.tell(Event::Settled { answer, id, server, status: Status::Overturned(By::Step) });
     }
 
@@ -99,26 +99,26 @@ impl Market {
             }
             Some(read @ (Read::Sweep(from) | Read::Search(from))) => {
                 let items = self.log[from.0 as usize..].iter().take(PAGE);
-                let items = items.map(|it| Transcript::clone(it)).collect();
+                let items = items.copied().collect();
                 let next = Some(from.0 + PAGE as u64).filter(|&next| next < claimed.0);
                 self.worklist.handle_page(read, self.worklist.claimed(), Page { items, next });
             }
         }
     }
 
-    fn is_final(&self, transcript: &Transcript) -> bool {
-        let closes_at = transcript.window_closes_at;
+    fn is_final(&self, note: &ClaimNote) -> bool {
+        let closes_at = note.window_closes_at;
         closes_at <= self.now && closes_at < self.passed_before.after(WINDOW_S * 1000)
     }
 
     fn check(&mut self) {
-        let Some(transcript) = self.worklist.take(self.now) else { return };
-        assert!(!self.is_final(&transcript), "it checked a closed answer");
-        self.checked.push(transcript.answer);
-        if self.lies.contains(&transcript.answer) {
-            self.worklist.suspect(transcript.server);
+        let Some(note) = self.worklist.take(self.now) else { return };
+        assert!(!self.is_final(&note), "it checked a closed answer");
+        self.checked.push(note.answer);
+        if self.lies.contains(&note.answer) {
+            self.worklist.suspect(note.server);
         } else {
-            self.kept.insert(transcript.answer);
+            self.kept.insert(note.answer);
         }
         self.kept.forget_before(self.worklist.frontier());
     }
@@ -132,31 +132,17 @@ impl Market {
 
 fn worklist(watcher: u8, from: u64, checked: &Checked) -> Worklist {
     let settings = GameParams { challenge_window_ms: WINDOW_S * 1000, ..GameParams::default() };
-    let room_tokens =
-        ROOM_ANSWERS * crate::shortlist::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
     let watcher = Identity::from_secret([watcher; 32]);
-    Worklist::new(settings, &watcher, AnswerNo(from), checked, Box::new(|_| true), room_tokens)
+    Worklist::new(settings, &watcher, AnswerNo(from), checked, Box::new(|_| true), ROOM_ANSWERS)
 }
 
-fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
-    let (root, sampling) = (Root::from([0; 32]), Sampling::GREEDY);
-    Transcript {
+fn note(answer: AnswerNo, server: u8, now: LogTime) -> ClaimNote {
+    ClaimNote {
         answer,
-        id: AnswerId([0; 32]),
-        server: PartyKey([server; 32]),
-        model: root,
-        task: Task {
-            prompt_len: 1,
-            steering_len: 0,
-            prompt_root: root,
-            sampling,
-            stop: vec![],
-            max_tokens: 1,
-        },
-        prompt: vec![0],
-        output: vec![0],
-        root,
+        server: PartyKey([server; 32]).into(),
+        tokens: 2,
         window_closes_at: LogTime(now.0 + WINDOW_S * 1000),
+        ..ClaimNote::default()
     }
 }
 
@@ -207,7 +193,7 @@ fn one_lie_that_another_watcher_finds_leads_to_those_that_are_buried_before_and_
     market.sell(2, 5000);
     let lies = market.lie(1, 41);
     market.sell(2, 5000);
-    market.overturn(lies[20]);
+    market.overturn(lies[20], 1);
     market.pass(WINDOW_S);
     assert_eq!((market.checked_of(&lies), market.checked_of(&lies[20..=20])), (40, 0));
 }

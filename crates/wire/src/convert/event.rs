@@ -1,17 +1,24 @@
 //! The feed and the heartbeat.
 
+use std::mem::replace;
 use std::sync::Arc;
 
-use tollgate_protocol::{AssertionView, Event, Sampling, Task, Topics, Transcript};
+use tollgate_protocol::{
+    AnswerNo, AssertionView, ClaimNote, ClaimSummary, Event, LogTime, Prefix, Sampling, Task,
+    Topics, Transcript,
+};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
 use crate::{Heartbeat, History, Position, proto};
 
 messages! {
-    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
+    Topics => Topics { claims, claim_notes, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
+    }
+    ClaimSummary => ClaimSummary {
+        answer, id, server, model, lengths, start_root, output_root, root, window_closes_at
     }
     Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens }
     AssertionView => Assertion { no, parent, segment, side, interval, dissection }
@@ -19,6 +26,47 @@ messages! {
     Position => LogPosition { term, index }
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
 }
+
+/// A note states only how its number, time and model differ from those of the note before it.
+impl Convert<proto::ClaimNotes> for Vec<ClaimNote> {
+    fn to_proto(&self) -> proto::ClaimNotes {
+        let (mut next, mut time, mut model) = (0, 0, None);
+        let write = |note: &ClaimNote| proto::ClaimNote {
+            skipped: note.answer.0.wrapping_sub(replace(&mut next, note.answer.0.wrapping_add(1))),
+            later_ms: note
+                .window_closes_at
+                .0
+                .wrapping_sub(replace(&mut time, note.window_closes_at.0)),
+            model: (model.replace(note.model) != Some(note.model)).then_some(note.model.0),
+            id: note.id.0,
+            server: note.server.0,
+            tokens: note.tokens,
+            root: note.root,
+            digest: note.digest.0,
+        };
+        proto::ClaimNotes { notes: self.iter().map(write).collect() }
+    }
+
+    fn from_proto(message: proto::ClaimNotes) -> Converted<Self> {
+        let mut last = ClaimNote { answer: AnswerNo(u64::MAX), ..ClaimNote::default() };
+        let read = |note: proto::ClaimNote| {
+            last = ClaimNote {
+                answer: AnswerNo(last.answer.0.wrapping_add(1).wrapping_add(note.skipped)),
+                window_closes_at: LogTime(last.window_closes_at.0.wrapping_add(note.later_ms)),
+                model: note.model.map_or(last.model, Prefix),
+                id: Prefix(note.id),
+                server: Prefix(note.server),
+                tokens: note.tokens,
+                root: note.root,
+                digest: Prefix(note.digest),
+            };
+            last
+        };
+        Ok(message.notes.into_iter().map(read).collect())
+    }
+}
+
+required!(Vec<ClaimNote> => ClaimNotes);
 
 /// Relocations only ride on a heartbeat. The two ends of the service put them on and take them off.
 impl Convert<proto::Pulse> for Heartbeat {
@@ -47,7 +95,8 @@ macro_rules! events {
         impl Convert<proto::Event> for Event {
             fn to_proto(&self) -> proto::Event {
                 let kind = match self {
-                    Self::Claimed(transcript) => Kind::Claimed(Transcript::to_proto(transcript)),
+                    Self::Claimed(claim) => Kind::Claimed(ClaimSummary::to_proto(claim)),
+                    Self::Noted(notes) => Kind::Noted(notes.to_vec().to_proto()),
                     $(Self::$case { $($field),* } => {
                         Kind::$case(proto::$case { $($field: $field.to_proto()),* })
                     })*
@@ -57,7 +106,8 @@ macro_rules! events {
 
             fn from_proto(event: proto::Event) -> Converted<Self> {
                 Ok(match event.kind.ok_or(UNKNOWN_CASE)? {
-                    Kind::Claimed(transcript) => Self::Claimed(Arc::new(get(transcript)?)),
+                    Kind::Claimed(claim) => Self::Claimed(Arc::new(get(claim)?)),
+                    Kind::Noted(notes) => Self::Noted(Vec::from_proto(notes)?.into()),
                     $(Kind::$case(event) => Self::$case { $($field: get(event.$field)?),* },)*
                 })
             }

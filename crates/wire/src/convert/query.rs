@@ -1,11 +1,11 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Economics,
-    FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer, Lengths,
-    Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes, PurchaseView,
-    Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, SeatView, Span, Staffing,
-    Tariff, Transcript, Turn, Verdict, encode,
+    Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, ClaimNote, Counts,
+    Economics, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer,
+    Lengths, Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes,
+    PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, SeatView,
+    Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -94,6 +94,7 @@ messages! {
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
+    Page<ClaimNote> => ClaimNotePage { items, next }
     Page<AnswerNo> => AnswerPage { items, next }
     Page<LateServer> => LateServerPage { items, next }
     Page<PendingMove> => DutyPage { items, next }
@@ -122,6 +123,7 @@ impl Convert<proto::Query> for Query {
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
             Self::SignedRead(request) => Kind::SignedRead(encode(request).into()),
             Self::Access(key) => Kind::Access(key.to_proto()),
+            Self::ClaimNotes(from) => Kind::ClaimNotes(from.0),
             Self::Overturned(from) => Kind::Overturned(from.0),
             Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
@@ -155,6 +157,7 @@ impl Convert<proto::Query> for Query {
                     .map_err(|_| BadMessage("a read request does not decode"))?,
             ),
             Kind::Access(key) => Self::Access(get(key)?),
+            Kind::ClaimNotes(from) => Self::ClaimNotes(get(from)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
@@ -181,6 +184,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Access(access) => Kind::Access(access.to_proto()),
             Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
+            Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
@@ -202,6 +206,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Access(access) => Self::Access(get(access)?),
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),
+            Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),

@@ -119,6 +119,26 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     }));
 }
 
+#[test]
+fn a_note_takes_under_forty_bytes_and_may_follow_any_other() {
+    let most = Prefix(u64::MAX);
+    let note = |answer, closes_at, model| ClaimNote {
+        answer: AnswerNo(answer),
+        window_closes_at: LogTime(closes_at),
+        model: Prefix(model),
+        id: most,
+        root: u32::MAX,
+        server: most,
+        tokens: 131_072,
+        digest: most,
+    };
+    let entry = (0..100).map(|place| note((1 << 40) + place, 1 << 40, 7)).collect();
+    assert!(survives::<proto::Event, _>(Event::Noted(entry)) < 100 * 40);
+    let items = vec![note(0, 9, 0), note(u64::MAX, 3, 7), note(5, u64::MAX, 0), note(6, 0, 0)];
+    survives::<proto::Reply, _>(Reply::ClaimNotes(Page { items, next: Some(7) }));
+    survives::<proto::Query, _>(Query::ClaimNotes(AnswerNo(0)));
+}
+
 proptest! {
     #[test]
     fn a_damaged_query_is_an_error_or_another_query(

@@ -111,10 +111,19 @@ impl TestMarket {
     ) -> Watcher {
         let (accuser, everyone) = (player_runtime.clone(), everyone(parties));
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
-        let (from, select) = (AnswerNo(0), Arc::new(|_: &Transcript| true));
+        let (from, select) = (AnswerNo(0), Arc::new(|_: &_| true));
         let identity = parties[0].identity().clone();
         let seats = parties.to_vec();
-        let config = Config { identity, seats, from, checked, mirror: None, select, accuse };
+        let config = Config {
+            identity,
+            seats,
+            from,
+            checked,
+            mirror: None,
+            select,
+            replays: Arc::new(|_| true),
+            accuse,
+        };
         Watcher::start(&self.client, player_runtime.clone(), config)
     }
 

@@ -25,6 +25,18 @@ pub fn receipts_agree(evidence: &Evidence, finding: &mut Finding) {
             }
         }
     }
+    for event in evidence.log.event_batches.iter().flat_map(|it| &it.events) {
+        let News::Noted { notes } = &event.news else { continue };
+        for (answer, id) in notes {
+            if let Some(receipt) = evidence.answers.get(answer).and_then(|it| it.receipt()) {
+                require!(
+                    finding,
+                    receipt.id.starts_with(*id),
+                    "the feed has {id:016x} as answer {answer}"
+                );
+            }
+        }
+    }
     let mut roots = BTreeMap::new();
     for attempt in evidence.attempts() {
         if let Some(certificate) = &attempt.transaction.certificate {

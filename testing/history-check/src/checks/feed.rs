@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
-use crate::line::{EventBatch, News};
+use crate::line::{Event, EventBatch};
 
 /// Claims are numbered without holes, so they show what a feed has skipped.
 pub fn gap_free(evidence: &Evidence, finding: &mut Finding) {
@@ -20,8 +20,7 @@ pub fn gap_free(evidence: &Evidence, finding: &mut Finding) {
         if *gap || after.is_none() {
             *last = None;
         }
-        for event in events.iter().filter(|event| matches!(event.news, News::Claimed { .. })) {
-            let answer = event.answer;
+        for answer in events.iter().flat_map(Event::claims) {
             if let Some(last) = last.replace(answer) {
                 let is_next = Some(answer) == last.checked_add(1);
                 require!(finding, is_next, "{client}'s feed went from answer {last} to {answer}");

@@ -32,6 +32,12 @@ impl TryFrom<String> for Name {
     }
 }
 
+impl Name {
+    pub fn starts_with(&self, prefix: u64) -> bool {
+        self.0.starts_with(&prefix.to_be_bytes())
+    }
+}
+
 /// Enough of it to search the history for.
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -149,11 +149,26 @@ pub struct Event {
     pub news: News,
 }
 
+impl Event {
+    /// The numbers of the claims that it tells of.
+    pub fn claims(&self) -> Vec<AnswerNo> {
+        match &self.news {
+            News::Claimed { .. } => vec![self.answer],
+            News::Noted { notes } => notes.iter().map(|note| note.0).collect(),
+            _ => vec![],
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum News {
     Claimed {
         id: Name,
+    },
+    /// Each claim's number, and the first eight bytes of its id as a big-endian number.
+    Noted {
+        notes: Box<[(AnswerNo, u64)]>,
     },
     Asserted {
         assertion: AssertionNo,

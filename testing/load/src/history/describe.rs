@@ -269,6 +269,7 @@ fn game(game: &GameView) -> Value {
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
     let all = [
         ("claims", topics.claims),
+        ("claim_notes", topics.claim_notes),
         ("games", topics.games),
         ("settlements", topics.settlements),
         ("refunds", topics.refunds),
@@ -295,6 +296,10 @@ pub fn event_batch(topics: &[&str], after: Option<Cursor>, event_batch: &EventBa
 fn event(event: &Event) -> Value {
     match event {
         Event::Claimed(it) => json!({ "event": "claimed", "answer": it.answer, "id": it.id }),
+        Event::Noted(notes) => {
+            let notes = Vec::from_iter(notes.iter().map(|it| (it.answer, it.id.0)));
+            json!({ "event": "noted", "answer": event.answer(), "notes": notes })
+        }
         Event::Asserted { answer, assertion: it, .. } => json!({
             "event": "asserted", "answer": answer, "assertion": it.no.0, "parent": it.parent.0,
             "segment": it.segment, "side": it.side.to_string(), "interval": interval(it.interval),

@@ -1,6 +1,6 @@
 //! Watchers and false challengers.
 //!
-//! The plan tells a watcher only when to challenge. It checks answers that the feed brings, and
+//! The plan tells a watcher only when to challenge. It checks answers that the feed tells of, and
 //! challenges none that it has not found wrong itself. Its audits, its reports and its volunteering
 //! are not planned at all.
 
@@ -12,7 +12,7 @@ use rand::RngExt;
 use tokio::task::block_in_place;
 use tollgate_adversary::Mob;
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
-use tollgate_protocol::{Side, Transcript};
+use tollgate_protocol::{ClaimNote, Side, Transcript};
 use tollgate_vm::tokens_root;
 use tollgate_watcher::{Checked, Config, Watcher, secret_share};
 
@@ -38,7 +38,7 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
     };
     let identity = stage.briefing.cast.identity(stage.members[0]);
     let is_in_share = secret_share(&identity, stage.briefing.conduct.checked_share);
-    let config = config(stage, move |transcript| is_in_share(transcript.id), accuse);
+    let config = config(stage, move |note| is_in_share(note.answer), accuse);
     let has_seats = stage.plan.workload.audit_share_ppm() > 0;
     let config = Config { seats: if has_seats { stage.parties() } else { vec![] }, ..config };
     watch(stage, player_runtime, on_schedule(&targets, config)).await
@@ -72,11 +72,9 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
-        move |transcript: &Transcript| {
-            targets.meet(transcript).is_some()
-                || (select(transcript) && !is_made_up(&targets.stage, transcript))
-        }
+        move |note: &ClaimNote| targets.meet(note) || select(note)
     };
+    let stage = targets.stage.clone();
     let (targets, runtime) = (targets.clone(), tokio::runtime::Handle::current());
     let accuse = move |transcript: Arc<Transcript>| {
         let id = transcript.id;
@@ -95,6 +93,7 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
         checked,
         mirror,
         select: Arc::new(select),
+        replays: Arc::new(move |transcript| !is_made_up(&stage, transcript)),
         accuse: Arc::new(accuse),
     }
 }
@@ -121,15 +120,15 @@ pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {
     let setup = mob.setup(stage.honest_setup());
     let player_runtime = targets.prosecute(setup.clone());
     // They follow the claims as a watcher does, but have no need to check any.
-    let select = {
-        let player_runtime = player_runtime.clone();
-        move |transcript: &Transcript| {
-            if let Some(contest) = targets.meet(transcript) {
+    let challenge = {
+        let (targets, player_runtime) = (targets.clone(), player_runtime.clone());
+        move |transcript: &Arc<Transcript>| {
+            if let Some(contest) = targets.contests.get(&transcript.id) {
                 for (party, play) in parties.iter().zip(&contest.false_plays) {
                     mob.enrol(party.key(), transcript.answer, *play);
                 }
                 let everyone = (0..parties.len() as u32).map(PartyNo).collect();
-                let transcript = Arc::new(transcript.clone());
+                let transcript = transcript.clone();
                 let (targets, player_runtime) = (targets.clone(), player_runtime.clone());
                 tokio::spawn(async move {
                     targets.until_due(transcript.id).await;
@@ -139,7 +138,8 @@ pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> PartyGroup {
             false
         }
     };
-    watch(stage, player_runtime, config(stage, select, drop)).await
+    let config = config(stage, move |note| targets.meet(note), drop);
+    watch(stage, player_runtime, Config { replays: Arc::new(challenge), ..config }).await
 }
 
 pub fn start_accomplices(stage: &Stage, storm: u32) -> PartyGroup {
@@ -154,7 +154,7 @@ pub fn start_accomplices(stage: &Stage, storm: u32) -> PartyGroup {
 
 fn config(
     stage: &Stage,
-    select: impl Fn(&Transcript) -> bool + Send + Sync + 'static,
+    select: impl Fn(&ClaimNote) -> bool + Send + Sync + 'static,
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
 ) -> Config {
     Config {
@@ -164,6 +164,7 @@ fn config(
         checked: Checked::default(),
         mirror: None,
         select: Arc::new(select),
+        replays: Arc::new(|_| true),
         accuse: Arc::new(accuse),
     }
 }

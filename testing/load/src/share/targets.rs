@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_player_runtime::{Challenger, Notice, PlayerRuntime, Setup};
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, PartyKey, Side, Status, Transcript};
+use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, ClaimNote, PartyKey, Side, Status};
 
 use super::Stage;
 use crate::control::Note;
@@ -66,11 +66,14 @@ impl Targets {
         Setup { notify: Arc::new(notify), ..setup }
     }
 
-    /// The contest over this answer, if the share has a part in one.
-    pub fn meet(&self, transcript: &Transcript) -> Option<&Contest> {
-        let contest = self.contests.get(&transcript.id)?;
-        self.open.lock().ids.insert(transcript.answer, transcript.id);
-        Some(contest)
+    /// Whether the share has a part in a contest over this answer.
+    pub fn meet(&self, note: &ClaimNote) -> bool {
+        let mut least = AnswerId([0; 32]);
+        least.0[..8].copy_from_slice(&note.id.0.to_be_bytes());
+        let next = self.contests.range(least..).next().map(|(&id, _)| id);
+        let Some(id) = next.filter(|&id| note.id == id.into()) else { return false };
+        self.open.lock().ids.insert(note.answer, id);
+        true
     }
 
     /// Whether a watcher's replay is right to have found this answer wrong. If not, the driver is told.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
 use futures::{StreamExt, stream};
 use tollgate_adversary::Mob;
 use tollgate_client::{News, Party};
@@ -51,6 +53,7 @@ impl Actor {
             checked: Checked::default(),
             mirror: None,
             select: Arc::new(move |_| checks_unasked),
+            replays: Arc::new(|_| true),
             accuse: Arc::new(accuse),
         };
         let _watcher = Watcher::start(&client, player_runtime, config);
@@ -74,6 +77,7 @@ impl Actor {
             let News::Events { events, .. } = feed.next().await else { continue };
             for event in events {
                 let Event::Claimed(claim) = event else { continue };
+                let fetched = fetch(client.clone(), claim.answer).shared();
                 for (no, party) in (0..)
                     .zip(&parties)
                     .filter(|_| scenario.is_siege() || has_orphans || rng.one_in(4))
@@ -82,10 +86,11 @@ impl Actor {
                     let window_ms = scenario.genesis.settings.challenge_window_ms;
                     let delay_ms =
                         if has_orphans || rng.one_in(4) { rng.within(0..=window_ms) } else { 0 };
-                    let (player_runtime, claim) = (player_runtime.clone(), claim.clone());
+                    let (player_runtime, fetched) = (player_runtime.clone(), fetched.clone());
                     tokio::spawn(async move {
-                        sleep_ms(delay_ms).await;
-                        player_runtime.challenge(claim, vec![PartyNo(no)]);
+                        if let (Some(transcript), ()) = join(fetched, sleep_ms(delay_ms)).await {
+                            player_runtime.challenge(transcript, vec![PartyNo(no)]);
+                        }
                     });
                 }
             }
@@ -131,4 +136,12 @@ impl Actor {
             self.world.history.lock().story.count("overdrawn streams");
         }
     }
+}
+
+/// An answer's transcript, unless that has been pruned.
+pub(super) async fn fetch(
+    client: tollgate_client::Client,
+    answer: AnswerNo,
+) -> Option<Arc<Transcript>> {
+    client.transcripts_of(vec![answer]).await.pop().map(Arc::new)
 }

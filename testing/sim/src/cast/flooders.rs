@@ -99,7 +99,14 @@ impl Actor {
                     let play = self.world.rng.choose(&[Play::Prompt, Play::Prompt, Play::Scatter]);
                     mob.enrol(party.key(), claim.answer, play);
                 }
-                player_runtime.challenge(claim, (0..parties.len() as u32).map(PartyNo).collect());
+                let everyone = (0..parties.len() as u32).map(PartyNo).collect();
+                let fetched = super::challengers::fetch(client.clone(), claim.answer);
+                let player_runtime = player_runtime.clone();
+                tokio::spawn(async move {
+                    if let Some(transcript) = fetched.await {
+                        player_runtime.challenge(transcript, everyone);
+                    }
+                });
             }
         }
     }

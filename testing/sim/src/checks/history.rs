@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_model::Engine;
 use tollgate_player::Trace;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, Query,
-    Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Transaction, Verdict,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, Prefix,
+    Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -40,7 +40,7 @@ pub struct History {
     process_numbers: [u64; Node::COUNT],
     /// The root of each ordered run, done right, at every length limit that its user may sign.
     truths: BTreeSet<(AnswerId, Root)>,
-    numbers: BTreeMap<AnswerId, AnswerNo>,
+    numbers: BTreeMap<Prefix, AnswerNo>,
     /// By index alone, so that two logs which differ there are compared.
     times: BTreeMap<u64, LogTime>,
     present: Horizon,
@@ -72,7 +72,7 @@ pub(super) struct Answer {
 /// All that was known of the log when a backup was begun. The backup must hold at least that.
 pub struct Knowledge {
     answers: BTreeMap<AnswerNo, Answer>,
-    numbers: BTreeMap<AnswerId, AnswerNo>,
+    numbers: BTreeMap<Prefix, AnswerNo>,
     times: BTreeMap<u64, LogTime>,
     horizon: Horizon,
 }
@@ -182,7 +182,8 @@ impl History {
         require!(self.story, Durability, known == receipt, "{known:?} has become {receipt:?}");
     }
 
-    fn learn_number(&mut self, id: AnswerId, no: AnswerNo) {
+    fn learn_number(&mut self, id: impl Into<Prefix>, no: AnswerNo) {
+        let id = id.into();
         self.present.claimed = self.present.claimed.max(no.next().0);
         let known = *self.numbers.entry(id).or_insert(no);
         require!(self.story, Durability, known == no, "{id:?} was {known}, and is now {no}");
@@ -324,13 +325,14 @@ impl History {
                 let was_known = match *answer {
                     AnswerRef::No(no) => no.0 < asked.claimed,
                     AnswerRef::Id(id) => {
-                        self.numbers.get(&id).is_some_and(|no| no.0 < asked.claimed)
+                        self.numbers.get(&id.into()).is_some_and(|no| no.0 < asked.claimed)
                     }
                 };
                 require!(self.story, Durability, !was_known, "{replica} has lost {answer:?}");
             }
             (Query::Purchase { id, .. }, Reply::Purchase(view)) if view.spent_on.is_none() => {
-                let was_known = self.numbers.get(id).is_some_and(|no| no.0 < asked.claimed);
+                let was_known =
+                    self.numbers.get(&(*id).into()).is_some_and(|no| no.0 < asked.claimed);
                 require!(self.story, Durability, !was_known, "{replica} has lost purchase {id}");
             }
             (Query::PendingMoves { party, .. }, Reply::PendingMoves(pending_moves)) => {
@@ -364,17 +366,21 @@ impl History {
         let known = *self.times.entry(cursor.index).or_insert(now);
         require!(self.story, Feed, known == now, "{cursor:?} was at {known}, and is now at {now}");
         next_claim.take_if(|_| gap);
+        let mut hear_of = |history: &mut Self, no: AnswerNo| {
+            let due = next_claim.replace(no.next());
+            require!(history.story, Feed, due.is_none_or(|due| due == no), "{no}, for {due:?}");
+        };
         for event in events {
             match *event {
                 Event::Claimed(ref claim) => {
-                    let (no, due) = (claim.answer, next_claim.replace(claim.answer.next()));
-                    require!(
-                        self.story,
-                        Feed,
-                        due.is_none_or(|due| due == no),
-                        "{no}, for {due:?}"
-                    );
-                    self.learn_number(claim.id, no);
+                    hear_of(self, claim.answer);
+                    self.learn_number(claim.id, claim.answer);
+                }
+                Event::Noted(ref notes) => {
+                    for note in notes.iter() {
+                        hear_of(self, note.answer);
+                        self.learn_number(note.id, note.answer);
+                    }
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
                 Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),

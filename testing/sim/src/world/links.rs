@@ -238,7 +238,8 @@ impl Judge for Line {
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let health = self.world.conditions.lock()[self.ends[1]];
-        let is_long = matches!(query, Query::Transcripts(_) | Query::SignedRead(_));
+        let is_long =
+            matches!(query, Query::Transcripts(_) | Query::SignedRead(_) | Query::ClaimNotes(_));
         let turn_ms = if self.ends[0] == Node::GATEWAY { health.buyers_turn_ms } else { 0 };
         let delay_ms =
             turn_ms + health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
