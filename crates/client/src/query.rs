@@ -20,7 +20,7 @@ use crate::{Client, RETRY_PAUSE};
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
 /// How often a reader that is not admitted asks again.
-const ADMISSION_POLL: Duration = Duration::from_secs(1);
+pub(crate) const ADMISSION_POLL: Duration = Duration::from_secs(1);
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
 /// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
@@ -285,8 +285,11 @@ impl Client {
     }
 
     async fn transcripts_or_warn(&self, scope: Scope) -> Option<Page<Transcript>> {
-        let warn = |refusal: &_| self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
-        self.try_transcripts(scope).await.inspect_err(warn).ok()
+        self.try_transcripts(scope).await.inspect_err(|refusal| self.warn_once(refusal)).ok()
+    }
+
+    pub(crate) fn warn_once(&self, refusal: &Refusal) {
+        self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
     }
 
     /// The transcripts of all those `answers` that exist, have not been pruned, and may be read.

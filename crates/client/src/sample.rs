@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::{AnswerNo, ClaimNote, Manifest, Page, Query, Reply, Scope, Transcript};
 use tollgate_wire::ReplicaId;
 
 use crate::Client;
+use crate::query::ADMISSION_POLL;
 
 impl Client {
     /// The transcripts of the claims with these `notes` on the model of `manifest`, in their order. Those that
-    /// have been pruned are left out.
+    /// have been pruned are left out. If any is withheld, it waits until the connection's key has been admitted.
     ///
     /// What one replica leaves out or gets wrong is asked of another. That one has a response window, since
     /// the party may be able to reach only the first.
@@ -24,9 +25,11 @@ impl Client {
         manifest: &Manifest,
     ) -> Vec<Transcript> {
         let patience = Duration::from_millis(self.genesis().settings.response_window_ms);
-        let mut sample = Sample { client: self, manifest, found: BTreeMap::new() };
+        let mut sample =
+            Sample { client: self, manifest, found: BTreeMap::new(), is_refused: false };
         let mut rest = notes;
         while !rest.is_empty() {
+            let before = rest;
             let (replica, covered) = sample.fetch_page(&mut rest, &[]).await;
             let is_missing = |note: &ClaimNote| !sample.found.contains_key(&note.answer);
             let missing = Vec::from_iter(covered.iter().copied().filter(is_missing));
@@ -37,6 +40,10 @@ impl Client {
                 }
             };
             _ = timeout(patience, second_opinion).await;
+            if sample.is_refused {
+                sleep(ADMISSION_POLL).await;
+                rest = before;
+            }
         }
         notes.iter().filter_map(|note| sample.found.remove(&note.answer)).collect()
     }
@@ -46,6 +53,8 @@ struct Sample<'a> {
     client: &'a Client,
     manifest: &'a Manifest,
     found: BTreeMap<AnswerNo, Transcript>,
+    /// Whether the last query was refused.
+    is_refused: bool,
 }
 
 impl Sample<'_> {
@@ -58,10 +67,15 @@ impl Sample<'_> {
     ) -> (ReplicaId, &'n [ClaimNote]) {
         let query = Query::Transcripts(Scope::Only(notes.iter().map(|it| it.answer).collect()));
         let (connection, reply) = self.client.query_apart_from(barred, query).await;
-        let Page { items, next } = if let Reply::Transcripts(page) = reply {
-            page
-        } else {
-            Page { items: vec![], next: None }
+        self.is_refused = matches!(reply, Reply::Refused(_));
+        let Page { items, next } = match reply {
+            Reply::Transcripts(page) => page,
+            other => {
+                if let Reply::Refused(refusal) = other {
+                    self.client.warn_once(&refusal);
+                }
+                Page { items: vec![], next: None }
+            }
         };
         let count = next.map_or(notes.len(), |next| (next as usize).clamp(1, notes.len()));
         let covered = notes.split_off(..count).expect("it has so many");

@@ -55,13 +55,13 @@ pub enum Query {
     /// Those that the connection's key [may not read](crate::Access) are left out. The query is
     /// [refused](Reply::Refused) if it names only such answers, or if its scope is open and the key is not admitted.
     Transcripts(Scope),
-    /// The notes of the claims whose transcripts would be listed from this one on. A page's `next` is the
-    /// number to go on from.
-    ClaimNotes(AnswerNo),
     /// One transcript, if the request's signer may read it. The reply is as for [`Transcripts`](Self::Transcripts).
     SignedRead(Box<Signed<ReadRequest>>),
     /// Whether a key may read every answer.
     Access(PartyKey),
+    /// The notes of the claims whose transcripts would be listed from this one on. A page's `next` is the
+    /// number to go on from.
+    ClaimNotes(AnswerNo),
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
     /// notes or transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
@@ -90,8 +90,8 @@ pub enum Reply {
     Purchase(PurchaseView),
     GameHistory(Option<GameHistory>),
     Transcripts(Page<Transcript>),
-    ClaimNotes(Page<ClaimNote>),
     Access(Access),
+    ClaimNotes(Page<ClaimNote>),
     Overturned(Page<AnswerNo>),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
@@ -119,8 +119,8 @@ impl Query {
             | Self::Answer { .. }
             | Self::GameHistory { .. }
             | Self::Transcripts(_)
-            | Self::ClaimNotes(_)
             | Self::SignedRead(_)
+            | Self::ClaimNotes(_)
             | Self::Overturned(_)
             | Self::LateServers(_)
             | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tollgate_client::{Client, News};
 use tollgate_player_runtime::{Audit, Challenger, PlayerRuntime, SpareWork};
 use tollgate_protocol::{
-    AnswerNo, ClaimNote, Event, LogTime, PartyKey, Prefix, Topics, Transcript,
+    AnswerNo, ClaimNote, Event, LogTime, Overview, PartyKey, Prefix, Topics, Transcript,
 };
 
 use crate::handful::Handful;
@@ -141,7 +142,7 @@ impl Checker {
             {
                 self.check(handful, sender.clone());
             }
-            while self.prefetch.has_room()
+            while self.prefetch.has_room(Instant::now())
                 && let Some(note) = self.worklist.take(now)
             {
                 self.prefetch.choose(note);
@@ -152,7 +153,12 @@ impl Checker {
             if reads.is_empty()
                 && let Some(read) = self.worklist.poll_read()
             {
-                reads.spawn(ask_judge(self.client.clone(), read, self.worklist.claimed()));
+                reads.spawn(ask_judge(
+                    self.client.clone(),
+                    read,
+                    self.worklist.claimed(),
+                    self.worklist.sweep_start(),
+                ));
             }
             self.update_progress();
             publisher.send_replace(self.progress);
@@ -164,7 +170,7 @@ impl Checker {
     fn handle_news(&mut self, news: News) {
         if let News::Events { events, .. } = &news {
             for fallen in events.iter().filter(|event| matches!(event, Event::Settled { .. })) {
-                self.prefetch.forget(fallen.answer());
+                self.prefetch.forget(fallen.answer(), Instant::now());
             }
         }
         self.worklist.handle_news(news);
@@ -185,7 +191,7 @@ impl Checker {
     fn handle_fetched(&mut self, fetch: Fetch, found: Vec<Transcript>) {
         (found.len()..fetch.notes.len()).for_each(|_| self.worklist.count_missed());
         let wanted = found.into_iter().map(Arc::new).filter(&*self.config.replays).collect();
-        self.prefetch.handle_fetched(fetch, wanted, self.has_room(), Instant::now());
+        self.prefetch.handle_fetched(fetch, wanted, Instant::now());
     }
 
     fn can_be_challenged(&self, transcript: &Transcript, now: LogTime) -> bool {
@@ -297,29 +303,41 @@ impl Checker {
     }
 }
 
-async fn ask_judge(client: Client, read: Read, claimed: AnswerNo) -> Update {
+/// See [`Worklist::claimed`] and [`Worklist::sweep_start`].
+async fn ask_judge(
+    client: Client,
+    read: Read,
+    claimed: AnswerNo,
+    sweep_start: Option<AnswerNo>,
+) -> Update {
     match read {
         Read::Overview => {
-            let overview = client.overview().await;
+            let Overview { first_open, counts, .. } = client.overview().await;
+            let claimed = AnswerNo(counts.claimed);
             // It passes over the closed answers unread, so it must learn which those were.
-            if let Some(last_closed) = overview.first_open.0.checked_sub(1) {
-                client.landmark_at(AnswerNo(last_closed)).await;
-            }
-            let claimed = AnswerNo(overview.counts.claimed);
-            Box::new(move |worklist| worklist.handle_overview(overview.first_open, claimed))
-        }
-        Read::Sweep(from) | Read::Search(from) => {
-            // The feed did not tell of these claims, so it may not have told of their ends either.
-            let (page, overturned) =
-                tokio::join!(client.claim_notes(from), client.overturned(from));
+            let landmark = first_open.0.checked_sub(1).map(|it| client.landmark_at(AnswerNo(it)));
+            // The sweep's first page shares that round trip.
+            let from = sweep_start.map(|it| it.max(first_open)).filter(|&it| it < claimed);
+            let page = from.map(|from| read_page(&client, Read::Sweep(from), from, claimed));
+            let (_, page) = tokio::join!(OptionFuture::from(landmark), OptionFuture::from(page));
             Box::new(move |worklist| {
-                for note in &page.items {
-                    if overturned.items.binary_search(&note.answer).is_ok() {
-                        worklist.handle_overturned(note.answer, note.server);
-                    }
-                }
-                worklist.handle_page(read, claimed, page);
+                worklist.handle_overview(first_open, claimed);
+                page.into_iter().for_each(|update| update(worklist));
             })
         }
+        Read::Sweep(from) | Read::Search(from) => read_page(&client, read, from, claimed).await,
     }
+}
+
+async fn read_page(client: &Client, read: Read, from: AnswerNo, claimed: AnswerNo) -> Update {
+    // The feed did not tell of these claims, so it may not have told of their ends either.
+    let (page, overturned) = tokio::join!(client.claim_notes(from), client.overturned(from));
+    Box::new(move |worklist| {
+        for note in &page.items {
+            if overturned.items.binary_search(&note.answer).is_ok() {
+                worklist.handle_overturned(note.answer, note.server);
+            }
+        }
+        worklist.handle_page(read, claimed, page);
+    })
 }

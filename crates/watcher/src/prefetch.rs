@@ -2,7 +2,7 @@
 //!
 //! A worker must not wait a round trip for each answer. But an answer that is chosen early takes the place of
 //! one that the triage might prefer by then. So the *window* of tokens that are chosen ahead follows the pace of
-//! the checks. It grows when it has kept a worker waiting, and shrinks when transcripts wait for a worker.
+//! the checks. It holds the work of a few round trips.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,7 +20,8 @@ const MOST_FETCHES: usize = 4;
 const WIDEST_WINDOW: usize = 2 * MOST_FETCHES * FETCH_TOKENS;
 /// The narrowest window, for each worker.
 const WINDOW_A_WORKER: usize = 1024;
-/// A transcript may wait this long, and two of its round trips, before it counts as fetched too early.
+/// The window holds so many times what has left it in the last round trip and [`SLACK`].
+const LEAD: usize = 4;
 const SLACK: Duration = Duration::from_millis(100);
 
 /// One query for transcripts.
@@ -29,27 +30,35 @@ pub(crate) struct Fetch {
     began_at: Instant,
 }
 
+#[derive(Default)]
 pub(crate) struct Prefetch {
     workers: usize,
-    window: usize,
     /// Every answer that is here, with what it takes of the window.
     chosen: BTreeMap<AnswerNo, usize>,
     tokens: usize,
     unsent: VecDeque<ClaimNote>,
     fetches: usize,
-    /// Each with the time by which a worker should have wanted it.
-    ready: VecDeque<(Arc<Transcript>, Instant)>,
+    ready: VecDeque<Arc<Transcript>>,
+    /// How long the last fetch took.
+    trip: Duration,
+    /// The tokens that have lately left the window, and when.
+    departures: VecDeque<(Instant, usize)>,
+    departed_tokens: usize,
 }
 
 impl Prefetch {
     pub fn new(workers: usize) -> Self {
-        let (chosen, tokens, unsent, fetches, ready) = Default::default();
-        Self { workers, window: workers * WINDOW_A_WORKER, chosen, tokens, unsent, fetches, ready }
+        Self { workers, ..Self::default() }
     }
 
     /// Each worker may have one answer chosen ahead, however long that is.
-    pub fn has_room(&self) -> bool {
-        self.tokens < self.window || self.chosen.len() < self.workers
+    pub fn has_room(&mut self, now: Instant) -> bool {
+        let span = self.trip + SLACK;
+        while let Some((_, tokens)) = self.departures.pop_front_if(|(at, _)| *at + span < now) {
+            self.departed_tokens -= tokens;
+        }
+        let window = WIDEST_WINDOW.min(LEAD * self.departed_tokens);
+        self.tokens < window.max(self.workers * WINDOW_A_WORKER) || self.chosen.len() < self.workers
     }
 
     pub fn choose(&mut self, note: ClaimNote) {
@@ -79,19 +88,15 @@ impl Prefetch {
         &mut self,
         fetch: Fetch,
         transcripts: Vec<Arc<Transcript>>,
-        is_worker_free: bool,
         now: Instant,
     ) {
         self.fetches -= 1;
-        if is_worker_free && !self.has_room() {
-            self.window = self.window.max(WIDEST_WINDOW.min(4 * self.tokens));
-        }
-        let wanted_by = now + 2 * (now - fetch.began_at) + SLACK;
+        self.trip = now - fetch.began_at;
         let mut transcripts = transcripts.into_iter().peekable();
         for note in fetch.notes {
             match transcripts.next_if(|it| it.answer == note.answer) {
-                Some(transcript) => self.ready.push_back((transcript, wanted_by)),
-                None => _ = self.forget(note.answer),
+                Some(transcript) => self.ready.push_back(transcript),
+                None => _ = self.forget(note.answer, now),
             }
         }
     }
@@ -99,19 +104,20 @@ impl Prefetch {
     /// The next transcript to replay.
     pub fn take(&mut self, now: Instant) -> Option<Arc<Transcript>> {
         loop {
-            let (transcript, wanted_by) = self.ready.pop_front()?;
-            let Some(tokens) = self.forget(transcript.answer) else { continue };
-            if now > wanted_by {
-                self.window =
-                    self.window.saturating_sub(tokens).max(self.workers * WINDOW_A_WORKER);
+            let transcript = self.ready.pop_front()?;
+            if self.forget(transcript.answer, now) {
+                return Some(transcript);
             }
-            return Some(transcript);
         }
     }
 
-    /// Drops an answer that needs no check, and says what it took of the window.
-    pub fn forget(&mut self, answer: AnswerNo) -> Option<usize> {
-        self.chosen.remove(&answer).inspect(|tokens| self.tokens -= tokens)
+    /// Drops an answer that needs no check, and says whether it was here.
+    pub fn forget(&mut self, answer: AnswerNo, now: Instant) -> bool {
+        let Some(tokens) = self.chosen.remove(&answer) else { return false };
+        self.tokens -= tokens;
+        self.departed_tokens += tokens;
+        self.departures.push_back((now, tokens));
+        true
     }
 
     pub fn oldest(&self) -> Option<&AnswerNo> {
@@ -162,13 +168,13 @@ mod tests {
                 let (now, trip) = (self.now, self.trip);
                 while let Some(fetch) = self.fetches.pop_front_if(|it| it.began_at + trip <= now) {
                     let found = fetch.notes.iter().map(|it| transcript(it.answer)).collect();
-                    self.prefetch.handle_fetched(fetch, found, free_at < now, now);
+                    self.prefetch.handle_fetched(fetch, found, now);
                 }
                 if free_at <= now && self.prefetch.take(now).is_some() {
                     replays += 1;
                     free_at = now + Duration::from_millis(replay_ms);
                 }
-                while self.prefetch.has_room() {
+                while self.prefetch.has_room(now) {
                     self.prefetch.choose(note(self.next.0));
                     self.next = self.next.next();
                 }
@@ -224,7 +230,7 @@ mod tests {
         rig.run(5, 2);
         assert!(rig.prefetch.count() > 75);
         assert_eq!(rig.run(600, 1000), 600);
-        assert_eq!(rig.prefetch.count(), 1);
+        assert!(rig.prefetch.count() <= LEAD);
     }
 
     #[test]
@@ -232,9 +238,9 @@ mod tests {
         let (mut prefetch, now) = (Prefetch::new(4), Instant::now());
         (0..4).for_each(|answer| prefetch.choose(note(answer)));
         let fetch = prefetch.poll_fetch(now).unwrap();
-        prefetch.forget(AnswerNo(1));
+        prefetch.forget(AnswerNo(1), now);
         assert_eq!(prefetch.oldest(), Some(&AnswerNo(0)));
-        prefetch.handle_fetched(fetch, [1, 2].map(AnswerNo).map(transcript).into(), false, now);
+        prefetch.handle_fetched(fetch, [1, 2].map(AnswerNo).map(transcript).into(), now);
         assert_eq!((prefetch.oldest(), prefetch.count()), (Some(&AnswerNo(2)), 1));
         assert_eq!(prefetch.take(now), Some(transcript(AnswerNo(2))));
         assert_eq!((prefetch.take(now), prefetch.tokens), (None, 0));

@@ -111,11 +111,15 @@ impl Worklist {
         if mem::take(&mut self.needs_overview) {
             return Some(Read::Overview);
         }
-        let is_sweep_due = self.sweep.next() < self.claimed && self.sweep.is_low();
-        let sweep = is_sweep_due.then_some(Read::Sweep(self.sweep.next()));
+        let sweep = self.sweep_start().filter(|&start| start < self.claimed).map(Read::Sweep);
         let search = self.poll_search().map(Read::Search);
         self.is_search_next = !self.is_search_next;
         if self.is_search_next { search.or(sweep) } else { sweep.or(search) }
+    }
+
+    /// Where the sweep goes on, if it has room for a page.
+    pub fn sweep_start(&self) -> Option<AnswerNo> {
+        self.sweep.is_low().then(|| self.sweep.next())
     }
 
     /// One search ends before the next begins, so that no run of new suspects keeps it from the end.

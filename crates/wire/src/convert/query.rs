@@ -121,9 +121,9 @@ impl Convert<proto::Query> for Query {
                 challenger: challenger.to_proto(),
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
-            Self::ClaimNotes(from) => Kind::ClaimNotes(from.0),
             Self::SignedRead(request) => Kind::SignedRead(encode(request).into()),
             Self::Access(key) => Kind::Access(key.to_proto()),
+            Self::ClaimNotes(from) => Kind::ClaimNotes(from.0),
             Self::Overturned(from) => Kind::Overturned(from.0),
             Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
@@ -152,12 +152,12 @@ impl Convert<proto::Query> for Query {
                 Self::GameHistory { answer: get(answer)?, challenger: get(challenger)? }
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
-            Kind::ClaimNotes(from) => Self::ClaimNotes(get(from)?),
             Kind::SignedRead(bytes) => Self::SignedRead(
                 borsh::from_slice(&bytes)
                     .map_err(|_| BadMessage("a read request does not decode"))?,
             ),
             Kind::Access(key) => Self::Access(get(key)?),
+            Kind::ClaimNotes(from) => Self::ClaimNotes(get(from)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
@@ -182,9 +182,9 @@ impl Convert<proto::Reply> for Reply {
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
-            Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Access(access) => Kind::Access(access.to_proto()),
             Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
+            Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
@@ -204,9 +204,9 @@ impl Convert<proto::Reply> for Reply {
             Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
-            Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Access(access) => Self::Access(get(access)?),
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),
+            Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),
