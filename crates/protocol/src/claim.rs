@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{Depths, Image, tokens_root};
 
 use crate::{
-    AnswerId, AnswerNo, ClusterId, Credits, Lengths, LogTime, Manifest, Order, OrderHeader, Origin,
-    OutputKey, OutputLeaf, PartyKey, PassLock, Payload, PayloadContext, PayloadFacts, PayloadId,
-    Refusal, Root, Salt, Signable, Signed, Token,
+    AnswerId, AnswerNo, BadPayload, ClusterId, Credits, Lengths, LogTime, Manifest, Order,
+    OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload, PayloadContext,
+    PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Token,
 };
 
 /// The most tokens that a server streams under one signature.
@@ -112,18 +112,31 @@ impl Filing {
             prompt: prompt.to_vec(),
             output: output.to_vec(),
         };
-        let facts = payload.facts(cluster, tokens_root(output), &mut || ());
+        Self::of(cluster, order.header(cluster), payload.into())
+    }
+
+    /// The same from a payload that may be damaged, and the header of its order.
+    pub fn reassemble(
+        cluster: ClusterId,
+        order: Signed<OrderHeader>,
+        payload: Arc<Payload>,
+    ) -> Result<Self, BadPayload> {
+        payload.check(cluster).map(|_| Self::of(cluster, order, payload))
+    }
+
+    fn of(cluster: ClusterId, order: Signed<OrderHeader>, payload: Arc<Payload>) -> Self {
+        let facts = payload.facts(cluster, tokens_root(&payload.output), &mut || ());
         let claim = Claim {
-            order: order.header(cluster),
-            depths: image.depths,
-            vocabulary,
+            order,
+            depths: facts.image.depths,
+            vocabulary: facts.vocabulary,
             output_len: facts.lengths.output,
             output_root: facts.output_root,
             start_root: facts.start_root,
             root: facts.root,
             pass_lock: PassLock::NONE,
         };
-        Self { claim, payload: payload.into() }
+        Self { claim, payload }
     }
 
     /// Checks the payload, and that it is the one which the claim names.

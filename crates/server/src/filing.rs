@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{
-    AnswerId, CertifiedReceipt, Claim, Filing, OrderHeader, PartyKey, Payload, Refusal, Root,
-    encode,
+    AnswerId, CertifiedReceipt, Claim, Filing, OrderHeader, PartyKey, PassLock, Payload, Refusal,
+    Root, Signed, encode,
 };
 
 use crate::config::{Config, FilingReport};
@@ -29,7 +29,8 @@ const WRITTEN_AFTER: Duration = Duration::from_millis(100);
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 enum Record {
-    Second { claim: Claim, payload: Arc<Payload> } = 1,
+    /// The rest of the claim follows from the payload.
+    Second { order: Signed<OrderHeader>, pass_lock: PassLock, payload: Arc<Payload> } = 1,
 }
 
 /// Gets a claim to the judge, keeping it on disk if that takes a while.
@@ -44,8 +45,8 @@ pub async fn file(
     let result = match timeout(WRITTEN_AFTER, &mut sent).await {
         Ok(result) => result,
         Err(_) => {
-            let Filing { claim, payload } = filing.clone();
-            let written = outbox.put(id, encode(&Record::Second { claim, payload }));
+            let Filing { claim: Claim { order, pass_lock, .. }, payload } = filing.clone();
+            let written = outbox.put(id, encode(&Record::Second { order, pass_lock, payload }));
             let (written, outbox) = (tokio::spawn(written), outbox.clone());
             let result = sent.await;
             // A slow disk must not hold up the receipt.
@@ -80,14 +81,19 @@ async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
 ///
 /// A claim on another `model`, or of another key, is set aside: this process could not defend it.
 pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], model: Root) {
-    let refile = async |(id, Record::Second { claim, payload })| {
-        let order = &claim.order.body;
-        let party = parties.iter().find(|it| it.key() == order.server && order.model == model);
+    let refile = async |(id, Record::Second { order, pass_lock, payload })| {
+        let OrderHeader { server, model: ordered, .. } = order.body;
+        let party = parties.iter().find(|it| it.key() == server && ordered == model);
         let Some(party) = party else {
             tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
             return outbox.set_aside(id).await;
         };
-        match party.claim(&Filing { claim, payload }).await {
+        let filed = async {
+            let mut filing = Filing::reassemble(party.client().cluster(), order, payload)?;
+            filing.claim.pass_lock = pass_lock;
+            party.claim(&filing).await
+        };
+        match filed.await {
             Ok(_) => tracing::info!(%id, "filed a claim from before the restart"),
             Err(refusal) => tracing::warn!(%id, %refusal, "a claim in the outbox was refused"),
         }
@@ -103,6 +109,6 @@ pub async fn last_on_another_model(
     model: Root,
 ) -> Option<OrderHeader> {
     let records = left_over(outbox).await.into_iter();
-    let orders = records.map(|(_, Record::Second { claim, .. })| claim.order.body);
+    let orders = records.map(|(_, Record::Second { order, .. })| order.body);
     orders.filter(|it| it.server == server && it.model != model).max_by_key(|it| it.expires_at)
 }

@@ -136,16 +136,19 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// A purchase that was made before an upgrade to salts has another id, and the same nonce. So it cannot
-    /// be paid twice, and a server names it. A retry that reaches no server must look for it itself.
+    /// be paid twice, and a server names it. A retry that no server answers must look for it itself.
     async fn or_unsalted(&mut self, failure: Failure, is_retry: bool) -> Result<Bought, Failure> {
         let id = self.buyer.unsalted_id(self.purchase);
-        let has_ordered = self.last_expiry > LogTime(0);
-        if failure != (Failure::Spent { by: id }) && (has_ordered || !is_retry) {
+        let may_be_untold = failure == Failure::Unserved || self.last_expiry == LogTime(0);
+        if failure != (Failure::Spent { by: id }) && !(is_retry && may_be_untold) {
             return Err(failure);
         }
         self.task.salt = Salt::NONE;
-        self.evidence = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
-        self.ask_judge().await?.ok_or(failure)
+        let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
+        let salted = std::mem::replace(&mut self.evidence, unsalted);
+        let found = self.ask_judge().await;
+        self.evidence = salted;
+        found?.ok_or(failure)
     }
 
     async fn save(&mut self) {

@@ -17,7 +17,8 @@ use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Credits, Economics, Funds, GameParams, Identity, Manifest,
-Order, PartyKey, PlacedOrder, Refusal, Salt, Sampling, Status, Tariff, Task, Token, Transaction,
+    Order, PartyKey, PlacedOrder, Refusal, Root, Salt, Sampling, Status, Tariff, Task, Token,
+    Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -234,6 +235,20 @@ impl Square {
         assert_eq!(overview.burned, burned);
         assert!(collateral - burned > PRICE, "a reward must not pass for a refund");
         collateral - burned
+    }
+
+    /// The root that the answer with this JSON `id` would have with no salt. Its claim must be right.
+    pub async fn unsalted_root(&self, id: &serde_json::Value) -> Root {
+        let id = id.as_str().unwrap().parse().unwrap();
+        let answer = self.client.answer(AnswerRef::Id(id)).await.unwrap().receipt.answer;
+        let claimed = self.client.transcripts_of(vec![answer]).await.remove(0);
+        let root_with = |salt| {
+            let (engine, run) =
+                run(&self.model, &Task { salt, ..claimed.task.clone() }, &claimed.prompt);
+            engine.commit(&run).root
+        };
+        assert_eq!(claimed.root, root_with(claimed.task.salt));
+        root_with(Salt::NONE)
     }
 
     pub async fn status(&self, id: AnswerId) -> Option<Status> {

@@ -18,8 +18,6 @@ mod worst_cases;
 
 use std::collections::BTreeMap;
 
-use tollgate_vm::{MAX_TOKENS, Token};
-
 use crate::counting::{Inspector, MOST_ROWS, reads};
 use crate::worst_cases::Meter;
 
@@ -34,8 +32,6 @@ struct Worst {
 
 /// 64 pages, which take about a seventh of the budget if none has been touched before.
 const MOST_ALLOCATED_BYTES: u64 = 256 << 10;
-/// A claim's last piece puts all its packed chunks end to end.
-const MOST_GATHERED_BYTES: u64 = size_of::<[Token; MAX_TOKENS]>() as u64;
 /// Each may be a miss in the cache, of some 100 ns.
 const MOST_FREED_BLOCKS: u64 = 1024;
 
@@ -62,8 +58,9 @@ fn assert_little_work(play: impl FnOnce(Meter)) {
             (allocation_counter::measure(|| check(&mut inspector)), inspector)
         });
         let freed_blocks = heap.count_total.strict_sub_signed(heap.count_current);
-        // The heap can be watched only for a whole call, so a tick's steps are taken at their mean.
-        let steps = if kind.ends_with("tick") { inspector.costs_ns.len() } else { 1 };
+        // The heap can be watched only for a whole call, so its steps are taken at their mean.
+        let has_steps = kind.ends_with("tick") || kind == "step of a payload";
+        let steps = if has_steps { inspector.costs_ns.len() } else { 1 };
         let worst = worst.entry(kind).or_default();
         worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total / steps as u64);
         worst.freed_blocks = worst.freed_blocks.max(freed_blocks / steps as u64);
@@ -72,9 +69,8 @@ fn assert_little_work(play: impl FnOnce(Meter)) {
             inspector.costs_ns.iter().map(|ns| ns / 1000).fold(worst.metered_us, u64::max);
     });
     worst.iter().for_each(|(kind, worst)| println!("{kind:40} {worst:?}"));
-    worst.retain(|&kind, worst| {
-        let room = if kind == "last piece" { MOST_GATHERED_BYTES } else { MOST_ALLOCATED_BYTES };
-        worst.allocated_bytes > room
+    worst.retain(|_, worst| {
+        worst.allocated_bytes > MOST_ALLOCATED_BYTES
             || worst.freed_blocks > MOST_FREED_BLOCKS
             || worst.rows_read > MOST_ROWS
     });

@@ -58,7 +58,7 @@ fn an_audited_purchase_delivers_only_a_right_answer_and_pays_only_for_that() {
     // This key's first answer is the cheater's, so the retry must buy a second, and only once.
     let both = ["server-0", "cheater-0"];
     let [again, retried] = [(); 2].map(|()| local.order("lie false", &both, json!({})).1);
-    assert_eq!(again["receipt"]["root"], right["receipt"]["root"]);
+    assert_eq!(again["receipt"]["tokens"], right["receipt"]["tokens"]);
     assert_eq!(again["id"], retried["id"]);
     assert_eq!(local.read(&format!("answers/{}", again["id"].as_str().unwrap()))["audited"], true);
 
