@@ -143,11 +143,12 @@ impl Replica {
         // Only now is the disk known to be this judge's, and fit to be written to.
         roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
+        let lease = raft::LeaderLease::new(machine.meters.clone());
         let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
         let monitor = Monitor::new(id, machine.clone(), votes);
         let payloads = Payloads::start(id, &host, machine.clone(), &halt);
         let state = (payloads.clone(), Receipts::new(&config, peers.clone()));
-        let raft = raft::start(id, &host, state.clone(), transfers.clone(), monitor.clone(), &halt)
+        let raft = raft::start(id, &host, state.clone(), transfers.clone(), lease.clone(), monitor.clone(), &halt)
             .await?;
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), &payloads, &halt);
@@ -230,20 +231,22 @@ impl Replica {
             leadership,
         });
         let replica = Self { parts, party: None };
-        replica.tend_raft(leading, transfers, config.log_retention_bytes);
+        replica.tend_raft(leading, lease, transfers, config.log_retention_bytes);
         Ok(replica)
     }
 
     fn tend_raft(
         &self,
         leading: watch::Sender<Leadership>,
+        lease: raft::LeaderLease,
         transfers: raft::Transfers,
         retention_bytes: u64,
     ) {
         let Parts { host, halt, raft, machine, .. } = &*self.parts;
-        halt.spawn(raft::expire_leadership(raft.clone(), leading.clone()));
+        halt.spawn(raft::expire_leadership(raft.clone(), leading.clone(), lease.clone()));
         let _consensus = host.consensus.enter();
-        halt.spawn(raft::watch_leadership(raft.clone(), leading, halt.clone()));
+        halt.spawn(raft::watch_leadership(raft.clone(), leading, lease.clone(), halt.clone()));
+        halt.spawn(lease.keep_entries_flowing(raft.clone()));
         halt.spawn(self.clone().order_hashes(transfers.clone()));
         halt.spawn(raft::compact(
             raft.clone(),

@@ -96,6 +96,7 @@ meters! {
     sent_bytes, true, "Bytes that this process has sent to peers and parties";
     disk_free_bytes, false, "Room that is left on the data directory's disk";
     claims_paused, false, "Whether new claims must wait, because too few replicas have room for them";
+    peer_round_trip_us, false, "The quickest recent round trip to the farthest peer that this replica has pinged";
     connections, true, "Connections accepted at the parties' port";
     handshakes, true, "TLS handshakes finished there";
     strangers_refused, true, "Connections without a stake that found the line for a handshake full, or lost their place in it";

@@ -22,7 +22,7 @@ const BEST_WEIGHT_PER_US: u64 = 200;
 const SPARE_ENTRIES: u64 = 4;
 /// The longest that those may take the rules. In a storm every claim waits about this long.
 const SPARE_TIME: Duration = Duration::from_millis(8);
-const LONGEST_TRIP: Duration = Duration::from_millis(100);
+const LONGEST_TRIP: Duration = Duration::from_millis(350);
 /// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
 const LEAST_ROOM: u64 = 160 << 10;
 /// What an entry takes the rules whatever it holds.

@@ -32,7 +32,7 @@ use crate::{Position, Replica, ReplicaId, leadership};
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
 const UNAPPLIED_ENTRIES: u64 = 256;
 /// How many appends of one call are checked, or wait for their payloads, side by side.
-const CHECKED_AT_ONCE: usize = 16;
+const CHECKED_AT_ONCE: usize = 32;
 
 /// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);

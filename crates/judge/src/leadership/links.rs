@@ -16,6 +16,8 @@ use crate::{Position, ReplicaId};
 pub const PING_PAUSE: Duration = Duration::from_millis(100);
 /// How many round trips are remembered, which is at least three seconds' worth.
 const SAMPLES: usize = 32;
+/// So many slow round trips in a row show a longer way, and not a busy moment.
+const DISTANCE_SAMPLES: usize = 4;
 
 pub type ReplicaSet = BTreeSet<ReplicaId>;
 
@@ -56,6 +58,8 @@ pub enum Answer {
 pub struct LinkTable {
     /// By peer, under the present leader. A follower pings only its leader.
     links: [Link; REPLICAS],
+    /// The quickest recent round trip to each peer, under whichever leader it was last pinged.
+    distances: [Duration; REPLICAS],
     /// Each with the time at which it came.
     answers: Vec<(Probe, Instant, Answer)>,
     /// The ping that the leader has yet to answer: who that is, and when it was first sent.
@@ -94,6 +98,14 @@ impl LinkTable {
         if link.round_trips.len() > SAMPLES {
             link.round_trips.pop_front();
         }
+        if let Some(&quickest) = link.round_trips.iter().rev().take(DISTANCE_SAMPLES).min() {
+            self.distances[peer as usize] = quickest;
+        }
+    }
+
+    /// The round trip to the farthest peer that has ever answered. A quorum may need it at any moment.
+    pub fn farthest(&self) -> Duration {
+        self.distances.into_iter().max().unwrap_or_default()
     }
 
     pub fn handle_leader_pinged(&mut self, now: Instant, leader: ReplicaId) {

@@ -1,6 +1,6 @@
 //! Feeds the [decision](super::fitness), and carries it out.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -80,7 +80,7 @@ impl Monitor {
         Ok(Candidacy { last: Some(last), agrees: lost == Some(leader) })
     }
 
-    /// Pings the leader, or as leader every follower. `on_wait` is told `true` when this replica
+    /// Pings the leader, or every peer if no other leads. `on_wait` is told `true` when this replica
     /// begins to wait for its leader's answer, and `false` when that wait is over.
     pub async fn ping(self: Arc<Self>, mut own: LeaderTransfer, on_wait: impl Fn(bool) + Sync) {
         loop {
@@ -91,8 +91,7 @@ impl Monitor {
                 let ping = |peer, on_wait| keep_pinging(&own.peers, &self.links, peer, on_wait);
                 match leader {
                     Some(leader) if leader != own.id => ping(leader, Some(&on_wait)).await,
-                    Some(_) => drop(join_all(others(own.id).map(|peer| ping(peer, None))).await),
-                    None => pending().await,
+                    _ => drop(join_all(others(own.id).map(|peer| ping(peer, None))).await),
                 }
             };
             tokio::select! {
@@ -120,6 +119,8 @@ impl Monitor {
             };
             let next = self.fitness.lock().decide(now(), facts, &self.links.lock());
             self.publish(&decision, &next, facts);
+            let farthest = self.links.lock().farthest();
+            self.machine.meters.peer_round_trip_us.set(farthest.as_micros() as u64);
             self.links.lock().keep_answers(&next.probes);
             asking.retain(|(probe, _)| next.probes.contains(probe));
             let new_probes = next.probes.iter().filter(|probe| !decision.probes.contains(probe));

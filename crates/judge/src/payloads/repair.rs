@@ -21,7 +21,11 @@ use crate::state::live_answers;
 
 /// One step of a sweep fetches no more than this many answers, or a little over this many tokens.
 const STEP_ANSWERS: usize = 4096;
-const STEP_TOKENS: u64 = 4 << 20;
+const STEP_TOKENS: usize = 4 << 20;
+/// A step costs a round trip whatever its size. So it grows by as much again for each such span of that,
+const STEP_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// up to this many times its size.
+const MAX_STEP_GROWTH: u64 = 4;
 /// The rules are asked about so many answers at a time, since entries wait meanwhile.
 const ROWS_AT_ONCE: usize = 64;
 /// The pause before a sweep is tried again, if a peer that may have a payload was silent.
@@ -86,7 +90,8 @@ impl Repair {
         let mut unresolved = None;
         loop {
             let live = live.clone();
-            let list = move |store: &Store| store.missing(&live, first, STEP_ANSWERS);
+            let limit = STEP_ANSWERS * self.step_growth();
+            let list = move |store: &Store| store.missing(&live, first, limit);
             let missing = self.disk.with_store(list).await?;
             let Some((wanted, last)) = self.name_payloads(&missing).await? else { break };
             let (lacking, is_final) = self.refill(wanted).await?;
@@ -100,6 +105,11 @@ impl Repair {
         Ok(unresolved)
     }
 
+    fn step_growth(&self) -> usize {
+        let round_trip_us = self.disk.machine.meters.peer_round_trip_us.get();
+        MAX_STEP_GROWTH.min(1 + round_trip_us / STEP_ROUND_TRIP.as_micros() as u64) as usize
+    }
+
     /// The payloads of the first of `answers`, as many as make one step, and the last answer looked at.
     async fn name_payloads(&self, answers: &[u64]) -> io::Result<Option<(Vec<Wanted>, u64)>> {
         let (mut wanted, mut tokens) = (vec![], 0);
@@ -110,8 +120,8 @@ impl Repair {
             for claim in reading.await? {
                 let (AnswerNo(answer), lengths) = (claim.summary.answer, claim.summary.lengths);
                 wanted.push((claim.payload_id.0, Some(answer)));
-                tokens += u64::from(lengths.prompt + lengths.steering + lengths.output);
-                if tokens >= STEP_TOKENS {
+                tokens += (lengths.prompt + lengths.steering + lengths.output) as usize;
+                if tokens >= STEP_TOKENS * self.step_growth() {
                     return Ok(Some((wanted, answer)));
                 }
             }

@@ -10,6 +10,7 @@ mod compaction;
 mod convert;
 mod handle;
 mod leadership;
+mod lease;
 mod log;
 mod network;
 mod piggyback;
@@ -29,8 +30,9 @@ pub(crate) use self::commit_limit::CommitLimit;
 pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
 pub(crate) use self::convert::{Wire, log_id, members, position, swap_payloads, vote};
 pub(crate) use self::handle::{Raft, committed, is_replicating};
-use self::leadership::LEASE;
 pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
+pub(crate) use self::lease::LeaderLease;
+use self::lease::{HEARTBEAT, SHORTEST_LEASE};
 use self::log::LogStore;
 pub(crate) use self::responder::{Completion, Delays, Responder};
 use self::runtime::Seeded;
@@ -49,6 +51,7 @@ pub(crate) async fn start(
     host: &Host,
     (payloads, receipts): (Arc<Payloads>, Arc<Receipts>),
     transfers: Transfers,
+    lease: LeaderLease,
     supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
@@ -67,7 +70,7 @@ pub(crate) async fn start(
         supervisor,
         hash_wanted: transfers.hash_wanted.clone(),
     };
-    let peers = network::Connector::new(chooser, host, transfers, halt);
+    let peers = network::Connector::new(chooser, host, transfers, lease, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {
@@ -80,15 +83,12 @@ pub(crate) async fn start(
 }
 
 fn settings() -> openraft::Config {
-    let lease_ms = LEASE.as_millis() as u64;
+    let lease_ms = SHORTEST_LEASE.as_millis() as u64;
     openraft::Config {
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
-        // One is in flight at a time, so this and two round trips must fit in the lease.
-        heartbeat_interval: 100,
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear must fall silent, or nobody would replace it.
-        quorum_loss_probe_interval: Some(3 * lease_ms),
         backoff: Some("20ms 40ms 80ms ...200ms".to_owned()),
         enable_elect: false,
         enable_leader_restore: Some(false),

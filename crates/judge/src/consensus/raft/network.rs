@@ -25,6 +25,7 @@ use super::applier::SnapshotData;
 use super::choosing::Chooser;
 use super::compaction::Transfers;
 use super::convert::{Wire, log_id};
+use super::lease::LeaderLease;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::consensus::peer::snapshot::Chosen;
@@ -40,13 +41,20 @@ pub struct Connector {
     chooser: Chooser,
     cpu: Arc<dyn Cpu>,
     transfers: Transfers,
+    lease: LeaderLease,
     halt: Halt,
 }
 
 impl Connector {
-    pub fn new(chooser: Chooser, host: &Host, transfers: Transfers, halt: &Halt) -> Self {
+    pub fn new(
+        chooser: Chooser,
+        host: &Host,
+        transfers: Transfers,
+        lease: LeaderLease,
+        halt: &Halt,
+    ) -> Self {
         let peers = chooser.peers.clone();
-        Self { peers, chooser, cpu: host.cpu.clone(), transfers, halt: halt.clone() }
+        Self { peers, chooser, cpu: host.cpu.clone(), transfers, lease, halt: halt.clone() }
     }
 }
 
@@ -136,7 +144,14 @@ impl NetStreamAppend<Types> for Connection {
             let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
             noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
         });
-        let requests = piggyback(appends).map(|append| request::Kind::Append(append.encode()));
+        let lease = self.via.lease.clone();
+        let requests = piggyback(appends).then(move |append| {
+            let lease = lease.clone();
+            async move {
+                lease.wait_to_send(append.vote.leader_id.term).await;
+                request::Kind::Append(append.encode())
+            }
+        });
         let responses = self.via.peers.exchange(self.peer, self.appends, requests);
         let appended = responses.map(move |response| match response? {
             response::Kind::Appended(appended) => match Wire::decode(appended)? {

@@ -30,7 +30,7 @@ const EXPORT_BYTES: usize = 2 << 20;
 /// The payloads that are read ahead of the caller.
 const FETCHED_BYTES: usize = 1 << 20;
 /// Raft has 64 appends of a call in hand, and more are being checked.
-const APPENDS_HELD: usize = 80;
+const APPENDS_HELD: usize = 100;
 /// What an entry or a row takes beyond its bytes.
 const ITEM_BYTES: usize = 160;
 /// What a forwarded batch takes beyond its bytes.

@@ -14,8 +14,11 @@ use crate::ReplicaId;
 /// A peer that has not answered a ping in this long is hung up on, which fails all its calls.
 pub const PING: Duration = Duration::from_secs(1);
 pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// What may be in transit on a stream: 50 MB a second at a round trip of 80 ms.
+/// What a peer may have in transit on a call that it makes: 28 MB a second at a round trip of 150 ms.
+/// That is many times what the log needs, and each replica pushes only its own share of the payloads.
 pub const WINDOW_BYTES: u32 = 4 << 20;
+/// The same for responses. It costs no memory on a short link, where a replica asks for less at a time.
+const RESPONSE_WINDOW_BYTES: u32 = 32 << 20;
 /// Large enough for an entry to travel in one HTTP/2 frame, instead of six.
 pub const MAX_FRAME_BYTES: u32 = 256 << 10;
 
@@ -46,8 +49,8 @@ pub fn connect_as(
             .keep_alive_timeout(PING_TIMEOUT)
             // Otherwise a connection that fell idle in a partition would be used after it, with TCP still backing off.
             .keep_alive_while_idle(true)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .initial_stream_window_size(RESPONSE_WINDOW_BYTES)
+            .initial_connection_window_size(2 * RESPONSE_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
     };
     let key = peer_port::ticket_key(cluster, caller, peer);

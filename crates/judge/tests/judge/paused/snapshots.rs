@@ -470,9 +470,8 @@ async fn with_two_replicas_down_a_snapshot_arrives_from_140_ms_away() {
     catch_up_beside_two_that_are_down(Duration::from_millis(140)).await;
 }
 
-/// A known limit. A leader this far from its followers loses its lease whenever no entries flow.
+/// No entries flow meanwhile, so heartbeats alone must keep the leader's lease.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the judge does not recover")]
 async fn with_two_replicas_down_a_snapshot_arrives_from_240_ms_away() {
     catch_up_beside_two_that_are_down(Duration::from_millis(240)).await;
 }
