@@ -99,7 +99,15 @@ impl Packed {
         Unpacked { owner, opaque, streams }
     }
 
-    pub(crate) fn owner(&self) -> &Owner {
+    /// Where in its [`bytes`](Self::bytes) the first stream begins.
+    pub fn tokens_start(&self) -> usize {
+        let mut rest = &self.0[..];
+        Preamble::deserialize(&mut rest).expect("it was checked when it was made");
+        self.0.len() - rest.len()
+    }
+
+    /// Its buyer.
+    pub fn owner(&self) -> &Owner {
         self.0.first_chunk().expect("it was checked when it was made")
     }
 

@@ -7,11 +7,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_protocol::{AnswerNo, Claim};
 use tollgate_rules::{LiveAnswers, Rules};
-use tollgate_segments::{Live, Store};
+use tollgate_segments::{Id, Live, Store};
 
 use super::Buffer;
 use super::leases::Leases;
 
+const ANSWER_SLOTS: usize = 1 << 19;
 /// More claims than fit in one entry.
 const MAX_ENTRY_CLAIMS: u64 = 1 << 14;
 /// Several times as many claims as the log holds beyond a checkpoint.
@@ -27,6 +28,8 @@ pub struct Bindings {
     pub leases: Leases,
     /// The index of the last durable checkpoint, and the answers that are live in it.
     durable: Mutex<(u64, Arc<Live>)>,
+    /// In the slot of each recent payload's id, one more than its answer's number.
+    answers: Mutex<Vec<u64>>,
 }
 
 /// The answers whose payloads must be kept now.
@@ -35,11 +38,17 @@ pub fn live_answers(rules: &Rules<Buffer>) -> Live {
     Live { answers: recent.start.0..recent.end.0, late: late.into_iter().map(|it| it.0).collect() }
 }
 
+fn slot_of(&[a, b, c, ..]: &Id) -> usize {
+    u32::from_le_bytes([a, b, c, 0]) as usize % ANSWER_SLOTS
+}
+
 impl Bindings {
     /// Nothing is known about what `store` lacks.
     pub fn new(store: Store) -> Self {
+        let answers = vec![0; ANSWER_SLOTS].into();
         Self {
             store,
+            answers,
             suspect_from: watch::Sender::new(Some(0)),
             leases: Leases::default(),
             durable: Mutex::default(),
@@ -61,8 +70,15 @@ impl Bindings {
         (index, self.leases.widen(live))
     }
 
+    /// A guess at the answer whose payload is `id`, which is nearly always right if that is recent.
+    pub fn likely_answer(&self, id: &Id) -> Option<u64> {
+        self.answers.lock()[slot_of(id)].checked_sub(1)
+    }
+
     pub(super) fn handle_accepted(&self, answer: AnswerNo, claim: &Claim) {
-        if !self.store.bind(answer.0, &claim.payload_id().0) {
+        let id = claim.payload_id().0;
+        self.answers.lock()[slot_of(&id)] = answer.0 + 1;
+        if !self.store.bind(answer.0, &id) {
             self.suspect(answer.0);
         }
     }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -91,7 +92,7 @@ impl Payloads {
 
     /// Sends on the payloads of a party's batch, at a follower. The result goes to the leader with the batch.
     pub async fn take_as_follower(&self, payloads: Vec<Verified>) -> Held {
-        let riders = self.push_unless_short(&payloads);
+        let riders = self.push_unless_short(&payloads).await;
         // Riders come back with the entry.
         if riders.len() < payloads.len() {
             drop(self.disk.start_write(payloads).await);
@@ -101,7 +102,7 @@ impl Payloads {
 
     /// Sends on and flushes the payloads of a party's batch, at the leader.
     pub async fn take_as_leader(&self, payloads: Vec<Verified>) -> Option<Held> {
-        let mut held = Held::riding(self.push_unless_short(&payloads));
+        let mut held = Held::riding(self.push_unless_short(&payloads).await);
         let mut ids = Vec::from_iter(payloads.iter().map(Verified::id));
         if !ids.is_empty() {
             self.disk.start_write(payloads).await.await.ok()?;
@@ -111,11 +112,15 @@ impl Payloads {
     }
 
     /// Returns those that are to ride.
-    fn push_unless_short(&self, payloads: &[Verified]) -> Vec<proto::Payload> {
+    async fn push_unless_short(&self, payloads: &[Verified]) -> Vec<proto::Payload> {
         if payloads.iter().map(Verified::len).sum::<usize>() <= MAX_RIDER_BYTES {
             return payloads.iter().map(Verified::to_proto).collect();
         }
-        self.pushes.iter().for_each(|queue| queue.push(payloads));
+        let shrunk = join_all(payloads.iter().map(|payload| self.disk.shrink(payload))).await;
+        let shrunk = Vec::from_iter(shrunk.into_iter().flatten());
+        let bytes: usize = shrunk.iter().map(|it| it.packed.len()).sum();
+        self.machine().meters.pushed_bytes.add(bytes as u64);
+        self.pushes.iter().for_each(|queue| queue.push(&shrunk));
         vec![]
     }
 

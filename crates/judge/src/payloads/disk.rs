@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tollgate_segments::{Id, Presence, Store};
 
+use super::prefixes::{self, Prefixes};
 use super::verified::Verified;
 use crate::consensus::peer::refuse;
 use crate::halt::Halt;
@@ -30,6 +31,7 @@ pub(crate) struct PayloadDisk {
     queued: Mutex<Vec<Write>>,
     arrivals: Arrivals,
     pins: Mutex<Pins>,
+    prefixes: Mutex<Prefixes>,
 }
 
 struct Write {
@@ -100,6 +102,7 @@ impl PayloadDisk {
             room: Semaphore::new(MAX_UNFLUSHED_BYTES).into(),
             queued: Mutex::default(),
             arrivals: Arc::default(),
+            prefixes: Mutex::default(),
             pins: Pins { current, earlier: vec![] }.into(),
         })
     }
@@ -146,6 +149,17 @@ impl PayloadDisk {
         self.arrivals.lock().get(id).is_some_and(|it| it.copies > 0)
     }
 
+    /// `payload` as it is to be pushed.
+    pub async fn shrink(&self, payload: &Verified) -> io::Result<proto::Payload> {
+        let base = self.prefixes.lock().base_for(payload.packed());
+        // A claim that is sent again may be one whose first push was lost.
+        let Some(base) = base.filter(|&base| base != payload.id()) else {
+            return Ok(payload.to_proto());
+        };
+        let (payload, answer) = (payload.clone(), self.bindings.likely_answer(&base));
+        self.with_store(move |store| prefixes::shrink(store, &payload, base, answer)).await
+    }
+
     /// Checks what `peer` has sent.
     pub async fn verify(
         &self,
@@ -170,6 +184,9 @@ impl PayloadDisk {
             return Ok(());
         }
         let _incoming = Incoming::new(&self, sent.iter().map(id_of).collect());
+        if sent.iter().any(|it| it.base.is_some()) {
+            sent = self.with_store(|store| prefixes::expand(store, sent)).await?;
+        }
         let payloads = self.verify(peer, sent).await?;
         self.start_write(payloads).await.await
     }
@@ -205,6 +222,8 @@ impl PayloadDisk {
         if self.halt.disk(written.and_then(|()| store.flush())).is_ok() {
             self.machine.meters.payload_flushes.add(1);
             writes.into_iter().for_each(|write| _ = write.flushed.send(()));
+            let mut prefixes = self.prefixes.lock();
+            payloads.iter().for_each(|(id, payload)| prefixes.insert(*id, payload));
         }
     }
 

@@ -10,6 +10,7 @@
 //! | [`disk`] | Writes payloads in groups, and keeps them until their entries are in the log |
 //! | [`carrier`] | Chooses how a payload travels, and sees that it has arrived |
 //! | [`push`] | Sends long payloads straight from the replica that took them to the others |
+//! | [`prefixes`] | Leaves out of those what their buyer has sent before |
 //! | [`riders`] | Keeps short ones at the leader, to go with its appends |
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
@@ -25,6 +26,7 @@ mod commit_check;
 mod disk;
 mod export;
 mod fetch;
+mod prefixes;
 mod push;
 mod repair;
 mod riders;
@@ -34,6 +36,7 @@ mod verified;
 
 pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::disk::Held;
+pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
 pub(crate) use self::repair::Repair;
 pub(crate) use self::verified::Verified;

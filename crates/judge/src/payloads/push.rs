@@ -3,6 +3,7 @@
 //! The peers then check and flush them while the claim is on its way to the leader, and the leader
 //! sends no more bytes than any other replica. Nothing is acknowledged or sent twice.
 
+use std::collections::VecDeque;
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
@@ -15,11 +16,11 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::disk::PayloadDisk;
-use super::verified::Verified;
+use super::prefixes::expanded_len;
 use crate::ReplicaId;
 use crate::consensus::peer::Peers;
 use crate::host::Link;
-use crate::proto::{Push, request, response};
+use crate::proto::{Payload, Push, request, response};
 
 /// How many messages of one peer are checked and flushed side by side.
 pub const PUSHES_AT_ONCE: usize = 32;
@@ -38,15 +39,15 @@ pub struct PushQueue {
 
 #[derive(Default)]
 struct Queued {
-    payloads: std::collections::VecDeque<Verified>,
+    payloads: VecDeque<Payload>,
     bytes: usize,
 }
 
 impl PushQueue {
-    pub fn push(&self, payloads: &[Verified]) {
+    pub fn push(&self, payloads: &[Payload]) {
         let mut queued = self.queued.lock();
         if queued.bytes < MAX_QUEUED_BYTES {
-            queued.bytes += payloads.iter().map(Verified::len).sum::<usize>();
+            queued.bytes += payloads.iter().map(expanded_len).sum::<usize>();
             queued.payloads.extend(payloads.iter().cloned());
         }
         drop(queued);
@@ -74,8 +75,8 @@ impl PushQueue {
         while queued.bytes > left_bytes
             && let Some(payload) = queued.payloads.pop_front()
         {
-            queued.bytes -= payload.len();
-            payloads.push(payload.to_proto());
+            queued.bytes -= expanded_len(&payload);
+            payloads.push(payload);
         }
         Push { payloads }
     }

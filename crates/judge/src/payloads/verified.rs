@@ -60,7 +60,7 @@ impl Verified {
 }
 
 pub fn to_proto(id: &Id, packed: &Packed) -> proto::Payload {
-    proto::Payload { id: id.to_vec().into(), packed: packed.bytes().clone() }
+    proto::Payload { id: id.to_vec().into(), packed: packed.bytes().clone(), base: None }
 }
 
 fn check(machine: &Machine, payload: &Payload) -> Result<Id, BadPayload> {

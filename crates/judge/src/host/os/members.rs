@@ -15,7 +15,7 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::admission::MOST_FORWARDED;
-use crate::payloads::PUSHES_AT_ONCE;
+use crate::payloads::{PUSHES_AT_ONCE, expanded_len};
 use crate::proto::Request;
 use crate::proto::request::Kind;
 
@@ -95,7 +95,10 @@ impl Call {
                 MOST_FORWARDED * (longest + FORWARD_BYTES + it.riders.len() * ITEM_BYTES)
             }
             Some(Kind::Snapshot(part)) => longest + part.rows.len() * ITEM_BYTES,
-            Some(Kind::Push(it)) => PUSHES_AT_ONCE * (longest + it.payloads.len() * ITEM_BYTES),
+            Some(Kind::Push(it)) => {
+                let expanded = it.payloads.iter().map(|it| expanded_len(it) + ITEM_BYTES);
+                PUSHES_AT_ONCE * longest.max(expanded.sum())
+            }
             Some(Kind::Fetch(it)) => longest + it.wanted.len() * ITEM_BYTES + FETCHED_BYTES,
             Some(Kind::Export(_)) => longest + EXPORT_BYTES,
             // It is held three times: encoded, decoded, and in the reply that echoes it.

@@ -301,3 +301,34 @@ async fn expired_tokens_leave_the_disks_and_laggards_catch_up_without_them_from_
         assert_eq!(node.reading("snapshots_installed"), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_buyers_repeated_prefix_is_pushed_once_whichever_replica_takes_its_next_claim() {
+    let bench = Bench::new().await;
+    bench.server.declare(tollgate_protocol::Speed::new(1 << 20)).await.unwrap();
+    let (server, text) = (bench.server.key(), bench.filing(0, 60_000).payload);
+    let turn = |nonce| {
+        bench.test_market.claim_on(server, nonce, &text.prompt[..50_000 + 1000 * nonce as usize])
+    };
+    let by_another = bench.test_market.claim_of(
+        &identity(7),
+        server,
+        9,
+        &text.context.task,
+        &text.prompt,
+        &text.output,
+    );
+    bench.test_market.fund(identity(7).key()).await;
+    let filings = [turn(0), turn(1), turn(2), turn(3), by_another];
+    let sales = Vec::from_iter((0..).map(AnswerNo).zip(filings));
+    for (node, (_, filing)) in bench.nodes.iter().zip(&sales) {
+        node.submit(bench.server.identity(), vec![header_of(filing.clone())], 1).count().await;
+        sleep(MOMENT).await;
+    }
+    let pushed_kb = Vec::from_iter(bench.nodes.iter().map(|it| it.reading("pushed_bytes") / 1000));
+    assert!(matches!(pushed_kb[..], [80.., ..3, ..3, ..3, 100..]), "{pushed_kb:?}");
+    for node in &bench.nodes {
+        node.assert_holds(&sales).await;
+        assert_eq!(node.reading("payloads_fetched"), 0);
+    }
+}
