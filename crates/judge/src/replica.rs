@@ -30,7 +30,7 @@ use crate::consensus::receipts::Receipts;
 use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
-use crate::leadership::{LeaderTransfer, Monitor};
+use crate::leadership::{LeaderTransfer, Monitor, watch_for_dead_end};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
@@ -143,12 +143,11 @@ impl Replica {
         // Only now is the disk known to be this judge's, and fit to be written to.
         roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
-        let lease = raft::LeaderLease::new(machine.meters.clone());
         let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
         let monitor = Monitor::new(id, machine.clone(), votes);
         let payloads = Payloads::start(id, &host, machine.clone(), &halt);
         let state = (payloads.clone(), Receipts::new(&config, peers.clone()));
-        let raft = raft::start(id, &host, state.clone(), transfers.clone(), lease.clone(), monitor.clone(), &halt)
+        let raft = raft::start(id, &host, state.clone(), transfers.clone(), monitor.clone(), &halt)
             .await?;
 
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), &payloads, &halt);
@@ -231,18 +230,18 @@ impl Replica {
             leadership,
         });
         let replica = Self { parts, party: None };
-        replica.tend_raft(leading, lease, transfers, config.log_retention_bytes);
+        replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
 
     fn tend_raft(
         &self,
         leading: watch::Sender<Leadership>,
-        lease: raft::LeaderLease,
         transfers: raft::Transfers,
         retention_bytes: u64,
     ) {
         let Parts { host, halt, raft, machine, .. } = &*self.parts;
+        let lease = self.monitor.lease().clone();
         halt.spawn(raft::expire_leadership(raft.clone(), leading.clone(), lease.clone()));
         let _consensus = host.consensus.enter();
         halt.spawn(raft::watch_leadership(raft.clone(), leading, lease.clone(), halt.clone()));
@@ -263,6 +262,9 @@ impl Replica {
         halt.spawn(monitor.clone().ping(self.leader_transfer.clone(), self.clock.ping_observer()));
         let quorum_called_at = move || path_probe.quorum_probed_at();
         halt.spawn(monitor.clone().run(self.leader_transfer.clone(), quorum_called_at));
+        let watching =
+            watch_for_dead_end(monitor.clone(), raft.clone(), host.clone(), self.payloads.clone());
+        halt.spawn(watching.map(drop));
         let lag = move || monitor.lag();
         halt.spawn(self.append_validation.clone().keep_time(
             raft.clone(),

@@ -41,7 +41,7 @@ struct Run {
     mirror_rng: SharedRng,
     coming: Vec<Spell>,
     in_force: Vec<Spell>,
-    /// The replicas whose disks have failed them, and that have yet to say that they have rejoined.
+    /// The replicas whose disks have failed them, and that have yet to say that they are whole again.
     bereft: BTreeSet<Node>,
     /// Whether the run is to have a restore, which has yet to begin.
     awaits_restore: bool,
@@ -191,10 +191,11 @@ impl Run {
         if let Some(replica) = self.world.network.service::<Replica>(node) {
             let status = replica.status();
             check_meters(&self.world, node, &status);
-            let mut readings = status.readings.into_iter();
-            let installed = readings.find(|reading| reading.name == "snapshots_installed");
             let story = &mut self.world.history.lock().story;
-            story.count_many("snapshots installed", installed.map_or(0, |it| it.value));
+            for tally in ["snapshots installed", "payloads refilled", "pushed bytes"] {
+                let reading = status.readings.iter().find(|it| it.name == tally.replace(' ', "_"));
+                story.count_many(tally, reading.map_or(0, |it| it.value));
+            }
         }
         self.world.network.handle_death(node, outage);
         self.machines[node.index()].process = None;
@@ -348,7 +349,12 @@ impl Run {
             Fault::CorruptBlocks(node) if self.may_lose_disk(node) => {
                 self.world.disks[node.index()].lock().is_damaged = true;
             }
-            Fault::CorruptBlocks(_) => return,
+            Fault::FlipBits(node) if self.is_calm() => {
+                let files = self.world.disks[node.index()].lock().payloads.0.clone();
+                (0..self.rng.within(1..=4)).for_each(|_| drop(files.flip_bit(self.rng.number())));
+            }
+            Fault::StalledSegments(node) if self.bereft.contains(&node) => {}
+            Fault::CorruptBlocks(_) | Fault::FlipBits(_) | Fault::StalledSegments(_) => return,
             Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
             Fault::StalledMove(node) => self.send_a_move(node),
             Fault::Expect(_) => self.survey.begin_expectation(),
@@ -394,8 +400,16 @@ impl Run {
         }
     }
 
+    fn is_calm(&self) -> bool {
+        self.in_force.is_empty() && Node::REPLICAS.into_iter().all(|it| self.survey.is_whole(it))
+    }
+
     fn may_lose_disk(&mut self, node: Node) -> bool {
         if node.replica().is_some() && self.bereft.len() < LOST_DISKS {
+            let refilling =
+                self.bereft.iter().filter(|&&it| it != node && self.survey.is_serving(it));
+            let story = &mut self.world.history.lock().story;
+            story.count_many("disks lost during a refill", refilling.count() as u64);
             self.bereft.insert(node);
         }
         node.replica().is_none() || self.bereft.contains(&node)
@@ -421,7 +435,7 @@ impl Run {
         let given_up = self.disaster.as_ref().and_then(Disaster::returned);
         self.survey.take(world, milestones.healed_at_ms, given_up);
         let is_damaged = |node: Node| world.disks[node.index()].lock().is_damaged;
-        self.bereft.retain(|&node| is_damaged(node) || !self.survey.is_serving(node));
+        self.bereft.retain(|&node| is_damaged(node) || !self.survey.is_whole(node));
         if now_ms.is_multiple_of(BACKUP_MS) && milestones.healed_at_ms.is_none() {
             for node in Node::REPLICAS.into_iter().filter(|&node| !is_damaged(node)) {
                 self.machines[node.index()].backups.push(world.disks[node.index()].lock().clone());

@@ -57,6 +57,18 @@ fn the_keys_of_two_replicas_get_no_unclaimed_answer_delivered() {
 }
 
 #[test]
+fn every_acknowledged_token_is_read_back_through_refills_in_a_row_and_flipped_bits() {
+    let events = [
+        "disks lost during a refill",
+        "flipped bits",
+        "payloads refilled",
+        "pushed bytes",
+        "transcripts read back",
+    ];
+    assert_holds_through(&conduct(Kind::Tokens, 32, cores()), &events);
+}
+
+#[test]
 fn a_call_with_no_key_pays_once_and_gets_an_answer_of_its_own() {
     let events = [
         "kills of a gateway",

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | Committed entries are not applied for 2 s, or a snapshot cannot be read | | Fall silent |
 //! | No quorum calls the leader, or nothing commits, for 2 s | Only another replica reaches a quorum | Fall silent |
+//! | Nothing commits for 2 s, and a payload is damaged | No peer has a copy | Fall silent |
 //! | The leader applies entries slowly | A peer has applied them | Transfer the lead |
 //! | Only two followers answer the leader | Both reach everyone | Transfer the lead |
 //! | The leader answers no ping and sends nothing | A quorum agrees | The longest log campaigns |
@@ -70,6 +71,8 @@ pub struct Facts {
     pub leader_contact: Option<(Vote, Duration)>,
     /// Whether it cannot read the rows that a follower needs as a snapshot.
     pub is_snapshot_hung: bool,
+    /// Whether an entry that it must commit has a payload that no replica can read.
+    pub is_at_dead_end: bool,
     /// Whether an earlier [`Action`] is still being carried out.
     pub is_acting: bool,
 }
@@ -160,7 +163,7 @@ impl Fitness {
         Decision {
             is_stuck,
             is_cut_off,
-            is_silent: is_stuck || is_cut_off || facts.is_snapshot_hung,
+            is_silent: is_stuck || is_cut_off || facts.is_snapshot_hung || facts.is_at_dead_end,
             again_after: if links.awaited_ping().is_some() { QUICK_PERIOD } else { PERIOD },
             ..cx.decision
         }

@@ -7,12 +7,14 @@
 //! |---|---|
 //! | `probe` | asks the other replicas questions |
 //! | `links` | the table of their answers (pure) |
+//! | `dead_end` | finds an entry that can never be committed |
 //! | `fitness` | the decision, as a function of the time and that table (pure) |
 //! | `monitor` | runs the decision, and carries it out |
 //! | `transfer` | passes the lead to another replica |
 //!
 //! Nothing here knows of log time.
 
+mod dead_end;
 mod fitness;
 mod links;
 mod monitor;
@@ -21,6 +23,7 @@ mod probe;
 mod tests;
 mod transfer;
 
+pub(crate) use self::dead_end::watch_for_dead_end;
 pub(crate) use self::monitor::Monitor;
 pub(crate) use self::probe::survey;
 pub(crate) use self::transfer::LeaderTransfer;

@@ -21,7 +21,7 @@ use super::probe::{ask, keep_pinging};
 use super::transfer::LeaderTransfer;
 use crate::ReplicaId;
 use crate::consensus::peer::others;
-use crate::consensus::raft::{self, Supervisor, VoteStore, Wire};
+use crate::consensus::raft::{self, LeaderLease, Supervisor, VoteStore, Wire};
 use crate::proto::{Candidacy, Succession, Vote};
 use crate::state::Machine;
 
@@ -29,12 +29,14 @@ use crate::state::Machine;
 pub(crate) struct Monitor {
     machine: Arc<Machine>,
     votes: VoteStore,
+    lease: LeaderLease,
     /// Locked before `links`.
     fitness: Mutex<Fitness>,
     pub(super) links: Mutex<LinkTable>,
     is_silent: watch::Sender<bool>,
     is_cut_off: AtomicBool,
     is_snapshot_hung: AtomicBool,
+    is_at_dead_end: AtomicBool,
 }
 
 fn now() -> Instant {
@@ -44,6 +46,7 @@ fn now() -> Instant {
 impl Monitor {
     pub fn new(id: ReplicaId, machine: Arc<Machine>, votes: VoteStore) -> Arc<Self> {
         Arc::new(Self {
+            lease: LeaderLease::new(machine.meters.clone()),
             machine,
             votes,
             fitness: Fitness::new(id, now()).into(),
@@ -51,6 +54,7 @@ impl Monitor {
             is_silent: watch::Sender::default(),
             is_cut_off: false.into(),
             is_snapshot_hung: false.into(),
+            is_at_dead_end: false.into(),
         })
     }
 
@@ -67,6 +71,10 @@ impl Monitor {
     /// See [`Decision::is_cut_off`].
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.load(Relaxed)
+    }
+
+    pub(super) fn set_dead_end(&self, is_at_one: bool) {
+        self.is_at_dead_end.store(is_at_one, Relaxed);
     }
 
     /// This replica's answer to a peer that finds `leader` gone.
@@ -152,6 +160,7 @@ impl Monitor {
             is_replicating: raft::is_replicating(&own.raft),
             leader_contact,
             is_snapshot_hung: self.is_snapshot_hung.load(Relaxed),
+            is_at_dead_end: self.is_at_dead_end.load(Relaxed),
             ..Facts::default()
         }
     }
@@ -223,6 +232,10 @@ impl Supervisor for Monitor {
 
     fn may_campaign(&self) -> bool {
         self.fitness.lock().may_campaign(now())
+    }
+
+    fn lease(&self) -> &LeaderLease {
+        &self.lease
     }
 
     fn votes(&self) -> &VoteStore {

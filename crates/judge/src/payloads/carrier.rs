@@ -196,6 +196,22 @@ impl Payloads {
         }
     }
 
+    /// Whether the recent payloads `ids` can be read here, once the peers have been asked for the rest.
+    pub async fn recover(&self, mut ids: Vec<Id>) -> io::Result<bool> {
+        let to_read = ids.clone();
+        // A read is what finds damage.
+        self.disk
+            .with_store(move |store| {
+                to_read.iter().try_for_each(|id| store.get(id, None).map(drop))
+            })
+            .await?;
+        for source in self.fetcher.sources() {
+            let _ = self.fetcher.clone().fetch_recent(source, ids.clone()).await;
+        }
+        self.disk.hold_flushed(&mut ids, &mut Held::default());
+        Ok(ids.is_empty())
+    }
+
     /// An entry with these payloads is being appended to this replica's log.
     pub fn handle_append(&self, entry: Position, held: Held) {
         self.disk.hold_for_entry(&held, entry.index);

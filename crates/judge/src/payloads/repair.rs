@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::AnswerNo;
@@ -40,11 +41,18 @@ pub(crate) struct Repair {
     disk: Arc<PayloadDisk>,
     fetcher: Arc<Fetcher>,
     is_sweeping: watch::Sender<bool>,
+    /// The live answers whose payloads every replica has said that it lacks.
+    lost: Mutex<BTreeSet<u64>>,
 }
 
 impl Repair {
     pub(super) fn start(disk: Arc<PayloadDisk>, fetcher: Arc<Fetcher>, halt: &Halt) -> Arc<Self> {
-        let repair = Arc::new(Self { disk, fetcher, is_sweeping: watch::Sender::new(false) });
+        let repair = Arc::new(Self {
+            disk,
+            fetcher,
+            is_sweeping: watch::Sender::new(false),
+            lost: Mutex::default(),
+        });
         let (sweeper, scrubber) = (repair.clone(), repair.clone());
         // They fail only when the replica stops.
         halt.spawn(async move { drop(sweeper.keep_whole().await) });
@@ -69,12 +77,11 @@ impl Repair {
 
     async fn keep_whole(&self) -> io::Result<()> {
         let bindings = &self.disk.bindings;
-        let mut lost = BTreeSet::new();
         loop {
             let _ = bindings.suspect_from.subscribe().wait_for(Option::is_some).await;
             self.is_sweeping.send_replace(true);
             let first = bindings.suspect_from.send_replace(None).unwrap_or_default();
-            if let Some(unresolved) = self.sweep(first, &mut lost).await? {
+            if let Some(unresolved) = self.sweep(first).await? {
                 bindings.suspect(unresolved);
                 sleep(RETRY_PAUSE).await;
             }
@@ -82,11 +89,11 @@ impl Repair {
         }
     }
 
-    /// Fetches what the answers from `first` on lack, and notes those that are `lost` to every replica.
+    /// Fetches what the answers from `first` on lack, and notes those that are lost to every replica.
     /// Returns the first that a silent peer may yet have.
-    async fn sweep(&self, mut first: u64, lost: &mut BTreeSet<u64>) -> io::Result<Option<u64>> {
+    async fn sweep(&self, mut first: u64) -> io::Result<Option<u64>> {
         let live = self.live().await?;
-        lost.retain(|&answer| answer < first && live.starting_at(answer).next() == Some(answer));
+        self.lost.lock().retain(|&answer| answer < first);
         let mut unresolved = None;
         loop {
             let live = live.clone();
@@ -96,12 +103,11 @@ impl Repair {
             let Some((wanted, last)) = self.name_payloads(&missing).await? else { break };
             let (lacking, is_final) = self.refill(wanted).await?;
             match is_final {
-                true => lost.extend(lacking),
+                true => self.lost.lock().extend(lacking),
                 false => unresolved = unresolved.or(lacking.first().copied()),
             }
             first = last + 1;
         }
-        self.disk.machine.meters.payloads_lost.set(lost.len() as u64);
         Ok(unresolved)
     }
 
@@ -158,6 +164,9 @@ impl Repair {
                 continue;
             }
             let live = self.live().await?;
+            // A replica that lags asks for some that its peers have rightly deleted.
+            self.lost.lock().retain(|&answer| live.starting_at(answer).next() == Some(answer));
+            self.disk.machine.meters.payloads_lost.set(self.lost.lock().len() as u64);
             let scrub = move |store: &Store| store.scrub(&live, first, SCRUB_BYTES);
             let Scrubbed { next, damaged } = self.disk.with_store(scrub).await?;
             if let Some(&answer) = damaged.first() {

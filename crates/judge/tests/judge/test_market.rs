@@ -122,7 +122,7 @@ impl TestMarket {
 
     /// A claim of [`PROMPT`] and [`OUTPUT`].
     pub fn claim(&self, server: PartyKey, nonce: u64) -> Filing {
-        self.claim_of(&self.user, server, nonce, &self.task, &PROMPT, &OUTPUT)
+        self.claim_on(server, nonce, &PROMPT)
     }
 
     /// The same with another prompt.

@@ -16,6 +16,7 @@ mod operator;
 mod pauses;
 mod pruning;
 mod releases;
+mod tokens;
 mod traffic;
 mod upkeep;
 

@@ -23,6 +23,9 @@ impl Actor {
         self.open_market(&parties[0]).await;
         tokio::spawn(self.clone().probe());
         tokio::spawn(self.clone().probe_privacy());
+        if self.world.scenario.kind == Kind::Tokens {
+            tokio::spawn(self.clone().probe_tokens());
+        }
         if self.world.scenario.party_machine.is_some() {
             tokio::spawn(self.clone().follow_watchers(client.clone()));
         }
@@ -40,6 +43,9 @@ impl Actor {
         })
         .await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;
+        for replica in Node::REPLICAS {
+            self.wait_for("every token to be read back", || self.read_all_back(replica)).await;
+        }
         self.wait_for("all five replicas to hash", || self.compare_hashes()).await;
         self.wait_for("the mirror to verify all of it", || async {
             let milestones = self.milestones.lock();
@@ -138,6 +144,44 @@ impl Actor {
                 require!(story, Privacy, leaked.is_none(), "{replica} gave the cheater {leaked:?}");
             }
         }
+    }
+
+    async fn probe_tokens(self) {
+        let rng = &self.world.rng;
+        loop {
+            sleep_ms(rng.within(1..=1000)).await;
+            let answer = AnswerNo(rng.within(0..=self.world.history.lock().claimed()));
+            let (auditor, replica) = (self.clone(), rng.choose(&Node::REPLICAS));
+            tokio::spawn(async move { auditor.read_back(replica, answer).await });
+        }
+    }
+
+    async fn read_all_back(&self, replica: Node) -> bool {
+        let answers = (0..self.world.history.lock().claimed()).map(AnswerNo);
+        join_all(answers.map(|it| self.read_back(replica, it))).await.iter().all(Option::is_some)
+    }
+
+    /// Requires that `replica` has the tokens of `answer`, unless their retention is over. The tap
+    /// compares them with those that were claimed. None if the replica does not answer.
+    async fn read_back(&self, replica: Node, answer: AnswerNo) -> Option<()> {
+        let (world, judge) = (&self.world, self.interface().judge(replica));
+        let retention_ms = world.scenario.genesis.settings.retention_ms;
+        let kept_until = world.history.lock().tokens_kept_until(answer, retention_ms);
+        let ask =
+            async |query| timeout(Duration::from_secs(15), judge.query(query)).await.ok()?.ok();
+        let read = ask(Query::Transcripts(Scope::Only(vec![answer]))).await?;
+        if !matches!(read, Reply::Transcripts(page) if page.items.len() == 1)
+            && let Reply::Overview(Overview { now, .. }) = ask(Query::Overview).await?
+        {
+            let story = &mut world.history.lock().story;
+            require!(
+                story,
+                Durability,
+                kept_until <= Some(now),
+                "{replica} has no tokens of {answer}"
+            );
+        }
+        Some(())
     }
 
     async fn follow_watchers(self, client: Client) {

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_model::Engine;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, Prefix,
-    Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Transaction, Verdict,
+    Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Token, Transaction,
+    Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -58,6 +59,8 @@ pub struct Horizon {
 pub(super) struct Answer {
     pub receipt: Option<(Receipt, Moment)>,
     pub settled: Option<(Status, Moment)>,
+    /// The prompt and the output that were acknowledged.
+    pub tokens: Option<[Vec<Token>; 2]>,
     pub games: Games,
     /// Each audit that has been owed on it.
     pub draws: BTreeMap<SequenceNo, AuditView>,
@@ -339,6 +342,9 @@ impl History {
                 let was_known =
                     self.numbers.get(&(*id).into()).is_some_and(|no| no.0 < asked.claimed);
                 require!(self.story, Durability, !was_known, "{replica} has lost purchase {id}");
+            }
+            (_, Reply::Transcripts(page)) => {
+                page.items.iter().for_each(|read| self.check_transcript(replica, read));
             }
             (Query::PendingMoves { party, .. }, Reply::PendingMoves(pending_moves)) => {
                 pending_moves.items.iter().for_each(|pending_move| {

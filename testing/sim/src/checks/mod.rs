@@ -15,6 +15,7 @@ mod record;
 mod settlement;
 mod survey;
 mod tap;
+mod tokens;
 mod watch;
 mod watchers;
 
@@ -32,7 +33,7 @@ pub use self::tap::Tap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
-    /// An acknowledged claim, move or verdict is never lost, rolled back or rewritten.
+    /// An acknowledged claim, token, move or verdict is never lost, rolled back or rewritten.
     Durability,
     /// A read reflects all that anyone had been told when it began.
     Linearizability,

@@ -24,6 +24,7 @@ const ANSWER_MS: u64 = 5000;
 pub struct Survey {
     pub leader: Option<Node>,
     serving: Vec<Node>,
+    refilling: Vec<Node>,
     surveyed_at_ms: u64,
     now: LogTime,
     /// How far log time has got ahead of the time for which the judge could work.
@@ -42,6 +43,11 @@ pub struct Survey {
 impl Survey {
     pub fn is_serving(&self, replica: Node) -> bool {
         self.serving.contains(&replica)
+    }
+
+    /// Whether it says that it can stand in for another, as `operator wait` would ask.
+    pub fn is_whole(&self, replica: Node) -> bool {
+        self.is_serving(replica) && !self.refilling.contains(&replica)
     }
 
     pub fn handle_restore(&mut self) {
@@ -72,6 +78,7 @@ impl Survey {
         let statuses = Vec::from_iter(members.filter_map(status));
         let serving = statuses.iter().filter(|(_, status)| status.role != Role::Rejoining);
         self.serving = serving.map(|(node, _)| *node).collect();
+        self.refilling = statuses.iter().filter(|it| it.1.is_refilling).map(|it| it.0).collect();
         self.term = statuses.iter().map(|(_, status)| status.term).fold(self.term, u64::max);
         let leaders = statuses.iter().filter(|(_, status)| status.role == Role::Leader);
         let leader = leaders.max_by_key(|(_, status)| status.term);

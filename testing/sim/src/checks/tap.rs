@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tollgate_protocol::{Batch, Query, Reply, Topics};
+use tollgate_protocol::{Batch, Query, Reply, Topics, Transaction};
 use tollgate_wire::{
     Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Response, Submission,
     Unavailable,
@@ -93,16 +92,16 @@ struct Session {
     world: Arc<World>,
     ends: [Node; 2],
     opened: Moment,
-    sent: Mutex<BTreeMap<u64, (Horizon, Bytes)>>,
+    sent: Mutex<BTreeMap<u64, (Horizon, Submission)>>,
 }
 
 impl Session {
-    fn handle_submission(&self, Submission { id, batch, .. }: &Submission) {
+    fn handle_submission(&self, submission @ Submission { id, .. }: &Submission) {
         let mut history = self.world.history.lock();
         history.unanswered.insert((self.opened, *id), (self.world.now_ms(), self.ends));
-        self.sent.lock().insert(*id, (history.horizon(), batch.clone()));
+        self.sent.lock().insert(*id, (history.horizon(), submission.clone()));
         if self.ends.contains(&Node::STANDBY)
-            && let Ok(batch) = Batch::decode(batch)
+            && let Ok(batch) = Batch::decode(&submission.batch)
         {
             batch.body.transactions.iter().for_each(|it| history.handle_sent_by_standby(it));
         }
@@ -113,13 +112,24 @@ impl Session {
         history.unanswered.remove(&(self.opened, *id));
         require!(history.story, Response, sent.is_some(), "{response:?} answers no submission");
         match (response, sent) {
-            (Response::Outcomes(outcomes), Some((horizon, bytes))) => {
-                let batch = Batch::decode(&bytes).ok();
+            (Response::Outcomes(outcomes), Some((horizon, Submission { batch, payloads, .. }))) => {
+                let batch = Batch::decode(&batch).ok();
                 let batch = batch.filter(|batch| batch.body.transactions.len() == outcomes.len());
                 require!(history.story, Response, batch.is_some(), "{outcomes:?} fit no batch");
                 let Some(batch) = batch else { return };
                 for (transaction, outcome) in batch.body.transactions.iter().zip(outcomes) {
                     history.handle_outcome(horizon, batch.signer, transaction, outcome);
+                }
+                let claims =
+                    Vec::from_iter(batch.body.transactions.iter().zip(outcomes).filter_map(
+                        |(transaction, outcome)| match transaction {
+                            Transaction::Claim(claim) => Some((claim, outcome)),
+                            _ => None,
+                        },
+                    ));
+                let payloads = payloads.split(claims.len()).expect("the batch was read");
+                for ((claim, outcome), payload) in claims.into_iter().zip(payloads) {
+                    history.learn_tokens(claim, &payload, outcome);
                 }
             }
             (Response::Elsewhere { .. }, _) => history.story.count("batches sent elsewhere"),

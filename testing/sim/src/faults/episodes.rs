@@ -61,6 +61,21 @@ const FOR_VOUCHES: [Episode; 5] = [
     |script| script.partition(),
 ];
 
+/// Those that leave tokens on few disks.
+const FOR_TOKENS: [Episode; 8] = [
+    |script| script.replace_disks_in_turn(),
+    |script| script.replace_disks_in_turn(),
+    |script| script.lose_disks(),
+    |script| script.strand_the_majority(),
+    |script| script.stop_all(),
+    |script| script.cut_links(),
+    |script| script.add(0, script.duration_ms(), Fault::Noise),
+    |script| script.add(0, 0, Fault::FlipBits(ROTTING)),
+];
+
+/// Two lost disks leave two sound copies of whatever this one has lost.
+const ROTTING: Node = Node::REPLICAS[0];
+
 /// Those that leave a party at floor speed as fast as that, by the judge's clock.
 const OUTAGES: [Episode; 7] = [
     HAND_OVER,
@@ -166,6 +181,7 @@ impl Nemesis {
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
             Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores | Kind::Salvages => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
+            Kind::Tokens => (&FOR_TOKENS[..], [1500, 3000, 6000]),
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {
                 (&EPISODES[..], [1500, 3000, 6000])
@@ -353,6 +369,17 @@ impl Script<'_> {
             let crash = self.crash(node, self.disk_loss());
             let fault = if self.rng.one_in(4) { Fault::CorruptBlocks(node) } else { crash };
             self.add(self.rng.within(0..=300), self.duration_ms(), fault);
+        }
+    }
+
+    /// Each new disk is slow, so the next is lost while it is still being refilled.
+    fn replace_disks_in_turn(&mut self) {
+        self.add(0, 0, Fault::FlipBits(ROTTING));
+        let mut at_ms = 0;
+        for node in self.replicas {
+            at_ms += self.rng.within(200..=2500);
+            self.add(at_ms, 50, self.crash(node, Loss::Everything));
+            self.add(at_ms, self.duration_ms(), Fault::StalledSegments(node));
         }
     }
 

@@ -60,6 +60,10 @@ pub enum Fault {
     FullDisk(Node),
     /// When it ends, the operator puts in an empty disk.
     CorruptBlocks(Node),
+    /// A few bits of its payloads' files flip, if the judge is calm and whole.
+    FlipBits(Node),
+    /// It neither reads nor refills its old payloads.
+    StalledSegments(Node),
     Noise,
     Flood,
     /// The operator asks the leader to give way to this replica.
@@ -132,6 +136,7 @@ impl Spell {
             Fault::StalledRules(node) => conditions[node].are_rules_stalled = true,
             Fault::StalledMove(node) => conditions[node].are_signatures_stalled = true,
             Fault::Obstacle(obstacle) => conditions.obstacle = Some(obstacle),
+            Fault::StalledSegments(node) => conditions[node].are_segments_stalled = true,
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
             Fault::ClockJump(..)
@@ -139,6 +144,7 @@ impl Spell {
             | Fault::Expect(_)
             | Fault::LoseDisks(_)
             | Fault::CorruptBlocks(_)
+            | Fault::FlipBits(_)
             | Fault::HandOver(_)
             | Fault::Lose(_) => {}
         }
@@ -156,6 +162,8 @@ impl Fault {
             | Self::SlowCpu(node, _)
             | Self::SlowDisk(node, _)
             | Self::FullDisk(node)
+            | Self::FlipBits(node)
+            | Self::StalledSegments(node)
             | Self::CorruptBlocks(node) => node.replica().is_some(),
             Self::OneWayCut(ref some, ref others) | Self::Cut(ref some, ref others) => {
                 has_replica(some) && has_replica(others)
@@ -200,6 +208,8 @@ impl Fault {
             Self::SlowCpu(..) | Self::SlowDisk(..) => "slowdowns",
             Self::FullDisk(_) => "full disks",
             Self::CorruptBlocks(_) => "corrupt disks",
+            Self::FlipBits(_) => "flipped bits",
+            Self::StalledSegments(_) => "stalled refills",
             Self::Noise => "noisy spells",
             Self::Flood => "floods",
             Self::HandOver(_) => "hand-overs",
@@ -249,6 +259,8 @@ impl fmt::Display for Fault {
             Self::SlowDisk(node, ms) => write!(f, "{node}'s flushes take up to {ms} ms"),
             Self::FullDisk(node) => write!(f, "{node}'s disk is full"),
             Self::CorruptBlocks(node) => write!(f, "{node}'s disk has corrupt blocks"),
+            Self::FlipBits(node) => write!(f, "bits flip in {node}'s segments"),
+            Self::StalledSegments(node) => write!(f, "{node}'s refill is stalled"),
             Self::Noise => f.write_str("connections break, and messages come late or twice"),
             Self::Flood => f.write_str("the mob floods the judge"),
             Self::HandOver(heir) => write!(f, "the lead is to be handed to {heir}"),

@@ -80,6 +80,9 @@ pub enum Kind {
     Vouches,
     /// Three or more disks are lost at once. They come back, or the operator salvages. Only when asked for.
     Salvages,
+    /// Claims are long, the log is short, disks are lost one after another, and one disk's segments rot.
+    /// Only when asked for.
+    Tokens,
 }
 
 /// What the servers' standby is like.
@@ -112,7 +115,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 21] = [
+    const ALL: [Self; 22] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -134,6 +137,7 @@ impl Kind {
         Self::Crowd,
         Self::Vouches,
         Self::Salvages,
+        Self::Tokens,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -170,7 +174,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, orphans and finality",
+             vouches, salvages, tokens, orphans and finality",
         )
     }
 }
@@ -331,6 +335,19 @@ impl Scenario {
             let words = if rng.one_in(16) && self.party_machine.is_none() { 3000 } else { words };
             let word = |_| rng.choose(&[0, 1, 2, 5, 1 << 16, rng.number() as u32]);
             errand.purchase.steering = (0..words).map(word).collect();
+        }
+    }
+
+    /// Half of the claims are too long to ride with their entries, and begin alike. It is their steering
+    /// that makes them long, since that takes the model no time.
+    pub(super) fn endanger_tokens(&mut self, rng: &SharedRng) {
+        self.log_retention_bytes = rng.choose(&[16 << 10, 16 << 10, 256 << 10]);
+        self.trouble_ms *= 2;
+        let words = Vec::from_iter((0..3000).map(|_| rng.number() as u32));
+        for errand in self.errands.iter_mut().filter(|_| rng.one_in(2)) {
+            errand.at_ms *= 2;
+            errand.purchase.prompt = vec![1, 2, 3];
+            errand.purchase.steering = words[..rng.within(2200..=3000) as usize].to_vec();
         }
     }
 

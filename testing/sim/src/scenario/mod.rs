@@ -181,6 +181,7 @@ impl Scenario {
             Kind::Leaders => scenario.try_the_leader(),
             Kind::Crowd => scenario.gather_a_crowd(&rng),
             Kind::Vouches | Kind::Salvages => {}
+            Kind::Tokens => scenario.endanger_tokens(&rng),
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),
             Kind::Overload => scenario.overload_the_judge(&rng),

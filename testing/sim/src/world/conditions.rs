@@ -66,6 +66,7 @@ pub struct Health {
     pub buyers_turn_ms: u64,
     pub are_signatures_stalled: bool,
     pub are_rules_stalled: bool,
+    pub are_segments_stalled: bool,
     /// Whether large messages to it, and from it, are lost.
     pub is_narrow_in: bool,
     pub is_narrow_out: bool,

@@ -69,6 +69,11 @@ impl Cpu for Processor {
                 let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
                 tokio::spawn(async move {
                     world.wait_while_disk_hangs(node).await;
+                    while pool == Pool::Segments
+                        && world.conditions.lock()[node].are_segments_stalled
+                    {
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                    }
                     run_after(flush_ms, job).await;
                 });
             }

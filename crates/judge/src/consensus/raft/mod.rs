@@ -51,7 +51,6 @@ pub(crate) async fn start(
     host: &Host,
     (payloads, receipts): (Arc<Payloads>, Arc<Receipts>),
     transfers: Transfers,
-    lease: LeaderLease,
     supervisor: Arc<dyn Supervisor>,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
@@ -70,7 +69,7 @@ pub(crate) async fn start(
         supervisor,
         hash_wanted: transfers.hash_wanted.clone(),
     };
-    let peers = network::Connector::new(chooser, host, transfers, lease, halt);
+    let peers = network::Connector::new(chooser, host, transfers, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {

@@ -25,7 +25,6 @@ use super::applier::SnapshotData;
 use super::choosing::Chooser;
 use super::compaction::Transfers;
 use super::convert::{Wire, log_id};
-use super::lease::LeaderLease;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::consensus::peer::snapshot::Chosen;
@@ -41,20 +40,13 @@ pub struct Connector {
     chooser: Chooser,
     cpu: Arc<dyn Cpu>,
     transfers: Transfers,
-    lease: LeaderLease,
     halt: Halt,
 }
 
 impl Connector {
-    pub fn new(
-        chooser: Chooser,
-        host: &Host,
-        transfers: Transfers,
-        lease: LeaderLease,
-        halt: &Halt,
-    ) -> Self {
+    pub fn new(chooser: Chooser, host: &Host, transfers: Transfers, halt: &Halt) -> Self {
         let peers = chooser.peers.clone();
-        Self { peers, chooser, cpu: host.cpu.clone(), transfers, lease, halt: halt.clone() }
+        Self { peers, chooser, cpu: host.cpu.clone(), transfers, halt: halt.clone() }
     }
 }
 
@@ -144,7 +136,7 @@ impl NetStreamAppend<Types> for Connection {
             let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
             noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
         });
-        let lease = self.via.lease.clone();
+        let lease = self.via.chooser.supervisor.lease().clone();
         let requests = piggyback(appends).then(move |append| {
             let lease = lease.clone();
             async move {

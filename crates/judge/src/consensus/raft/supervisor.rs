@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::lease::LeaderLease;
 use crate::ReplicaId;
 use crate::halt::Halt;
 use crate::host::{Link, LogDisk, Network, Vote};
@@ -21,6 +22,7 @@ pub trait Supervisor: Send + Sync {
     fn is_silent(&self) -> watch::Receiver<bool>;
     /// Asked before each pre-vote.
     fn may_campaign(&self) -> bool;
+    fn lease(&self) -> &LeaderLease;
     fn votes(&self) -> &VoteStore;
     fn handle_vote_flush(&self, took: Duration);
     /// Whether the disk hangs in reading the rows that a follower needs.

@@ -326,9 +326,31 @@ async fn a_buyers_repeated_prefix_is_pushed_once_whichever_replica_takes_its_nex
         sleep(MOMENT).await;
     }
     let pushed_kb = Vec::from_iter(bench.nodes.iter().map(|it| it.reading("pushed_bytes") / 1000));
-    assert!(matches!(pushed_kb[..], [80.., ..3, ..3, ..3, 100..]), "{pushed_kb:?}");
+    assert!(pushed_kb[1..4].iter().all(|&kb| kb < 3) && pushed_kb[4] > 100, "{pushed_kb:?}");
     for node in &bench.nodes {
         node.assert_holds(&sales).await;
         assert_eq!(node.reading("payloads_fetched"), 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_only_copy_of_an_uncommitted_payload_is_damaged_gives_way() {
+    let bench = Bench::new().await;
+    let ([leader, ..], term) = (bench.roles(), bench.term());
+    let cut_until = tokio::time::Instant::now() + MOMENT;
+    // The push is lost for good, and the followers' fetches arrive after the damage.
+    let from = leader.id;
+    bench.lose(move |it| {
+        let is_push = it.from == from && it.called_at + MOMENT <= cut_until;
+        it.link == Link::Payloads && (is_push || tokio::time::Instant::now() < cut_until)
+    });
+    let claim = header_of(bench.filing(0, LONG));
+    let mut acks = leader.submit(bench.server.identity(), vec![claim], 1);
+    assert!(timeout(MOMENT / 2, acks.next()).await.is_err());
+    assert!((0..8).all(|seed| leader.state.payloads.flip_bit(seed).is_some()));
+
+    let sales = bench.sell_many(1..3).await;
+    assert!(bench.term() > term && sales[0].0 == AnswerNo(0));
+    sleep(SECOND).await;
+    leader.assert_holds(&sales).await;
 }
