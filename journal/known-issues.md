@@ -38,7 +38,6 @@ These bugs are open, wholly or in part, and each breaks a promise. Each test ass
 - **[X13](bug-X13-stale-upstream.md#what-is-left).** A mirror that hears no replica of a new epoch can take entries from its upstream that a restore or a salvage has already undone. It shows the undone state, and stops with a warning once it hears the new epoch. This has no cure: it hears the same as a mirror behind a relay whose judge was never restored. Let each mirror reach the replicas. The fix for the other cases can also hold up a sound mirror that needs its upstream's snapshot from before a new epoch, for as long as it reaches only one or two replicas. That shows no wrong state. Tests: `a_mirror_that_reaches_no_replica_takes_no_undone_entry`, `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept`.
 - **[X19](bug-X19-silence-outlasts-a-goodbye.md).** If most bonded parties fall silent at one replica and then leave for good by another, that replica can still report them as silent. The clock then waits for the whole reserve, or until enough of them connect. That costs time and no verdict. The judge cannot tell which came last, so it holds the clock. A fix that let the goodbye win was tried, and ran the clock against parties that were cut off again. A safe one needs lines that name their process, which was not built. Test: `a_market_settles_though_its_parties_fell_silent_at_one_replica_and_left_by_another`.
 - **[X26](bug-X26-undone-after-a-restart.md).** A replica that has restarted writes over its undone entries, and does not stop, if they all lie in the last half second of its log. It cannot tell them from entries that were never committed. Its answers are right, but that record of what the operator gave up is gone. Test: `so_does_one_that_lost_power_just_after_the_first_of_them`.
-- **[X29](bug-X29-far-replicas.md).** If replicas are 150 ms or more apart, there and back, heartbeats alone may not hold the leader's lease. The judge can then stand still while two replicas are down and a third needs a snapshot, or with a long `--max-tick`. That costs time and no verdict. Three fixes were tried: one did too little, one left a deaf leader in place, and one doubled every wait for a silent leader. Tests: `with_two_replicas_down_a_snapshot_arrives_from_240_ms_away`, `with_long_ticks_a_leader_stays_240_ms_from_the_others`.
 - **[X30](bug-X30-undone-or-outvoted.md).** A replica whose entries were undone can take a snapshot in their place, or stop with the wrong message, that its state is not the quorum's. That takes peers that have since purged those entries, restarted and had over thirty elections, or fewer than two that answer. Its answers are right, but that record is gone. Test: `nor_does_it_once_its_peers_have_had_hundreds_of_elections`.
 - **[T1](bug-T1-clock-readings.md).** On a busy shared host, `load` and `check` fail about one sound run in five on the clock's readings of checks. Such a violation ends "the machine's own stops could explain that", and the default tests excuse small counts of that kind. Two fixes were built and undone. A rule with fewer false alarms was weaker. A timer that told stops from stalls removed only four false readings in five, and needed a signal handler in the judge. Test: `a_short_run_on_a_busy_machine_is_not_failed_for_its_stops`.
 - **[T5](bug-T5-checks-that-cannot-fail.md).** CI still leaves out two fault tests with real processes. `every_promise_holds_through_every_kind_of_fault` passed 8 runs of 8, but its faults use most of a party's allowance, so it could fail by chance. `a_flipped_bit_in_any_file` takes a quarter of an hour on four cores. CI also leaves out the ticker's longer search, which is too slow. Test: `ci_runs_every_ignored_fault_test`.

@@ -65,7 +65,7 @@ storm, so every window lasted three times as long. That harms nobody's case, but
 
 `operator init --max-tick` was the remedy. With 400 ms, log time kept within 1% of real time, and the verdicts' p99, which is
 that of silent cheaters, was 43 s instead of 111. Either way the median verdict took 3.4 s, and the median receipt 240 ms.
-It is no remedy [from 150 ms](../journal/bug-X29-far-replicas.md).
+It was no remedy [from 150 ms](../journal/bug-X29-far-replicas.md).
 
 ## The fleet
 

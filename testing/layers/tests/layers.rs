@@ -49,6 +49,7 @@ const FOLDERS: &[(&str, &str, &str)] = &[
     ("judge", "leadership", "crate::clock crate::clock_driver tollgate_protocol::LogTime"),
     ("judge", "consensus", "crate::admission tollgate_listener"),
     ("judge", "admission", "crate::clock::governor crate::clock::ticker"),
+    ("judge", "payloads", "crate::admission crate::clock tollgate_listener openraft"),
     ("judge", "recovery", "crate::admission crate::clock tollgate_listener"),
     ("judge", "state_sync", "crate::admission crate::clock tollgate_listener"),
 ];
