@@ -24,7 +24,7 @@ use crate::clock::ticker::most_in_flight_ms;
 use crate::clock_driver::{self, ClockDriver, ConnectionMonitor, PortProbes};
 use crate::consensus::append_validation::AppendValidation;
 use crate::consensus::peer::others;
-use crate::consensus::raft::{self, Leadership, Raft};
+use crate::consensus::raft::{self, Leadership, Raft, Supervisor};
 use crate::consensus::reads::{Asker, Reads};
 use crate::consensus::receipts::Receipts;
 use crate::consensus::term_limit::TermLimit;

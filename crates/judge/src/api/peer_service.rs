@@ -110,18 +110,10 @@ impl Replica {
                 let Caller::Replica(sender) = caller else { return Err(unexpected()) };
                 return Ok(self.payloads.receive_pushes(sender, only!(Asked::Push, all(first))));
             }
-            Asked::Fetch(_) => return Ok(self.payloads.serve(only!(Asked::Fetch, all(first)))),
             Asked::FreeBytes(_) => Answer::FreeBytes(self.machine.meters.disk_free_bytes.get()),
+            Asked::Fetch(request) => return Ok(self.payloads.serve(request)),
             Asked::Extent(_) => Answer::Extent(self.extent()),
-            Asked::Footing(_) => {
-                let footing = Footing {
-                    earliest: self.witness.take_earliest(),
-                    last: self.host.log.state().last,
-                    admits_leader: self.rejoin.gate().admits_leader(),
-                    has_witness: self.witness.has_witness(),
-                };
-                Answer::Footing(encode(&footing).into())
-            }
+            Asked::Footing(_) => Answer::Footing(encode(&self.footing()).into()),
             Asked::Testify(entry) => {
                 let entry = raft::position(Wire::decode(entry)?);
                 // Recovery's verdict is about the log, so it must be read before the log is.
@@ -202,6 +194,15 @@ impl Replica {
     fn signatures_of(&self, root: &[u8]) -> io::Result<Answer> {
         let signatures = self.admission.receipts.signatures_of(borsh::from_slice(root)?);
         Ok(Answer::RootSignatures(encode(&signatures).into()))
+    }
+
+    fn footing(&self) -> Footing {
+        Footing {
+            earliest: self.witness.take_earliest(),
+            last: self.host.log.state().last,
+            admits_leader: self.rejoin.gate().admits_leader(),
+            has_witness: self.witness.has_witness(),
+        }
     }
 
     fn admit_leader(&self) -> io::Result<()> {

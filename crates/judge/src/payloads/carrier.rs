@@ -235,9 +235,8 @@ impl Payloads {
     }
 
     /// Answers a peer that lacks payloads.
-    pub fn serve(&self, requests: impl Stream<Item = Fetch> + Send + 'static) -> Responses {
-        let disk = self.disk.clone();
-        requests.flat_map(move |request| fetch::serve(disk.clone(), request)).boxed()
+    pub fn serve(&self, request: Fetch) -> Responses {
+        fetch::serve(self.disk.clone(), request)
     }
 
     /// See [`transcripts::read`].

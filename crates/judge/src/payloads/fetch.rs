@@ -20,7 +20,7 @@ use crate::host::Link;
 use crate::proto::{self, Fetch, Fetched, request, response};
 
 /// The most payloads that one request may name.
-const MAX_WANTED: usize = 4096;
+pub const MAX_WANTED: usize = 1 << 14;
 /// A response is closed once it has this much.
 const RESPONSE_BYTES: usize = 256 << 10;
 /// A peer that sends no response for so long is given up on. It is time for the longest payload on a
@@ -54,28 +54,22 @@ impl Fetcher {
         self.order.lock().clone()
     }
 
-    /// Has `peer` asked last from now on.
-    pub fn spare(&self, peer: ReplicaId) {
-        self.order.lock().sort_by_key(|&it| it == peer);
-    }
-
     /// Stores those of `ids` that `peer` has among its recent payloads.
     pub async fn fetch_recent(self: Arc<Self>, peer: ReplicaId, ids: Vec<Id>) -> io::Result<()> {
         let _call = self.calls[peer as usize][0].acquire().await;
         // Some may have come during the wait for a call.
         let is_absent = |id: &Id| self.disk.bindings.store.presence(id) != Presence::Flushed;
         let wanted = Vec::from_iter(ids.into_iter().filter(is_absent).map(|id| (id, None)));
-        if wanted.is_empty() {
-            return Ok(());
-        }
-        let mut responses = self.ask(peer, Link::Payloads, &wanted);
-        while let Some(payloads) = self.next(peer, &mut responses).await? {
-            self.disk.clone().receive(peer, payloads).await?;
+        for wanted in wanted.chunks(MAX_WANTED) {
+            let mut responses = self.ask(peer, Link::Payloads, wanted);
+            while let Some(payloads) = self.next(peer, &mut responses).await? {
+                self.disk.clone().receive(peer, payloads).await?;
+            }
         }
         Ok(())
     }
 
-    /// Asks one peer after another for the payloads of these answers, which must fit in memory. Also says
+    /// Asks one peer after another for the payloads of these answers, which must fit in one request. Also says
     /// whether every peer that was asked has answered, so that the rest are nowhere.
     pub async fn fetch_answers(&self, mut wanted: Vec<Wanted>) -> (Vec<(u64, Verified)>, bool) {
         let (mut found, mut is_final) = (vec![], true);
@@ -106,51 +100,51 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Asks for no more than [`MAX_WANTED`].
     fn ask(&self, peer: ReplicaId, link: Link, wanted: &[Wanted]) -> Responses {
         let encode = |&(id, answer): &Wanted| proto::Wanted { id: id.to_vec().into(), answer };
-        let request = |wanted: &[Wanted]| Fetch { wanted: wanted.iter().map(encode).collect() };
-        let requests = wanted.chunks(MAX_WANTED).map(request).map(request::Kind::Fetch);
-        let responses = self.peers.exchange(peer, link, stream::iter(Vec::from_iter(requests)));
-        // No sound response is empty, so a faulty peer cannot keep the call going.
-        responses.take(wanted.len() + 1).boxed()
+        let request = request::Kind::Fetch(Fetch { wanted: wanted.iter().map(encode).collect() });
+        // Only the last response is empty, so a faulty peer cannot keep the call going.
+        self.peers.exchange(peer, link, stream::iter([request])).take(wanted.len() + 2).boxed()
     }
 
+    /// None once `peer` has said that it has no more. A call that merely ends may have been cut off.
     async fn next(
         &self,
         peer: ReplicaId,
         responses: &mut Responses,
     ) -> io::Result<Option<Vec<proto::Payload>>> {
         let failure = match timeout(RESPONSE_TIMEOUT, responses.next()).await {
-            Ok(None) => return Ok(None),
+            Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads })))) if payloads.is_empty() => {
+                // A call that is dropped before its end is reset, and many resets cost the connection.
+                let _ = timeout(RESPONSE_TIMEOUT, responses.next()).await;
+                return Ok(None);
+            }
             Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads })))) => {
                 self.disk.machine.meters.payloads_fetched.add(payloads.len() as u64);
                 return Ok(Some(payloads));
             }
-            Ok(Some(response)) => response.err().unwrap_or_else(unexpected),
+            Ok(response) => response.and_then(Result::err).unwrap_or_else(unexpected),
             Err(elapsed) => elapsed.into(),
         };
-        self.spare(peer);
+        self.order.lock().sort_by_key(|&it| it == peer);
         Err(failure)
     }
 }
 
 type Responses = BoxStream<'static, io::Result<response::Kind>>;
 
-/// Sends those of the wanted payloads that this replica has, no faster than the peer takes them.
+/// Sends those of the wanted payloads that this replica has, no faster than the peer takes them, and then
+/// an empty response.
 pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
-    let next = move |mut wanted: std::vec::IntoIter<proto::Wanted>| {
-        let disk = disk.clone();
-        async move {
-            if wanted.len() == 0 {
-                return Ok(None);
-            }
-            let read = move |store: &Store| Ok((read_some(store, &mut wanted)?, wanted));
-            let (payloads, rest) = disk.with_store(read).await?;
-            let is_empty = payloads.is_empty();
-            Ok((!is_empty).then_some((response::Kind::Fetched(Fetched { payloads }), rest)))
-        }
-    };
-    stream::try_unfold(wanted.into_iter(), next).boxed()
+    let responses = stream::try_unfold(Some((disk, wanted.into_iter())), async |state| {
+        let Some((disk, mut wanted)) = state else { return Ok(None) };
+        let read = move |store: &Store| Ok((read_some(store, &mut wanted)?, wanted));
+        let (payloads, rest) = disk.with_store(read).await?;
+        let next = (!payloads.is_empty()).then_some((disk, rest));
+        Ok(Some((response::Kind::Fetched(Fetched { payloads }), next)))
+    });
+    responses.boxed()
 }
 
 fn read_some(

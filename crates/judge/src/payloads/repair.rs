@@ -16,12 +16,12 @@ use tollgate_protocol::AnswerNo;
 use tollgate_segments::{Live, Lookup, Scrubbed, Store};
 
 use super::disk::PayloadDisk;
-use super::fetch::{Fetcher, Wanted};
+use super::fetch::{Fetcher, MAX_WANTED, Wanted};
 use crate::halt::Halt;
 use crate::state::live_answers;
 
 /// One step of a sweep fetches no more than this many answers, or a little over this many tokens.
-const STEP_ANSWERS: usize = 4096;
+const STEP_ANSWERS: usize = MAX_WANTED / MAX_STEP_GROWTH as usize;
 const STEP_TOKENS: usize = 4 << 20;
 /// A step costs a round trip whatever its size. So it grows by as much again for each such span of that,
 const STEP_ROUND_TRIP: Duration = Duration::from_millis(40);

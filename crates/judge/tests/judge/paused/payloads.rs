@@ -354,3 +354,23 @@ async fn a_leader_whose_only_copy_of_an_uncommitted_payload_is_damaged_gives_way
     sleep(SECOND).await;
     leader.assert_holds(&sales).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_cut_off_during_a_fetch_is_not_taken_to_lack_the_payload() {
+    let bench = Bench::new().await;
+    let sales = bench.sell_many(1..2).await;
+    sleep(MOMENT).await;
+    let [damaged @ .., holder] = bench.roles();
+    holder.cpu.stall(Pool::Segments);
+    for node in damaged {
+        assert!((0..8).all(|seed| node.state.payloads.flip_bit(seed).is_some()));
+    }
+    // After this the holder is asked last, when the others have said that they lack it.
+    assert!(damaged[0].read(AnswerNo(0)).await.is_err());
+    let cut = sleep(MOMENT).map(|()| bench.unplug(holder.id));
+    assert!(tokio::join!(damaged[0].read(AnswerNo(0)), cut).0.is_err());
+
+    holder.cpu.resume();
+    bench.replug(holder.id as usize);
+    damaged[0].assert_holds(&sales).await;
+}
