@@ -27,8 +27,21 @@ The new bytes follow a flag bit, so no answer's row is converted. `Commission` k
 ## What a check costs
 
 A step hashes 2,048 tokens. A sequence's last 256 or fewer share a step with what follows, so a short claim is one step. The rules' `work` test counts the instructions of each step of the longest payload.
+The dearest step is metered at 338 µs.
+
+`cargo bench -p tollgate-rules --bench claims`, in the test profile, on a crowded machine with AVX-512, with the rows in memory:
+
+| Tokens | Decode | Check | Rules | Header | Payload | Row |
+|---|--:|--:|--:|--:|--:|--:|
+| 64 + 64 | 0.3 µs | 8.4 µs | 2.7 µs | 354 B | 475 B | 233 B |
+| 1,020 + 129 | 0.8 µs | 11.2 µs | 2.2 µs | 354 B | 2,520 B | 233 B |
+| 6,300 + 250 | 3.2 µs | 16.9 µs | 1.7 µs | 354 B | 13,343 B | 233 B |
+
+The rules' figures differ only by noise. At 25,000 claims a second on two cores a claim has 80 µs, so these take 14% of it, and were not tuned. A short check is mostly hashes that wait for each other, as two trees climb 12 levels.
+Checking many payloads side by side would shorten that. It has not been tried.
 
 ## What went
 
 Drafts, pieces, `Effect::Partial`, chunks with Merkle paths and the rows of tokens went, and with them the attack of filling the room for unfinished claims.
-A server's outbox from before cannot be filed, since its order's signature covers the task in the clear. The record is set aside, the buyer is not charged, and a retry buys the answer again.
+A server's outbox first held the whole header beside the payload, and its test found 630 bytes where 576 are allowed. It now keeps only the order and the lock, and works the roots out again.
+An outbox from before cannot be filed, since its order's signature covers the task in the clear. The record is set aside, the buyer is not charged, and a retry buys the answer again.
