@@ -14,7 +14,7 @@ const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
 /// Inputs handed over in one call: a multiple of every SIMD width.
-pub(crate) const BATCH: usize = 16;
+const BATCH: usize = 16;
 
 /// A kind of thing that is hashed. Each has its own key, so that none can pass for another.
 #[derive(Clone, Copy, Debug)]

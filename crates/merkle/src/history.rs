@@ -7,7 +7,6 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use crate::domain::BATCH;
 use crate::{LEAF, LEAF_BYTES, Leaf, Root, Tree, append_parents, empty, leaf_at};
 
 /// Most of a version is as it was, so leaves are first compared this many at a time.
@@ -25,10 +24,8 @@ pub struct History<'a> {
     versions: usize,
     /// In order of version, then of index.
     changes: Vec<Change>,
-    /// The hash of what each change wrote, but for the latest few.
-    hashes: Vec<Root>,
-    /// What those wrote. It waits until there is enough to fill the lanes.
-    unhashed: Vec<Leaf>,
+    /// What each change wrote.
+    written: Vec<Leaf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,8 +56,8 @@ struct Level {
 impl<'a> History<'a> {
     /// A history of no versions, in which the tail starts at the first leaf.
     pub fn new(depth: u8) -> Self {
-        let (tail, changes, hashes, unhashed) = Default::default();
-        Self { prefix: None, start: 0, depth, tail, versions: 0, changes, hashes, unhashed }
+        let (tail, changes, written) = Default::default();
+        Self { prefix: None, start: 0, depth, tail, versions: 0, changes, written }
     }
 
     /// A history of no versions, in which the tail follows the first `count` nodes of `tree`'s floor.
@@ -76,8 +73,7 @@ impl<'a> History<'a> {
         let len = self.make_room(tail.len().div_ceil(LEAF_BYTES));
         if self.versions == 0 {
             self.changes.reserve(2 * len);
-            self.hashes.reserve(2 * len);
-            self.unhashed.reserve(len.min(BATCH));
+            self.written.reserve(2 * len);
         }
         let (whole, _) = tail.as_chunks::<LEAF_BYTES>();
         for (first, leaves) in (0..).step_by(COMPARED_LEAVES).zip(whole.chunks(COMPARED_LEAVES)) {
@@ -121,6 +117,16 @@ impl<'a> History<'a> {
         roots
     }
 
+    /// The tail as it was in `version`, with zeros up to its present length.
+    pub fn tail_in(&self, version: usize) -> Vec<Leaf> {
+        let mut tail = bytemuck::zeroed_vec(self.tail.len());
+        let changes = self.changes.iter().take_while(|change| change.version as usize <= version);
+        for (change, leaf) in changes.zip(&self.written) {
+            tail[change.index as usize - self.start] = *leaf;
+        }
+        tail
+    }
+
     /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. A leaf
     /// within the prefix needs its `subtree`: the bytes under the node of the floor that is above it.
     pub fn path(&self, subtree: &[u8], index: usize) -> Vec<Root> {
@@ -154,11 +160,7 @@ impl<'a> History<'a> {
             // No tree is deeper than 32 levels.
             let index = (self.start + at) as u32;
             self.changes.push(Change { version: self.versions as u32, index });
-            self.unhashed.push(*leaf);
-            if self.unhashed.len() == BATCH {
-                LEAF.append_hashes(&self.unhashed, &mut self.hashes);
-                self.unhashed.clear();
-            }
+            self.written.push(*leaf);
         }
     }
 
@@ -184,8 +186,7 @@ impl<'h> Ascent<'h> {
     /// Adds the history's leaves to the lowest `level`.
     fn new(history: &'h History<'h>, level: &mut Level) -> Self {
         let start = level.hashes.len();
-        level.hashes.extend_from_slice(&history.hashes);
-        LEAF.append_hashes(&history.unhashed, &mut level.hashes);
+        LEAF.append_hashes(&history.written, &mut level.hashes);
         let (changes, hashes) = (history.changes.clone(), start..level.hashes.len());
         Self { history, changes, hashes, nodes: Vec::new(), first: 0 }
     }

@@ -58,6 +58,9 @@ proptest! {
         let versions: Vec<_> = tails.iter().map(|t| [prefix, t].concat()).collect();
         let roots: Vec<_> = versions.iter().map(|bytes| plain_root(bytes, DEPTH)).collect();
         prop_assert_eq!(&History::roots_of_each([&history])[0], &roots);
+        for (version, root) in roots.iter().enumerate() {
+            prop_assert_eq!(&root_of(&[prefix, history.tail_in(version).as_flattened()].concat(), DEPTH), root);
+        }
         let (last, root) = (&versions[tails.len() - 1], roots[tails.len() - 1]);
         for index in 0..LEAVES {
             let subtree = prefix.chunks(LEAF_BYTES << floor).nth(index >> floor).unwrap_or_default();

@@ -16,6 +16,6 @@ mod vouching;
 pub use floor::{Trial, Unfit, check_fitness, make_trial_move, manifest, outline};
 pub use replay_trial::ReplayTrial;
 pub use strategy::{Honest, Line, Preparation, Strategy, respond};
-pub use trace::Trace;
+pub use trace::{Agreeing, Trace};
 pub use tracker::{Arrival, GameTracker, PartyNo, Request, Role, Subject};
 pub use vouching::Vouching;

@@ -7,6 +7,10 @@ use tollgate_protocol::{Cut, Fingerprint, Interval, NodeIndex, Root, StepIndex};
 pub(crate) const ANY_RUN: Interval =
     Interval::Nodes { start: NodeIndex(0), end: NodeIndex(u32::MAX) };
 
+/// Takes the place of a cut and some roots from there on, and says how many of those the opponent has
+/// stated, before the first that it has not.
+pub type Agreeing<'a> = &'a dyn Fn(usize, &[Root]) -> usize;
+
 /// The states that one run passes through. It need not store them: it may re-execute.
 pub trait Trace: Send {
     /// Re-executes a further stretch of what a move at `interval` needs, and says whether more may
@@ -42,7 +46,16 @@ pub trait Trace: Send {
 
     /// How many of the `stated` fingerprints are its own at `cuts`, before the first that is not.
     fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
-        common_prefix(&self.fingerprints(interval, cuts), stated)
+        let start_root = self.start_root();
+        self.agreed_roots(interval, cuts, &|first, roots| {
+            let own = fingerprints(start_root, interval, &cuts[first..], roots);
+            own.iter().zip(stated.iter().skip(first)).take_while(|(own, its)| own == its).count()
+        })
+    }
+
+    /// The same, where `agreeing` does the comparing. A trace may stop at the first root that differs.
+    fn agreed_roots(&mut self, interval: Interval, cuts: &[u32], agreeing: Agreeing) -> usize {
+        agreeing(0, &self.roots(interval, cuts))
     }
 
     /// The root at the end of the run. A claim is right exactly if it states this one.
@@ -80,10 +93,6 @@ fn fingerprints(start: Root, interval: Interval, cuts: &[u32], roots: &[Root]) -
     Fingerprint::of_each(start, cuts.zip(roots.iter().copied()))
 }
 
-fn common_prefix(own: &[Fingerprint], stated: &[Fingerprint]) -> usize {
-    own.iter().zip(stated).take_while(|(own, its)| own == its).count()
-}
-
 impl Trace for Replay {
     fn advance(&mut self, interval: Interval) -> bool {
         match interval {
@@ -109,12 +118,7 @@ impl Trace for Replay {
         self.model().image().start_root(self.run().task())
     }
 
-    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Fingerprint]) -> usize {
-        let start_root = self.start_root();
-        let agreeing = |first: usize, roots: &[Root]| {
-            let own = fingerprints(start_root, interval, &cuts[first..], roots);
-            common_prefix(&own, stated.get(first..).unwrap_or_default())
-        };
+    fn agreed_roots(&mut self, interval: Interval, cuts: &[u32], agreeing: Agreeing) -> usize {
         let cuts = cuts.iter().copied();
         match interval {
             Interval::Nodes { .. } => {

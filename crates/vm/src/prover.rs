@@ -5,6 +5,9 @@ use tollgate_merkle::{LEAF_BYTES, Leaf, Root, Tree};
 use crate::memory::{Leaves, Place, Sizes};
 use crate::{Image, Instruction, Machine, Program, Ram, Segment, Timeline};
 
+/// So many roots fill the lanes of a hash.
+const COMPARED_TOGETHER: usize = 16;
+
 /// The cache of the earlier positions, a row for each. It may be gigabytes, and need not lie as the
 /// machine sees it, so a prover asks for one leaf at a time.
 pub trait Past {
@@ -81,14 +84,49 @@ impl Prover {
         rom: Rom<'_>,
         legs: impl IntoIterator<Item = Leg>,
     ) -> Vec<Root> {
+        let (machines, timeline) = self.states_after(rom, legs);
+        Machine::root_of_each(&machines, &timeline.roots())
+    }
+
+    /// Goes through `legs` for as long as the opponent agrees with the root after each, and says how many
+    /// that is. `agreeing` counts that for some of the roots, and is given the place of the first.
+    pub fn run_while_agreed<Leg: FnOnce(&mut Self)>(
+        &mut self,
+        rom: Rom<'_>,
+        legs: impl IntoIterator<Item = Leg>,
+        agreeing: impl Fn(usize, &[Root]) -> usize,
+    ) -> usize {
+        let mut legs = legs.into_iter().peekable();
+        let mut agreed = 0;
+        while legs.peek().is_some() {
+            let mut ahead = self.clone();
+            let (machines, timeline) =
+                ahead.states_after(rom, legs.by_ref().take(COMPARED_TOGETHER));
+            let count = agreeing(agreed, &Machine::root_of_each(&machines, &timeline.roots()));
+            agreed += count;
+            if count < machines.len() {
+                if let Some(last) = count.checked_sub(1) {
+                    *self = Self { machine: machines[last], ram: timeline.ram_at(last) };
+                }
+                break;
+            }
+            *self = ahead;
+        }
+        agreed
+    }
+
+    fn states_after<'a, Leg: FnOnce(&mut Self)>(
+        &mut self,
+        rom: Rom<'a>,
+        legs: impl IntoIterator<Item = Leg>,
+    ) -> (Vec<Machine>, Timeline<'a>) {
         let mut timeline = rom.timeline();
         let machines = legs.into_iter().map(|leg| {
             leg(self);
             timeline.follow(&mut self.ram);
             self.machine
         });
-        let machines: Vec<_> = machines.collect();
-        Machine::root_of_each(&machines, &timeline.roots())
+        (machines.collect(), timeline)
     }
 
     /// Takes one step, and returns its proof for [`Image::check_step`].

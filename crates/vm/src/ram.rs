@@ -127,6 +127,15 @@ impl<'a> Timeline<'a> {
         MemoryRoots::root_of_each(&self.memories())
     }
 
+    /// The RAM as it was at one `moment`.
+    pub fn ram_at(&self, moment: usize) -> Ram {
+        let mut ram = Ram::default();
+        for (history, of) in self.histories.iter().zip(OWN) {
+            ram.segments[of.index()] = history.tail_in(moment);
+        }
+        ram
+    }
+
     pub(crate) fn memories(&self) -> Vec<MemoryRoots> {
         let [prompt, header, output, cache, scratch] =
             History::roots_of_each(self.histories.each_ref());

@@ -79,6 +79,20 @@ impl Patch {
         }
         prover.run(rom, left);
     }
+
+    /// What takes a prover from step `start` of `node` to each of `cuts` in turn.
+    pub fn legs(
+        self,
+        rom: Rom<'_>,
+        node: NodeIndex,
+        mut start: u32,
+        cuts: &[u32],
+    ) -> impl Iterator<Item = impl FnOnce(&mut Prover)> {
+        cuts.iter().map(move |&cut| {
+            let leg = std::mem::replace(&mut start, cut)..cut;
+            move |prover: &mut Prover| self.run(rom, node, prover, leg)
+        })
+    }
 }
 
 impl Word {

@@ -5,7 +5,7 @@
 
 use tollgate_merkle::Leaf;
 use tollgate_model::{Boundary, Engine, Replay};
-use tollgate_player::Trace;
+use tollgate_player::{Agreeing, Trace};
 use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex, Token};
 use tollgate_vm::{Machine, Prover, Ram, Segment, Timeline};
 
@@ -154,7 +154,7 @@ impl EditedReplay {
         roots
     }
 
-    /// The machine before `step` of a `node` in the edit's position, which becomes the checkpoint.
+    /// The machine before `step` of a `node` in the edit's position. It uses the checkpoint up.
     fn machine_before(&mut self, patch: Patch, node: NodeIndex, step: u32) -> Prover {
         let at_hand = self.checkpoint.take().filter(|&(at, from, _)| at == node && from <= step);
         let (_, from, mut prover) = at_hand.unwrap_or_else(|| {
@@ -162,7 +162,6 @@ impl EditedReplay {
             (node, 0, Prover { machine: Machine::entering(node), ram: ram(&self.replay, &at) })
         });
         patch.run(self.replay.rom(node), node, &mut prover, from..step);
-        self.checkpoint = Some((node, step, prover.clone()));
         prover
     }
 
@@ -199,14 +198,26 @@ impl Trace for EditedReplay {
             return self.node_roots(&Vec::from_iter(cuts.iter().copied().map(NodeIndex)));
         };
         let Some(patch) = self.patch_around(node) else { return self.replay.roots(interval, cuts) };
-        let mut at = cuts.iter().copied().fold(start.0, u32::min);
-        let mut prover = self.machine_before(patch, node, at);
+        let start = cuts.iter().copied().fold(start.0, u32::min);
+        let mut prover = self.machine_before(patch, node, start);
+        self.checkpoint = Some((node, start, prover.clone()));
         let rom = self.replay.rom(node);
-        let legs = cuts.iter().map(|&cut| {
-            let leg = std::mem::replace(&mut at, cut)..cut;
-            move |prover: &mut Prover| patch.run(rom, node, prover, leg)
-        });
-        prover.roots_after(rom, legs)
+        prover.roots_after(rom, patch.legs(rom, node, start, cuts))
+    }
+
+    fn agreed_roots(&mut self, interval: Interval, cuts: &[u32], agreeing: Agreeing) -> usize {
+        self.make_edit();
+        let Interval::Steps { node, start: StepIndex(start), .. } = interval else {
+            return agreeing(0, &self.roots(interval, cuts));
+        };
+        let Some(patch) = self.patch_around(node) else {
+            return self.replay.agreed_roots(interval, cuts, agreeing);
+        };
+        let mut prover = self.machine_before(patch, node, start);
+        let rom = self.replay.rom(node);
+        let agreed = prover.run_while_agreed(rom, patch.legs(rom, node, start, cuts), agreeing);
+        self.checkpoint = Some((node, cuts[..agreed].last().copied().unwrap_or(start), prover));
+        agreed
     }
 
     fn start_root(&self) -> Root {
@@ -222,7 +233,8 @@ impl Trace for EditedReplay {
         self.make_edit();
         let Some(patch) = self.patch_around(node) else { return self.replay.prove(node, step) };
         let prover = self.machine_before(patch, node, step.0);
-        self.replay.prove_next(node, &prover)
+        let (.., prover) = self.checkpoint.insert((node, step.0, prover));
+        self.replay.prove_next(node, prover)
     }
 
     fn is_narrowed(&self) -> bool {

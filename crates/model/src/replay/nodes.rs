@@ -15,7 +15,7 @@ impl Replay {
     /// # Panics
     /// If the nodes are not in ascending order.
     pub fn node_roots(&mut self, nodes: &[NodeIndex]) -> Vec<Root> {
-        self.roots_showing(nodes, |_, _| {})
+        self.roots_showing(nodes, |_, _, _| {})
     }
 
     /// How many of its roots at `nodes` the opponent has stated, before the first that it has not. `agreeing`
@@ -28,26 +28,31 @@ impl Replay {
         nodes: &[NodeIndex],
         agreeing: impl Fn(usize, &[Root]) -> usize,
     ) -> usize {
-        let mut entries = Vec::new();
-        let roots = self.roots_showing(nodes, |node, ram| {
-            let next = nodes.iter().find(|&&later| later > node);
-            if next.is_none_or(|next| next.0 == node.0 + 1) {
-                entries.push((node, ram.clone()));
+        let mut agreed = 0;
+        let mut entry = None;
+        self.roots_showing(nodes, |first, roots, timeline| {
+            if agreed < first {
+                return;
+            }
+            agreed += agreeing(first, roots);
+            if let Some((&node, timeline)) = nodes[first..agreed].last().zip(timeline)
+                && nodes.get(agreed).is_none_or(|next| next.0 == node.0 + 1)
+            {
+                entry = Some((node, timeline.ram_at(agreed - 1 - first)));
             }
         });
-        let agreed = agreeing(0, &roots);
-        let is_last_true = |(node, _): &(_, _)| nodes[..agreed].last() == Some(node);
-        if let Some((node, ram)) = entries.into_iter().find(is_last_true) {
+        if let Some((node, ram)) = entry.filter(|(node, _)| nodes[..agreed].last() == Some(node)) {
             self.checkpoint = Some(Checkpoint::entering(node, ram));
         }
         agreed
     }
 
-    /// [`Self::node_roots`], which shows `visit` the memory before each node that is inside a position.
+    /// [`Self::node_roots`], which shows `visit` each group of roots that are hashed together: the place of
+    /// the first, the roots, and their timeline if they are inside a position.
     fn roots_showing(
         &mut self,
         nodes: &[NodeIndex],
-        mut visit: impl FnMut(NodeIndex, &Ram),
+        mut visit: impl FnMut(usize, &[Root], Option<&Timeline>),
     ) -> Vec<Root> {
         assert!(nodes.is_sorted(), "nodes run in order");
         let Some(&last) = nodes.last() else { return Vec::new() };
@@ -59,11 +64,15 @@ impl Replay {
             |node: &NodeIndex| Some(position(node)).filter(|&at| shape.first_node(at) != *node);
 
         let mut roots = Vec::with_capacity(nodes.len());
+        let tree = self.record.tree().clone();
         for group in nodes.chunk_by(|a, b| inside(a) == inside(b)) {
-            roots.extend(match inside(&group[0]) {
-                Some(position) => self.roots_inside(position, group, &mut visit),
+            let timeline = inside(&group[0]).map(|at| self.timeline_inside(&tree, at, group));
+            let own = match &timeline {
+                Some(timeline) => timeline.roots(),
                 None => self.record.roots(&group.iter().map(position).collect::<Vec<_>>()),
-            });
+            };
+            visit(roots.len(), &own, timeline.as_ref());
+            roots.extend(own);
         }
         roots
     }
@@ -73,20 +82,19 @@ impl Replay {
         self.model().shape().first_node(self.record.hashed_rows())
     }
 
-    fn roots_inside(
+    fn timeline_inside<'a>(
         &mut self,
+        tree: &'a Tree,
         position: usize,
         nodes: &[NodeIndex],
-        mut visit: impl FnMut(NodeIndex, &Ram),
-    ) -> Vec<Root> {
-        let (image, tree) = (*self.model().image(), self.record.tree().clone());
-        let (mut timeline, mut ram) = (Timeline::new(&image, &tree, position), Ram::default());
+    ) -> Timeline<'a> {
+        let mut timeline = Timeline::new(self.model().image(), tree, position);
+        let mut ram = Ram::default();
         self.walk(position, nodes, |record, at| {
             at.write(record.engine.model(), &record.run, &mut ram);
             timeline.record(&ram);
-            visit(at.next, &ram);
         });
-        timeline.roots()
+        timeline
     }
 }
 

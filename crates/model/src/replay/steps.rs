@@ -11,9 +11,6 @@ use super::Replay;
 use super::record::Record;
 use crate::Op;
 
-/// So many roots fill the lanes of a hash.
-const COMPARED_TOGETHER: usize = 16;
-
 /// The machine before a step.
 pub struct Checkpoint {
     node: NodeIndex,
@@ -99,52 +96,38 @@ impl Replay {
             [only] => only.0,
             [first, second, ..] => first.0.saturating_sub(second.0 - first.0).saturating_sub(1),
         };
-        self.roots_from(node, start, steps).0
+        // A pick leaves the checkpoint exactly where the interval begins.
+        let kept = self.checkpoint.as_ref().filter(|_| self.checkpoint_for(node, steps[0].0));
+        let start = kept.map_or(start, |kept| kept.step.max(start));
+        let checkpoint = self.machine_before(node, start);
+        let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
+        let rows = self.gather(node);
+        let _core = self.record.engine.occupy_core();
+        let rom = self.gathered(rows);
+        prover.roots_after(rom, legs(rom, start, steps))
     }
 
-    /// [`Self::agreed_nodes`], for its roots at `steps` of `node`.
-    /// It runs from `start` to a little beyond the first false one, and keeps its machine from not long before.
+    /// [`Self::agreed_nodes`], for its roots at `steps` of `node`. It runs from `start` to a little beyond
+    /// the first false one, and keeps the machine at the last true one.
     ///
     /// # Panics
     /// If the steps do not ascend from `start`.
     pub fn agreed_steps(
         &mut self,
         node: NodeIndex,
-        StepIndex(mut start): StepIndex,
+        StepIndex(start): StepIndex,
         steps: &[StepIndex],
         agreeing: impl Fn(usize, &[Root]) -> usize,
     ) -> usize {
-        let mut agreed = 0;
-        for steps in steps.chunks(COMPARED_TOGETHER) {
-            let (roots, prover) = self.roots_from(node, start, steps);
-            let agreed_here = agreeing(agreed, &roots);
-            agreed += agreed_here;
-            if agreed_here < steps.len() {
-                break;
-            }
-            start = steps[steps.len() - 1].0;
-            self.checkpoint = Some(Checkpoint { node, step: start, prover });
-        }
-        agreed
-    }
-
-    /// The roots at `steps`, and the machine at the last. The one at `start` becomes the checkpoint.
-    fn roots_from(
-        &mut self,
-        node: NodeIndex,
-        start: u32,
-        steps: &[StepIndex],
-    ) -> (Vec<Root>, Prover) {
-        let checkpoint = self.machine_before(node, start);
-        let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
+        let mut prover = self.machine_before(node, start).prover;
         let rows = self.gather(node);
-        let (rom, _core) = (self.gathered(rows), self.record.engine.occupy_core());
-        let mut at = start;
-        let legs = steps.iter().map(|step| {
-            let leg = step.0 - std::mem::replace(&mut at, step.0);
-            move |prover: &mut Prover| _ = prover.run(rom, leg)
-        });
-        (prover.roots_after(rom, legs), prover)
+        let core = self.record.engine.occupy_core();
+        let rom = self.gathered(rows);
+        let agreed = prover.run_while_agreed(rom, legs(rom, start, steps), agreeing);
+        drop(core);
+        let step = steps[..agreed].last().map_or(start, |step| step.0);
+        self.checkpoint = Some(Checkpoint { node, step, prover });
+        agreed
     }
 
     /// The proof of `step` of `node`, from the root before it.
@@ -231,4 +214,16 @@ impl Replay {
         prover.run(self.gathered(rows), step - from.step);
         Checkpoint { node, step, prover }
     }
+}
+
+/// What takes a prover from `start` to each of `steps` in turn.
+fn legs(
+    rom: Rom<'_>,
+    mut start: u32,
+    steps: &[StepIndex],
+) -> impl Iterator<Item = impl FnOnce(&mut Prover)> {
+    steps.iter().map(move |step| {
+        let leg = step.0 - std::mem::replace(&mut start, step.0);
+        move |prover: &mut Prover| _ = prover.run(rom, leg)
+    })
 }
