@@ -85,7 +85,11 @@ pub fn climb(bytes: &Leaf, mut index: usize, siblings: &[Root]) -> Root {
 }
 
 /// Leaf number `index` of `bytes` followed by zeros.
+#[inline]
 pub fn leaf_at(bytes: &[u8], index: usize) -> Leaf {
+    if let Some(whole) = bytes.as_chunks().0.get(index) {
+        return *whole;
+    }
     let present = subtree_bytes(bytes, 0, index);
     let mut leaf = [0; LEAF_BYTES];
     leaf[..present.len()].copy_from_slice(present);

@@ -69,7 +69,7 @@ impl Ram {
 }
 
 /// A set of leaves, or more: those that are 64 apart share a bit.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Marks(u64);
 
 impl Marks {
@@ -114,11 +114,14 @@ impl<'a> Timeline<'a> {
     }
 
     /// [`Self::record`] for a RAM that is followed from moment to moment, and by nothing else.
-    pub(crate) fn follow(&mut self, ram: &mut Ram) {
+    pub fn follow(&mut self, ram: &mut Ram) {
         for (history, of) in self.histories.iter_mut().zip(OWN) {
             let marks = std::mem::take(&mut ram.marks[of.index()]);
             let tail = &ram.segments[of.index()];
-            history.record_among(tail, marks.below(tail.len()));
+            match marks {
+                Marks::ALL => history.record(tail.as_flattened()),
+                _ => history.record_among(tail, marks.below(tail.len())),
+            }
         }
     }
 

@@ -125,8 +125,7 @@ impl EditedReplay {
         let mut ram = Ram::default();
         let mut entry = Prover { machine: Machine::entering(node), ram: Ram::default() };
         self.walk(patch, NodeIndex(u32::MAX), |replay, at| {
-            at.write(replay.model(), replay.run(), &mut ram);
-            timeline.record(&ram);
+            at.record(replay.model(), replay.run(), &mut ram, &mut timeline);
             if at.next == node {
                 entry.ram = ram.clone();
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, pod_collect_to_vec, pod_read_unaligned};
 use tollgate_merkle::leaf_at;
-use tollgate_vm::{Header, NodeIndex, Ram, Segment, Token};
+use tollgate_vm::{Header, NodeIndex, Ram, Segment, Timeline, Token};
 
 use super::{Engine, Run};
 use crate::backend::Slot;
@@ -55,23 +55,39 @@ impl Boundary {
 
     /// Makes `ram` the memory as the VM has it, with room for all that the position writes.
     pub fn write(&self, model: &Model, run: &Run, ram: &mut Ram) {
-        let mut header = Header::new(run.task());
-        (header.output_len, header.finished) = (self.output.len() as u32, self.finished.into());
-        header.state = self.state;
         let (prompt, steering) = (cast_slice(run.prompt()), cast_slice(run.steering()));
         let input = ram.reset(Segment::Prompt, prompt.len() + steering.len());
         input[..prompt.len()].copy_from_slice(prompt);
         input[prompt.len()..].copy_from_slice(steering);
+        ram.reset(Segment::Cache, model.cache_layout().half_stride + size_of::<Sample>());
+        ram.reset(Segment::Scratch, model.scratch_layout().work.start);
+        self.overwrite(model, run, ram);
+    }
+
+    /// Adds a moment to a `timeline` of its position. `ram` is empty at first, and then as this has left it,
+    /// so that the prompt is copied and compared only once.
+    pub fn record(&self, model: &Model, run: &Run, ram: &mut Ram, timeline: &mut Timeline) {
+        match ram.get(Segment::Prompt) {
+            [] => self.write(model, run, ram),
+            _ => self.overwrite(model, run, ram),
+        }
+        timeline.follow(ram);
+    }
+
+    fn overwrite(&self, model: &Model, run: &Run, ram: &mut Ram) {
+        let mut header = Header::new(run.task());
+        (header.output_len, header.finished) = (self.output.len() as u32, self.finished.into());
+        header.state = self.state;
         ram.set(Segment::Header, &header.to_leaf());
         let output: &[u8] = cast_slice(&self.output);
         let room = ram.reset(Segment::Output, output.len() + size_of::<Token>());
         room[..output.len()].copy_from_slice(output);
         let layout = model.cache_layout();
-        let row = ram.reset(Segment::Cache, layout.half_stride + size_of::<Sample>());
+        let row = ram.get_mut(Segment::Cache);
         row[..layout.row_bytes].copy_from_slice(cast_slice(&self.row));
-        row[layout.half_stride..].copy_from_slice(bytemuck::bytes_of(&self.sample));
-        let layout = model.scratch_layout();
-        self.scratch.write(layout, ram.reset(Segment::Scratch, layout.work.start));
+        let sample = bytemuck::bytes_of(&self.sample);
+        row[layout.half_stride..][..sample.len()].copy_from_slice(sample);
+        self.scratch.write(model.scratch_layout(), ram.get_mut(Segment::Scratch));
     }
 
     /// The inverse of [`Self::write`].

@@ -91,8 +91,7 @@ impl Replay {
         let mut timeline = Timeline::new(self.model().image(), tree, position);
         let mut ram = Ram::default();
         self.walk(position, nodes, |record, at| {
-            at.write(record.engine.model(), &record.run, &mut ram);
-            timeline.record(&ram);
+            at.record(record.engine.model(), &record.run, &mut ram, &mut timeline);
         });
         timeline
     }
