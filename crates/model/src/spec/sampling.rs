@@ -61,28 +61,46 @@ pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize
         return Sample { draw, mass: 0, squares, token, padding: 0 };
     }
     let rate = RATE_AT_UNIT_TEMPERATURE / u64::from(sampling.temperature_q16);
+    // As one loop, these two are not vectorised.
     let mut weights = vec![0; logits.len()];
     for (place, &logit) in weights.iter_mut().zip(logits) {
-        *place = weight(tables, best.wrapping_sub(logit) as u32, rate);
+        *place = exponent(best.wrapping_sub(logit) as u32, rate) as i32;
+    }
+    for place in &mut weights {
+        *place = exp2_minus(tables, *place as u32);
     }
 
     let least = least_weight_in_nucleus(tables, &weights, sampling.top_p_q16);
     let mass = mass(&weights, least);
     let target = ((u128::from(draw) * u128::from(mass)) >> 64) as u64;
-    let mut passed = 0;
-    let falls_short = |&&weight: &&i32| {
-        passed += if weight >= least { weight as u64 } else { 0 };
-        passed <= target
-    };
-    let token = weights.iter().take_while(falls_short).count() as Token;
-    Sample { draw, mass, squares, token, padding: 0 }
+    Sample { draw, mass, squares, token: first_past(&weights, least, target), padding: 0 }
+}
+
+/// The first token at which the sum of the weights that are at least `least` exceeds `target`.
+#[inline(always)]
+fn first_past(weights: &[i32], least: i32, mut target: u64) -> Token {
+    let mut token = 0;
+    // Whole blocks first, since their sums are vectorised.
+    for size in [256, 1] {
+        for block in weights[token..].chunks(size) {
+            let Some(rest) = target.checked_sub(mass(block, least)) else { break };
+            target = rest;
+            token += block.len();
+        }
+    }
+    token as Token
 }
 
 /// The softmax weight of a token whose logit is so far `behind` the best. `rate` is log2(e) over the temperature.
 #[inline(always)]
 pub(crate) fn weight(tables: &Tables, behind: u32, rate: u64) -> i32 {
+    exp2_minus(tables, exponent(behind, rate))
+}
+
+#[inline(always)]
+fn exponent(behind: u32, rate: u64) -> u32 {
     let exponent = u64::from(behind).wrapping_mul(rate) >> (2 * ACTIVATION_BITS - EXPONENT_BITS);
-    exp2_minus(tables, exponent.min((1 << CUTOFF_BITS) - 1) as u32)
+    exponent.min((1 << CUTOFF_BITS) - 1) as u32
 }
 
 /// The sum of the weights that are at least `least`.
