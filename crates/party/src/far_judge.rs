@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Landmark};
 use tollgate_model::Model;
 use tollgate_protocol::*;
+use tollgate_protocol::{Access, Admission};
 use tollgate_vm::tokens_root;
 use tollgate_wire::*;
 
@@ -238,6 +239,10 @@ impl Judge for FarJudge {
                 self.asked_for_pending_moves_at.lock().unwrap().get_or_insert_with(Instant::now);
                 Reply::PendingMoves(Page { items: vec![], next: None })
             }
+            Query::Access(_) => Reply::Access(Access {
+                is_public: false,
+                admission: Admission { version: 1, is_admitted: true },
+            }),
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::LateServers(_) => Reply::LateServers(Page { items: vec![], next: None }),
             Query::Overview => Reply::Overview(overview(&self.lies)),

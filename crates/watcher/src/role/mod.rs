@@ -20,7 +20,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 use tollgate_client::{Client, Party, Relay};
-use tollgate_model::Engine;
+use tollgate_model::{Engine, Model};
 use tollgate_model_import::ModelName;
 use tollgate_party::account::Account;
 use tollgate_party::device::Hardware;
@@ -192,6 +192,7 @@ async fn start(
 ) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
+    let key = identity.key();
     let client = hooks.connect(&directory.as_party(&identity));
     let (data, cluster) = (args.data.clone(), client.cluster());
     link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
@@ -202,12 +203,15 @@ async fn start(
     let has_file = !matches!(args.model, ModelName::Tiny);
     let model = weights(&client, args.model).await?;
     // Games wait for these, and each round trip comes out of the allowance.
-    let (manifest, overview, view) =
-        tokio::join!(registered(&client, &model), client.overview(), client.account(party.key()));
+    let (manifest, overview, view, access) = tokio::join!(
+        registered(&client, &model),
+        client.overview(),
+        client.account(key),
+        client.access(key)
+    );
     let manifest = manifest?;
     let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share);
-    let obligations =
-        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    let obligations = Obligations { client: client.clone(), key, side: Side::Challenger };
     let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
     if view.as_ref().is_some_and(|it| has_other_models(it, manifest.root())) {
         // First, so that no audit can come after the check.
@@ -259,7 +263,7 @@ async fn start(
             staking().await;
         }
         // One that is winding down only plays its open games, and those need no admission.
-        if lot.is_some() {
+        if !access.reads_all() && lot.is_some() {
             admitted(&party, probes).await;
         }
         // Before the checks, whose replays would slow it.
@@ -290,18 +294,26 @@ async fn start(
     tokio::spawn(take_process_number(party.clone()));
     publish(probes, account, &watcher, &player_runtime, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
-    let held = seat.clone();
-    let watching = async move {
-        tokio::select! {
-            result = bookmark.clone().follow(watcher.progress()) => result,
-            error = soundness.guard(model) => {
-                disown_finds_now(&bookmark);
-                held.leave().await;
-                Err(error)
-            }
-        }
-    };
+    let watching = watch(bookmark, watcher, soundness, model, seat.clone());
     Ok((obligations, seat, watching))
+}
+
+/// Keeps the bookmark up to date, until that fails or this machine is shown to compute wrongly.
+async fn watch(
+    bookmark: Arc<Bookmark>,
+    watcher: Watcher,
+    soundness: Arc<Soundness>,
+    model: Arc<Model>,
+    seat: Arc<Seat>,
+) -> anyhow::Result<()> {
+    tokio::select! {
+        result = bookmark.clone().follow(watcher.progress()) => result,
+        error = soundness.guard(model) => {
+            disown_finds_now(&bookmark);
+            seat.leave().await;
+            Err(error)
+        }
+    }
 }
 
 /// See [`Setup::lot`]. A watcher with no seat and no share is winding down, and must take on no new game.
