@@ -19,7 +19,8 @@ use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
     AnswerNo, AnswerRef, Batch, ClusterId, Credits, Effect, Filing, LogTime, LoggedBatch, Manifest,
-    Order, PartyKey, Query, Reply, Salt, Sampling, Signed, Status, Tariff, Task, Transaction,
+    Order, PartyKey, Query, Reply, Salt, Sampling, Scope, Signed, Status, Tariff, Task,
+    Transaction,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
@@ -31,10 +32,11 @@ use crate::test_market::{FORTUNE, VOCABULARY, counting_model};
 
 /// Few accounts and large batches, so that a claim's cost is mostly the store's, which is what can grow.
 const USERS: u32 = 100;
+const CLAIMS_PER_BATCH: usize = 50;
 const CLAIMS_PER_ENTRY: u64 = 1000;
 /// The store is looked at after every so many claims.
 const PART: u64 = 2_000_000;
-const RESTARTS: u64 = 3;
+const RESTARTS: u64 = 4;
 /// How many are filed after each restart. Each number leaves another length of log to apply again.
 const CLAIMS_PER_RESTART: u64 = 103_000;
 const SAMPLE: u64 = 1000;
@@ -50,6 +52,10 @@ pub fn run(answers: u64, tokens: u64) {
         let mut solo = on_cores_of(0, || command.arg(directory.path()).spawn()).unwrap();
         assert_eq!(solo.wait().unwrap().code(), None, "it ends by being killed");
         filed += count;
+        if filed == answers + (RESTARTS - 1) * CLAIMS_PER_RESTART {
+            println!("the last start reads every row, as one after an error does");
+            File::create(directory.path().join("0/state/check-all-rows")).unwrap();
+        }
         for_each_file(directory.path(), &mut |file| {
             file.sync_all().unwrap();
             fadvise(file, 0, None, Advice::DontNeed).unwrap();
@@ -175,11 +181,11 @@ impl Shop {
             for first in answers.clone().step_by(CLAIMS_PER_ENTRY as usize) {
                 let filings =
                     (first..answers.end.min(first + CLAIMS_PER_ENTRY)).map(|no| shop.claim(no));
-                let (claims, payloads): (_, Vec<_>) =
+                let (claims, payloads): (Vec<_>, Vec<_>) =
                     filings.map(|it| (Transaction::from(it.claim), it.payload)).unzip();
-                entries
-                    .blocking_send((vec![unsigned(server_of(first), claims)], payloads))
-                    .unwrap();
+                let batches = claims.chunks(CLAIMS_PER_BATCH);
+                let entry = batches.map(|claims| unsigned(server_of(first), claims.into()));
+                entries.blocking_send((entry.collect(), payloads)).unwrap();
             }
             used(ClockId::ThreadCPUTime)
         };
@@ -196,12 +202,16 @@ impl Shop {
     }
 
     async fn read_back(&self, solo: &Solo, no: u64) {
-        let Filing { claim, .. } = self.claim(no);
+        let Filing { claim, payload } = self.claim(no);
         let answer = AnswerRef::Id(claim.id());
         let reply = solo.query(Query::Answer { answer, games_from: 0 }).await.unwrap();
         let Reply::Answer(Some(view)) = reply else { panic!("answer {no} is lost") };
         assert_eq!((view.receipt.answer.0, view.receipt.root), (no, claim.root));
         assert_eq!(view.status, Status::Pending);
+        let reply = solo.query(Query::Transcripts(Scope::Only(vec![AnswerNo(no)]))).await.unwrap();
+        assert!(
+            matches!(reply, Reply::Transcripts(page) if page.items[0].prompt == payload.prompt)
+        );
     }
 }
 
