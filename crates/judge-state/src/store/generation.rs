@@ -20,6 +20,7 @@ use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 use super::digest::{Digest, Digests, FILLER, Kept, Keys, combine, damaged, explain, loses_rows};
 use super::directory::flush_directory;
 use super::inspection::{check_files, inspect};
+use super::key_filter::KeyFilter;
 use super::recent_writes::{FoundWrites, RecentWrites};
 use super::scrub::{Checks, Doubt};
 use super::tuning::{open_database, options};
@@ -50,6 +51,8 @@ pub struct Generation {
     pub tables: Vec<Keyspace>,
     position: Keyspace,
     database: Database,
+    /// Covers [`Table::Purchases`]. Whatever first reads or writes all of that table completes it.
+    pub purchases: KeyFilter,
     /// Keeps an export from starting in the middle of a checkpoint.
     writing: Mutex<()>,
     /// What [`FIRST_TOKENS`] was when files were last deleted.
@@ -71,7 +74,16 @@ impl Generation {
         let tables = tables.into_iter().collect::<io::Result<_>>()?;
         let position = keyspace(POSITION, Table::Singles)?;
         let (writing, forgotten, forgotten_games) = Default::default();
-        Ok(Self { tables, position, database, writing, forgotten, forgotten_games, directory })
+        Ok(Self {
+            tables,
+            position,
+            database,
+            purchases: KeyFilter::new(),
+            writing,
+            forgotten,
+            forgotten_games,
+            directory,
+        })
     }
 
     /// Opens one that has been chosen, if its tables are all as of one checkpoint.
@@ -90,9 +102,14 @@ impl Generation {
         let prove = |table: Table| {
             let mut found = Digest::default();
             for row in generation.rows(table, kept.keys(table), SeqNo::MAX) {
-                row.map(|(key, value)| found.add(&key, &value))?;
+                let (key, value) = row?;
+                found.add(&key, &value);
+                generation.note_key(table, &key);
             }
             seal.digests[table as usize].require(found, table)?;
+            if table == Table::Purchases {
+                generation.purchases.complete();
+            }
             check_files(&generation.tables[table as usize].tree).collect::<io::Result<()>>()
         };
         let unproven = generation.tables_to_read(&found, small_bytes)?;
@@ -137,6 +154,20 @@ impl Generation {
         row.map(|row| Ok((borsh::from_slice(&row.value)?, row.key.seqno))).transpose()
     }
 
+    pub fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        if table == Table::Purchases && self.purchases.rules_out(key) {
+            return Ok(None);
+        }
+        Ok(self.tables[table as usize].get(key).map_err(explain)?.map(Bytes::from))
+    }
+
+    /// `table` has this key, or is about to.
+    pub fn note_key(&self, table: Table, key: &[u8]) {
+        if table == Table::Purchases {
+            self.purchases.insert(key);
+        }
+    }
+
     /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
     pub fn warm(&self) {
         let is_read =
@@ -176,9 +207,16 @@ impl Generation {
 
     /// Checks every row, and then every file, in short steps.
     pub fn check_all(self: Arc<Self>) -> io::Result<Checks> {
-        let rows = self.clone().export()?.rows.map(|row| row.map(drop));
-        let files = (0..TABLES).flat_map(move |table| check_files(&self.tables[table].tree));
-        Ok(Box::new(rows.chain(files)))
+        let generation = self.clone();
+        let note =
+            move |row: Row| generation.note_key(Table::ALL[usize::from(row.table)], &row.key);
+        let rows = self.clone().export()?.rows.map(move |row| row.map(&note));
+        // The caller stops at an error, so it gets this far only if the rows were right.
+        let files = std::iter::once_with(move || {
+            self.purchases.complete();
+            (0..TABLES).flat_map(move |table| check_files(&self.tables[table].tree))
+        });
+        Ok(Box::new(rows.chain(files.flatten())))
     }
 
     /// Pruned rows that the anchor had are still in their files.
@@ -309,6 +347,8 @@ impl Generation {
                 }
             }
         }
+        let purchases = changes.get(Table::Purchases as usize).into_iter().flatten();
+        purchases.for_each(|(key, _)| self.purchases.insert(key));
         batch.insert(&self.position, RECENT_WRITES, borsh::to_vec(&writes)?);
         batch.insert(&self.position, POSITION, borsh::to_vec(seal)?);
         let _writing = self.writing.lock();
@@ -337,7 +377,7 @@ impl Generation {
                 }
             }
             for (key, value) in changes.get(table as usize).into_iter().flatten() {
-                let old = self.tables[table as usize].get(&key[..]).map_err(explain)?;
+                let old = self.get(table, key)?;
                 undo.as_mut().map(|undo| undo.add(table, key, old.as_deref())).transpose()?;
                 if after.contains(table, key) {
                     old.inspect(|old| digest.remove(key, old));

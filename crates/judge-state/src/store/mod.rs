@@ -7,6 +7,7 @@ mod directory;
 mod footprint;
 mod generation;
 mod inspection;
+mod key_filter;
 mod log;
 mod recent_writes;
 mod scrub;

@@ -94,6 +94,7 @@ impl FileState {
                 lock.0.sync_all()?;
                 let generation = Generation::open(path(0), false)?;
                 generation.commit(&Changes::new(), &Seal::default())?;
+                generation.purchases.complete();
                 generation
             }
         };
@@ -134,8 +135,7 @@ impl StateDisk for FileState {
             return Ok(None);
         }
         self.scrub.check()?;
-        let value = self.current.read().tables[usize::from(table)].get(key).map_err(explain);
-        Ok(self.doubt.raise_on_error(value)?.map(Bytes::from))
+        self.doubt.raise_on_error(self.current.read().get(Table::ALL[usize::from(table)], key))
     }
 
     fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
@@ -253,6 +253,7 @@ impl Staged for Incoming {
         self.bytes += bytes.sum::<usize>();
         for row in rows.iter().filter(|row| self.kept.admit(row)) {
             self.digests[usize::from(row.table)].add(&row.key, &row.value);
+            self.generation.note_key(Table::ALL[usize::from(row.table)], &row.key);
         }
         self.run.extend(rows);
         if self.bytes < RUN_BYTES { Ok(()) } else { self.write_run().map_err(explain) }
@@ -265,6 +266,7 @@ impl Staged for Incoming {
     fn install(mut self: Box<Self>, position: Position) -> io::Result<()> {
         self.write_run().map_err(explain)?;
         self.generation.commit(&Changes::new(), &Seal { position, digests: self.digests })?;
+        self.generation.purchases.complete();
         self.generation.choose()?;
         let old = std::mem::replace(&mut *self.current.write(), Arc::new(self.generation));
         old.retire()
@@ -347,4 +349,37 @@ fn the_snapshot_that_was_installed_last_is_the_state_whichever_began_to_arrive_f
     drop((reader, state));
     fs::rename(&aside, directory.join("2")).unwrap();
     assert_eq!(FileState::open(&directory).unwrap().position().unwrap().index, 20);
+}
+
+#[test]
+fn every_purchase_is_found_however_the_filter_of_their_keys_was_filled() {
+    use crate::host::Key;
+
+    let directory = tempfile::tempdir().unwrap();
+    let table = Table::Purchases as TableNo;
+    let is_filtering = |state: &FileState| {
+        let is_filtering = state.current().purchases.rules_out(b"absent");
+        let found = ["staged", "written", "absent"]
+            .map(|key| state.get(table, key.as_bytes()).unwrap().is_some());
+        assert_eq!(found, [true, true, false]);
+        is_filtering
+    };
+    let state = FileState::open(directory.path()).unwrap();
+    let mut staged = state.stage().unwrap();
+    staged.extend(vec![Row { table, key: "staged".into(), value: "1".into() }]).unwrap();
+    staged.install(Position::default()).unwrap();
+    let mut changes: Changes = vec![<_>::default(); Table::ALL.len()];
+    changes[usize::from(table)].insert(Key::new(b"written"), Some("2".into()));
+    state.checkpoint(&changes, Position::default()).unwrap();
+    assert!(is_filtering(&state));
+    drop(state);
+
+    let open = |small_table_bytes, scrub_after| {
+        FileState::open_with(directory.path(), small_table_bytes, scrub_after).unwrap()
+    };
+    assert!(is_filtering(&open(u64::MAX, Duration::MAX)));
+    assert!(!is_filtering(&open(0, Duration::MAX)));
+    let scrubbed = open(0, Duration::ZERO);
+    let mut looks = (0..24_000).inspect(|_| thread::sleep(Duration::from_millis(5)));
+    assert!(looks.any(|_| is_filtering(&scrubbed)));
 }
