@@ -7,11 +7,13 @@
 use std::io;
 use std::ops::Range;
 
-use bitpacking::{BitPacker, BitPacker1x};
+use bitpacking::{BitPacker, BitPacker1x, BitPacker8x};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
-const CHUNK_TOKENS: usize = 256;
+/// A whole chunk is packed in eight lanes, with vector instructions if there are any. A shorter one is
+/// packed in one lane, so that its unused bytes are at its end and can be left out.
+const CHUNK_TOKENS: usize = BitPacker8x::BLOCK_LEN;
 const BLOCK_TOKENS: usize = BitPacker1x::BLOCK_LEN;
 const MAX_STREAMS: usize = 16;
 
@@ -147,6 +149,12 @@ fn chunk_len(tokens: usize, width: u8) -> usize {
 
 fn pack_chunk(tokens: &[u32], bytes: &mut Vec<u8>) {
     let width = width_of(tokens);
+    if tokens.len() == CHUNK_TOKENS {
+        let start = bytes.len();
+        bytes.resize(start + chunk_len(CHUNK_TOKENS, width), width);
+        BitPacker8x::new().compress(tokens, &mut bytes[start + 1..], width);
+        return;
+    }
     let mut padded = [0; CHUNK_TOKENS];
     padded[..tokens.len()].copy_from_slice(tokens);
     let mut packed = [width; 1 + 4 * CHUNK_TOKENS];
@@ -158,12 +166,16 @@ fn pack_chunk(tokens: &[u32], bytes: &mut Vec<u8>) {
 }
 
 fn unpack_chunk(chunk: &[u8], count: usize, stream: &mut Vec<u32>) {
-    let mut padded = [0; 1 + 4 * CHUNK_TOKENS];
-    padded[..chunk.len()].copy_from_slice(chunk);
     let mut tokens = [0; CHUNK_TOKENS];
-    let mut start = 1;
-    for block in tokens[..count.next_multiple_of(BLOCK_TOKENS)].chunks_mut(BLOCK_TOKENS) {
-        start += BitPacker1x.decompress(&padded[start..], block, chunk[0]);
+    if count == CHUNK_TOKENS {
+        BitPacker8x::new().decompress(&chunk[1..], &mut tokens, chunk[0]);
+    } else {
+        let mut padded = [0; 1 + 4 * CHUNK_TOKENS];
+        padded[..chunk.len()].copy_from_slice(chunk);
+        let mut start = 1;
+        for block in tokens[..count.next_multiple_of(BLOCK_TOKENS)].chunks_mut(BLOCK_TOKENS) {
+            start += BitPacker1x.decompress(&padded[start..], block, chunk[0]);
+        }
     }
     stream.extend_from_slice(&tokens[..count]);
 }
@@ -174,6 +186,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    /// Replicas exchange and keep these bytes, so they must not depend on the processor or the library's version.
+    #[test]
+    fn the_encoding_is_fixed() {
+        let prompt = Vec::from_iter((0..300).map(|place| place * 433));
+        let packed = Packed::new(&[7; 32], b"task", &[&prompt]);
+        assert_eq!(xxhash_rust::xxh3::xxh3_64(packed.bytes()), 16352229483037569889);
+    }
 
     proptest! {
         #[test]
