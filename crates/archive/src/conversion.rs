@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, params_from_iter};
-use tollgate_protocol::{By, Genesis, encode};
+use tollgate_protocol::{By, Genesis, Salt, encode};
 
 use crate::checksums::check;
 use crate::error::{Error, Result};
@@ -91,8 +91,10 @@ fn copy_row(
         // It counts the old file's.
         (("singles", _), [Value::Text(name), _]) if name == "checkpoints" => return Ok(()),
         (("singles", _), [Value::Text(name), Value::Blob(head)]) if name == "head" => {
-            head.extend(encode(&Head::default().frontiers));
+            let Head { frontiers, publications, .. } = Head::default();
+            head.extend(encode(&(frontiers, publications)));
         }
+        (("tokens", _), [_, Value::Blob(task), ..]) => task.extend(encode(&Salt::NONE)),
         (("models", FORMAT_3), [_, Value::Blob(manifest)]) => manifest.push(0),
         _ => {}
     }

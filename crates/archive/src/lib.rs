@@ -2,7 +2,10 @@
 //!
 //! The archive repeats none of the rules. An entry only marks the answers and accounts that it has
 //! touched, and their rows are then copied from the rules' state. Assertions and step proofs are
-//! copied at once, since the state may prune them. Tokens and games are taken from the entry itself.
+//! copied at once, since the state may prune them. Games are taken from the entry itself.
+//!
+//! The log has no tokens. The archive lists the public answers whose tokens it [wants](Archive::wanted), and
+//! its mirror fetches them.
 //!
 //! A [`Recorder`] gathers those changes on the thread that verifies the log, and another thread writes
 //! them. Each transaction also holds the index of its last entry. Entries up to that index are
@@ -28,7 +31,7 @@ pub use crate::read::accounts::Parties;
 pub use crate::read::answers::Answers;
 pub use crate::read::search::Found;
 pub use crate::records::{
-    Account, Answer, Assertion, Audit, Branch, Deviation, EarlierGame, Earnings, Ending, Game,
-    GameId, Gap, Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
+    Account, Answer, Assertion, Audit, Branch, Commitment, Deviation, EarlierGame, Earnings,
+    Ending, Game, GameId, Gap, Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};

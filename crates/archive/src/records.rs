@@ -5,9 +5,10 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountView, AnswerNo, AssertionNo, AuditStatus, By, Counts, Credits, Fingerprint, Funds,
-    HistoryRound, Interval, Lengths, LogTime, Offer, PartyKey, Receipt, Record, Root, Side, Speed,
-    Status, Task, Token, Verdict,
+    HistoryRound, Interval, Lengths, LogTime, Offer, OutputKey, PartyKey, Receipt, Record, Root,
+    Side, Speed, Status, Task, Token, Transcript, Verdict,
 };
+use tollgate_vm::{Image, MAX_STOP_TOKENS};
 
 /// How far the archive has come, and how its mirror is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +33,8 @@ pub struct Head {
     pub written_unix_ms: u64,
     /// Each model's [frontier](tollgate_protocol::Staffing::frontier), in the order of `seats`.
     pub frontiers: Vec<LogTime>,
+    /// How many answers had been published.
+    pub publications: u64,
 }
 
 impl Head {
@@ -180,6 +183,8 @@ pub struct Answer {
     pub open_games: u64,
     /// Whether the judge had pruned its games when it was copied from a snapshot.
     pub was_pruned: bool,
+    /// Whether anyone may read its tokens.
+    pub is_public: bool,
 }
 
 /// An answer's audit.
@@ -198,7 +203,7 @@ pub struct Audit {
 }
 
 /// All that it takes to run an answer again.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
 pub struct Tokens {
     /// What was ordered.
     pub task: Task,
@@ -206,6 +211,38 @@ pub struct Tokens {
     pub prompt: Vec<Token>,
     /// The claimed output.
     pub output: Vec<Token>,
+}
+
+impl From<Transcript> for Tokens {
+    fn from(Transcript { task, prompt, output, .. }: Transcript) -> Self {
+        Self { task, prompt, output }
+    }
+}
+
+/// What a claim's public header says of its tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commitment {
+    /// The answer.
+    pub answer: AnswerNo,
+    /// Its model.
+    pub image: Image,
+    /// The first root of its run.
+    pub start_root: Root,
+    /// As in its receipt.
+    pub output_len: u32,
+    /// As in its receipt.
+    pub output_root: Root,
+}
+
+impl Commitment {
+    /// Whether these are the `tokens` that were claimed.
+    pub fn matches(&self, Tokens { task, prompt, output }: &Tokens) -> bool {
+        task.stop.len() <= MAX_STOP_TOKENS
+            && self.image.start_root(task) == self.start_root
+            && task.has_input(prompt)
+            && output.len() == self.output_len as usize
+            && OutputKey::of(task.salt).root(output) == self.output_root
+    }
 }
 
 /// Names one game among those on its answer.

@@ -85,10 +85,13 @@ CREATE TABLE answers (
     lost_games INTEGER NOT NULL DEFAULT 0,
     -- Whether the judge had pruned its games when it was copied from a snapshot.
     was_pruned INTEGER NOT NULL DEFAULT 0,
+    -- Whether anyone may read its tokens.
+    is_public INTEGER NOT NULL DEFAULT 0,
     checksum INTEGER AS (checksum(
         number, id, server, user, model, prompt_tokens, output_tokens, root, output_root, price,
         collateral, claimed_at, window_closes_at, status, decided_by, settled_at, refunded_by,
-        audit, audit_is_ordered, audit_price, auditor, audit_forced_by, games, lost_games, was_pruned
+        audit, audit_is_ordered, audit_price, auditor, audit_forced_by, games, lost_games, was_pruned,
+        is_public
     )) STORED
 );
 -- The judge accepts one answer for each first 8 bytes of an id.
@@ -126,6 +129,17 @@ CREATE TRIGGER move_sale AFTER UPDATE OF status ON answers BEGIN
     SET price = price + excluded.price, collateral = collateral + excluded.collateral;
 END;
 
+-- The first root of each run that is public or overturned. It binds the task and the prompt, so tokens from
+-- anywhere can be held against it. Those of a public answer are wanted until the mirror has asked for them.
+CREATE TABLE starts (
+    answer INTEGER PRIMARY KEY,
+    root BLOB NOT NULL,
+    is_wanted INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(answer, root, is_wanted)) STORED
+);
+CREATE INDEX wanted ON starts (answer) WHERE is_wanted;
+
+-- Those of public answers, and of all answers that a release before private markets has archived.
 CREATE TABLE tokens (
     answer INTEGER PRIMARY KEY,
     task BLOB NOT NULL,

@@ -4,7 +4,7 @@ use axum::Router;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::middleware::map_response;
 use axum::response::{Html, Response};
 use axum::routing::get;
@@ -13,7 +13,7 @@ use axum::routing::get;
 /// has the browser refuse anything else, for Trusted Types with no policy lets no string be parsed
 /// as HTML.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
 /// Every page is this one, whose script draws what the path names.
@@ -39,23 +39,37 @@ macro_rules! files {
 const FILES: &[(&str, &str, &str)] = &files! {
     "text/javascript": "main.js", "dom.js", "live.js", "words.js", "chart.js", "funnel.js",
         "market.js", "answer.js", "game.js", "parties.js", "playground.js", "lists.js",
-        "party.js", "mirror.js", "search.js";
+        "party.js", "mirror.js", "search.js", "gateway.js", "text.js";
     "text/css": "base.css", "parts.css", "game.css";
     "image/svg+xml": "icon.svg";
 };
 
 /// The pages beside `api`, and the headers that guard both.
-pub fn around(api: Router) -> Router {
+pub fn around(api: Router, gateway: Option<&Uri>) -> Router {
     let pages = PAGES.iter().fold(api, |router, path| router.route(path, get(SHELL)));
     let files = FILES.iter().fold(pages, |router, &(path, kind, text)| {
         router.route(path, get(([(CONTENT_TYPE, kind)], text)))
     });
+    let policy = policy(gateway);
+    let guard = move |response| guard(response, policy.clone());
     files.fallback((StatusCode::NOT_FOUND, SHELL)).layer(map_response(guard))
 }
 
-async fn guard(mut response: Response) -> Response {
+/// Pages may call the explorer and the `gateway`, and nothing else.
+fn policy(gateway: Option<&Uri>) -> HeaderValue {
+    let origin = |url: &Uri| {
+        // A policy has no way to spell an IPv6 address.
+        let host = url.host().filter(|host| !host.starts_with('[')).unwrap_or("*");
+        let port = url.port().map(|port| format!(":{port}")).unwrap_or_default();
+        Some(format!("{}://{host}{port}", url.scheme()?))
+    };
+    let gateway = gateway.and_then(origin).unwrap_or_default();
+    format!("connect-src 'self' {gateway}; {POLICY}").try_into().expect("a URL is fit for a header")
+}
+
+async fn guard(mut response: Response, policy: HeaderValue) -> Response {
+    response.headers_mut().insert(CONTENT_SECURITY_POLICY, policy);
     for (name, value) in [
-        (CONTENT_SECURITY_POLICY, POLICY),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (REFERRER_POLICY, "no-referrer"),
         (CACHE_CONTROL, "no-cache"),

@@ -24,7 +24,7 @@ pub struct Config {
     pub models: Vec<(Arc<Model>, Tokenizer)>,
     /// Names for watchers, which have none on the judge.
     pub watchers: BTreeMap<PartyKey, String>,
-    /// The base URL of the gateway that the playground buys from, if there is to be a playground.
+    /// The base URL at which browsers reach a gateway, for the playground and for buyers' own texts.
     pub gateway: Option<Uri>,
 }
 

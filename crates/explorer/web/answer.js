@@ -3,6 +3,7 @@
 import { card, facts, h, notice, show, table } from "./dom.js";
 import { pager, place } from "./lists.js";
 import { follow } from "./live.js";
+import { followText } from "./text.js";
 import {
   auditPill,
   count,
@@ -22,8 +23,11 @@ import {
 export function answerPage(main, name) {
   const [top, texts, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
   main.append(top, texts, rest);
-  let [text, rightCard, right, isFound] = [];
-  const drawTexts = () => text && show(texts, quotes(text, rightCard, right));
+  let [answer, text, rightCard, right] = [];
+  const drawTexts = () => {
+    if (text && answer.status === "overturned" && !rightCard) beginRightText();
+    return text && show(texts, quotes(answer, text, rightCard, right));
+  };
   const onText = (latest) => {
     text = latest;
     drawTexts();
@@ -33,17 +37,25 @@ export function answerPage(main, name) {
     [rightCard, right] = latest;
     drawTexts();
   };
-  const draw = (answer) => {
+  const runAgain = () => {
+    rightCard = () => card(RIGHT_TITLE);
+    followRightText(answer, text.transcript, onRightText);
+  };
+  const beginRightText = () => (text.transcript ? (rightCard = offerToRunAgain) : runAgain());
+  texts.addEventListener("click", ({ target }) => {
+    if (target.name === "rerun" && rightCard === offerToRunAgain) runAgain();
+  });
+  const draw = (latest) => {
+    const hasNewReaders = latest.is_public !== answer?.is_public;
+    answer = latest;
     document.title = `Answer #${answer.number} · Tollgate`;
     const heading = h("h1", `Answer #${count(answer.number)}`);
     const title = h("div.title", heading, status(answer), auditPill(answer, "audit "));
     show(top, title, standing(answer), gapNote(answer));
     show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
-    const noText = (why) => show(texts, h("p.empty", why));
-    if (!isFound) follow(`answers/${name}/text`, 1000, onText, noText);
-    isFound = true;
+    if (hasNewReaders) followText(answer, onText, (...parts) => text || show(texts, parts));
     const isOver = answer.status !== "pending" && !answer.is_uncopied;
-    if (isOver && answer.status === "overturned") followRightText(answer, onRightText);
+    if (isOver) drawTexts();
     return isOver;
   };
   const missing = (why) => show(top, notice("No such answer", why));
@@ -57,33 +69,39 @@ function quote(pieces, tone, sameTokens = pieces.length) {
   return h("p.quote", harmless(same.join("")), mark);
 }
 
-function quotes({ prompt, output }, rightCard, right) {
-  const tokens = (pieces) => plural(pieces.length, "token");
+function quotes(answer, { prompt, output }, rightCard, right) {
   const hasDiverged = right && right.same_tokens < right.output.length;
-  const claimed = quote(output, "overturned", hasDiverged ? right.same_tokens : undefined);
+  const claimed = hasDiverged ? quote(right.claimed, "overturned", right.same_tokens) : quote(output);
   const cards = [
-    card("Prompt", tokens(prompt), quote(prompt)),
-    card(rightCard ? "The server's output" : "Output", tokens(output), claimed),
+    card("Prompt", plural(answer.prompt_tokens, "token"), quote(prompt)),
+    card(rightCard ? "The server's output" : "Output", plural(answer.output_tokens, "token"), claimed),
   ];
   return rightCard ? [cards[0], h("div.columns", cards[1], rightCard())] : h("div.columns", cards);
 }
 
+const RIGHT_TITLE = "The right output";
+
+function offerToRunAgain() {
+  const words = "The explorer can run the order again. That shows it your prompt, which it does not keep.";
+  return card(RIGHT_TITLE, null, h("p.aside", words), h("button", { name: "rerun" }, "Run it again"));
+}
+
 /**
  * Has the explorer run an overturned answer's order. `draw` is given a function that makes a card of
- * the right output so far, and that output.
+ * the right output so far, and that output. A private answer needs its `transcript`.
  */
-export function followRightText({ id }, draw) {
-  const title = "The right output";
+export function followRightText({ id }, transcript, draw) {
   const onRun = (right) => {
     const body = () => [
       quote(right.output, "final", right.same_tokens),
       h("p.aside.note", remark(right)),
     ];
-    draw(() => card(title, plural(right.output.length, "token"), body()), right);
+    draw(() => card(RIGHT_TITLE, plural(right.output.length, "token"), body()), right);
     return right.is_over;
   };
-  const missing = (why) => draw(() => card(title, null, h("p.empty", why)));
-  follow(`answers/${id}/right-text`, 500, onRun, missing);
+  const missing = (why) => draw(() => card(RIGHT_TITLE, null, h("p.empty", why)));
+  const options = transcript && { method: "POST", body: transcript };
+  follow(`answers/${id}/right-text`, 500, onRun, missing, null, options);
 }
 
 function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }) {

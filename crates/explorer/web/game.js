@@ -18,6 +18,8 @@ export function gamePage(main, answer, name) {
   let [game, text] = [];
   const draw = () => game && show(main, page(game, text, path));
   const onGame = (latest) => {
+    const hasOpened = latest.answer.is_public && !game?.answer.is_public;
+    if (hasOpened) follow(`answers/${answer}/text`, 1000, onText, () => {});
     game = latest;
     document.title = `A game on answer #${game.answer.number} · Tollgate`;
     draw();
@@ -29,7 +31,6 @@ export function gamePage(main, answer, name) {
     return true;
   };
   follow(`${path}?${BRANCH}`, 400, onGame, (why) => show(main, notice("No such game", why)));
-  follow(`answers/${answer}/text`, 1000, onText, () => {});
 }
 
 function page(game, text, path) {

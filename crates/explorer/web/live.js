@@ -5,14 +5,16 @@ const troubles = new Map();
 const READ_TIMEOUT_MS = 8000;
 
 /** The JSON at `/api/PATH`. An error has the explorer's own words, and its `status`. */
-async function read(path) {
-  const response = await request(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
-  return response.json();
+async function read(path, options) {
+  const signal = AbortSignal.timeout(READ_TIMEOUT_MS);
+  const away = "The explorer does not answer, so this page may be out of date.";
+  return (await send(`/api/${path}`, { signal, ...options }, away)).json();
 }
 
-export async function request(path, options) {
-  const response = await fetch(`/api/${path}`, options).catch(() => {
-    throw new Error("The explorer does not answer, so this page may be out of date.");
+/** The response from `url`, if it is a success. If nothing answers, the error says `away`. */
+export async function send(url, options, away) {
+  const response = await fetch(url, options).catch(() => {
+    throw new Error(away);
   });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
@@ -23,11 +25,11 @@ export async function request(path, options) {
 /**
  * Calls `draw` with what is at `path`, again and again until it returns true. `missing` is told
  * while nothing is there, since the mirror may not have come to it yet. Other errors leave the
- * page as it was, under a banner, and `failed` is told.
+ * page as it was, under a banner, and `failed` is told. `options` are those of `fetch`.
  */
-export async function follow(path, intervalMs, draw, missing, failed) {
+export async function follow(path, intervalMs, draw, missing, failed, options) {
   for (;;) {
-    const reply = await read(path).catch((error) => error);
+    const reply = await read(path, options).catch((error) => error);
     const isMissing = missing && reply.status === 404;
     report(path, reply instanceof Error && !isMissing && reply.message);
     if (isMissing) missing(reply.message);

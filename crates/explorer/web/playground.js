@@ -2,10 +2,11 @@
 
 import { followRightText, games, standing } from "./answer.js";
 import { card, h, notice, show } from "./dom.js";
-import { follow, request } from "./live.js";
+import { apiKey, callGateway, keepApiKey } from "./gateway.js";
+import { follow } from "./live.js";
+import { followText } from "./text.js";
 import { count, harmless, status } from "./words.js";
 
-const KEY_SLOT = "tollgate-api-key";
 const PURCHASE_SLOT = "tollgate-purchase";
 /** How long the gateway may be silent before the page says so. */
 const SILENCE_MS = 4000;
@@ -15,24 +16,24 @@ export function playgroundPage(main) {
   document.title = "Playground · Tollgate";
   // `tollgate up` prints a link with the key after the `#`, where no server or log sees it.
   const linked = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (linked) sessionStorage.setItem(KEY_SLOT, linked);
+  if (linked) keepApiKey(linked);
   history.replaceState(null, "", location.pathname);
 
-  const offer = ({ rows }) => {
+  const offer = (gateway, { rows }) => {
     const listed = rows.filter((row) => row.offer?.is_listed);
     const servers = listed.map((row) => ({ ...row.party, ...row.offer }));
     const waiting = "No server has an offer. This page opens by itself once one has.";
     show(main, servers.length === 0 && notice("No server", waiting));
-    return servers.length > 0 && open(main, servers);
+    return servers.length > 0 && open(main, gateway, servers);
   };
-  follow("mirror", 1000, ({ has_playground }) => {
-    if (has_playground) follow("parties?list=servers", 1000, offer);
+  follow("mirror", 1000, ({ gateway }) => {
+    if (gateway) follow("parties?list=servers", 1000, (list) => offer(gateway, list));
     else main.append(notice("No playground", "This explorer was started without --gateway."));
     return true;
   });
 }
 
-function open(main, servers) {
+function open(main, gateway, servers) {
   const [form, result] = [orderForm(servers), h("div")];
   const lead =
     "Ask an honest server or a cheater. A watcher runs every answer again, and disputes a wrong one.";
@@ -41,12 +42,12 @@ function open(main, servers) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const { key, server, prompt, limit, send } = form.elements;
-    sessionStorage.setItem(KEY_SLOT, key.value.trim());
+    keepApiKey(key.value);
     const purchase = h("div.stack");
     result.replaceChildren(purchase);
     sessionStorage.removeItem(PURCHASE_SLOT);
     send.disabled = true;
-    await buy(purchase, key.value.trim(), {
+    await buy(purchase, gateway, {
       model: servers.find((row) => row.key === server.value).model,
       provider: { only: [server.value] },
       messages: [{ role: "user", content: prompt.value }],
@@ -86,11 +87,11 @@ function orderForm(servers) {
     required: "",
     placeholder: "api_key in cluster.json",
   });
-  key.value = sessionStorage.getItem(KEY_SLOT) ?? "";
+  key.value = apiKey();
   return h(
     "form.card.order",
     field(
-      "Prompt (public to every watcher)",
+      "Prompt (the seller and the watchers read it, and this explorer does if the answer falls)",
       h("textarea", { name: "prompt", rows: 3, required: "" }, QUESTION),
     ),
     field("Server", h("select", { name: "server" }, cheapestFirst.map(option))),
@@ -103,13 +104,12 @@ function orderForm(servers) {
   );
 }
 
-async function buy(purchase, key, order) {
+async function buy(purchase, gateway, order) {
   const [output, fate] = [h("p.quote"), h("div.stack")];
-  const headers = { authorization: `Bearer ${key}` };
   const words = "The gateway has not answered yet. It may be busy, or stopped. Still waiting…";
   const silence = h("p.banner.disputed", { role: "status" }, words);
   const timer = setTimeout(() => purchase.append(silence), SILENCE_MS);
-  const asking = request("ask", { method: "POST", headers, body: JSON.stringify(order) });
+  const asking = callGateway(gateway, "chat/completions", order);
   const response = await asking.finally(() => {
     clearTimeout(timer);
     silence.remove();
@@ -153,7 +153,11 @@ function pursue(fate, completion) {
     );
     show(top, h("div.title", h("h2", name), status(answer), save), standing(answer));
     show(rest, games(answer));
-    if (answer.status === "overturned") followRightText(answer, (card) => show(right, card()));
+    const runAgain = ({ transcript }) => {
+      followRightText(answer, transcript, (card) => show(right, card()));
+      return true;
+    };
+    if (answer.status === "overturned") followText(answer, runAgain, (...it) => show(right, it));
     return answer.status !== "pending" || !fate.isConnected;
   };
   follow(`answers/${completion.id}`, 400, draw, waiting);

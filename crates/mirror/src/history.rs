@@ -1,51 +1,72 @@
 //! Feeding the archive.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tollgate_archive::{Deviation, Recorder};
+use tollgate_archive::{Archive, Commitment, Deviation, Recorder, Tokens};
 use tollgate_judge_state::{AppliedEntry, Durable, LiveRules, Witness};
-use tollgate_protocol::Genesis;
+use tollgate_protocol::{AnswerNo, Genesis};
 
 /// The [archive](tollgate_archive) that a mirror keeps.
-pub struct History(Mutex<Recorder>);
+pub struct History {
+    recorder: Mutex<Recorder>,
+    directory: PathBuf,
+}
 
 impl History {
     /// Opens the one in `directory`, or makes one.
     pub fn open(directory: &Path, genesis: &Genesis) -> io::Result<Self> {
-        Recorder::open(directory, genesis).map(|it| Self(it.into())).map_err(io::Error::from)
+        Ok(Self {
+            recorder: Recorder::open(directory, genesis)?.into(),
+            directory: directory.into(),
+        })
     }
 
     pub(crate) fn note_signature(&self, replica: usize, index: u64) {
-        self.0.lock().signed(replica, index);
+        self.recorder.lock().signed(replica, index);
     }
 
     pub(crate) fn last_index(&self) -> u64 {
-        self.0.lock().last_index()
+        self.recorder.lock().last_index()
     }
 
     /// Blocks until the last flush is durable, and says whether another would write more.
     pub(crate) fn has_backlog_once_written(&self) -> io::Result<bool> {
-        let flush = self.0.lock().last_flush();
+        let flush = self.recorder.lock().last_flush();
         flush.wait()?;
-        Ok(self.0.lock().has_backlog())
+        Ok(self.recorder.lock().has_backlog())
+    }
+
+    /// Blocks. An archive that another process has locked wants nothing for now.
+    pub(crate) fn wanted(&self, most: u32) -> io::Result<Vec<Commitment>> {
+        let wanted = Archive::open(&self.directory).and_then(|archive| archive.wanted(most));
+        match wanted.map_err(io::Error::from) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(Vec::new()),
+            wanted => wanted,
+        }
+    }
+
+    /// Blocks.
+    pub(crate) fn keep_tokens(&self, fetched: Vec<(AnswerNo, Option<Tokens>)>) -> io::Result<()> {
+        let flush = self.recorder.lock().keep_tokens(fetched)?;
+        Ok(flush.wait()?)
     }
 
     /// Blocks.
     pub(crate) fn note_deviation(&self, finding: String, has_stopped: bool) -> io::Result<()> {
-        let flush = self.0.lock().deviation(Deviation { finding, has_stopped });
+        let flush = self.recorder.lock().deviation(Deviation { finding, has_stopped });
         flush.and_then(|flush| flush.wait()).map_err(io::Error::from)
     }
 }
 
 impl Witness for History {
     fn resume(&self, index: u64, rules: &mut LiveRules) -> io::Result<()> {
-        self.0.lock().resume(index, rules).map_err(io::Error::from)
+        self.recorder.lock().resume(index, rules).map_err(io::Error::from)
     }
 
     fn record(&self, entry: &AppliedEntry, rules: &mut LiveRules) -> io::Result<()> {
-        let mut recorder = self.0.lock();
+        let mut recorder = self.recorder.lock();
         recorder.record(entry.index, &entry.transactions, entry.events, rules)?;
         if let Some(unix_ms) = entry.unix_ms {
             recorder.clock(rules.now(), unix_ms);
@@ -54,7 +75,7 @@ impl Witness for History {
     }
 
     fn flush(&self, rules: &mut LiveRules) -> io::Result<Durable> {
-        let flush = self.0.lock().flush(rules)?;
+        let flush = self.recorder.lock().flush(rules)?;
         Ok(Box::new(|| flush.wait().map_err(io::Error::from)))
     }
 }

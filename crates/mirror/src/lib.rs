@@ -13,6 +13,7 @@
 //! | `accusing`, `evidence` | turning a wrong signature into a file that anyone can [`verify`] |
 //! | `snapshots`, `base` | the signed state from which such a file's entries are run |
 //! | `relay`, `history` | passing the log and the feed on, and keeping the archive |
+//! | `tokens` | fetching and checking the tokens of public answers, which the log does not have |
 //!
 //! Nothing that a source sends is believed. Like a replica, a mirror reaches its machine only through
 //! traits, so the simulator runs it unchanged.
@@ -36,6 +37,7 @@ mod stretch;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::io;
 use std::sync::Arc;
@@ -113,6 +115,7 @@ impl Mirror {
             result = fetching::mind_epoch(parts, sources) => result?,
             result = checking::run(parts) => result?,
             result = snapshots::keep_base_recent(parts) => result?,
+            result = tokens::keep_fetching(parts, sources) => result?,
         }
         Ok(())
     }

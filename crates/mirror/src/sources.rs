@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, select_all};
+use futures::future::{BoxFuture, join_all, select_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Head, Signed, Snapshot, TERMS_PER_EPOCH};
+use tollgate_protocol::{Head, Query, Reply, Signed, Snapshot, TERMS_PER_EPOCH};
 use tollgate_wire::{
     Backoff, Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId,
 };
@@ -223,6 +223,12 @@ impl Source {
         let stream = line.borrow_and_update().as_ref().map(|judge| judge.log(request));
         let given_up = async move { line.changed().await };
         futures::stream::iter(stream).flatten().take_until(given_up).boxed()
+    }
+
+    /// None if there is no connection, or no reply in time.
+    pub fn ask(&self, query: Query) -> BoxFuture<'static, Option<Reply>> {
+        let asking = self.line.borrow().as_ref().map(|judge| judge.query(query));
+        Box::pin(async { timeout(SILENCE, asking?).await.ok()?.ok() })
     }
 
     /// Which replica this is, its latest head and its first heartbeat.

@@ -129,6 +129,14 @@ impl<S: Store> Rules<S> {
         Ok(Query::Transcripts(Scope::Only(screened)))
     }
 
+    /// The answer that was the `nth` to be published, counted from 0. A mirror that has missed some entries
+    /// has no other way to learn which old answers they have published.
+    pub fn nth_publication(&self, nth: u64) -> Option<AnswerNo> {
+        let state = &self.state;
+        (nth < state.readers.publications)
+            .then(|| self.read(&(), || state.nth_publication(nth)))??
+    }
+
     fn is_withheld(&self, reader: Option<PartyKey>, no: AnswerNo) -> bool {
         let state = &self.state;
         let may_read = || match reader {

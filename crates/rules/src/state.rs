@@ -73,6 +73,8 @@ pub(crate) struct Readers {
     pub is_public: bool,
     /// A key that was removed stays, so that a replayed transaction cannot admit it again.
     pub admissions: BTreeMap<PartyKey, Admission>,
+    /// How many answers have been published.
+    pub publications: u64,
 }
 
 /// What answers wait for once their windows have closed. It is saved whole.

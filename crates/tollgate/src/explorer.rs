@@ -30,8 +30,9 @@ pub struct Args {
     // Adds the playground, where visitors buy with their own API keys; there is no gain to measure.
     // It is off by default because it needs a gateway. Turn it on to let visitors try the market.
     // See journal/explorer.md.
-    /// The gateway that the playground buys from, such as http://127.0.0.1:8400/v1 [default: no playground]
-    #[arg(long, value_name = "URL", value_parser = plain_url)]
+    /// A gateway as browsers reach it, such as http://127.0.0.1:8400/v1. The playground buys there, and buyers
+    /// read their own answers there [default: neither]
+    #[arg(long, value_name = "URL", value_parser = web_url)]
     gateway: Option<Uri>,
     /// Where to serve the pages
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8480")]
@@ -78,8 +79,11 @@ fn named_key(text: &str) -> anyhow::Result<(PartyKey, String)> {
     Ok((key.parse()?, name.to_owned()))
 }
 
-fn plain_url(text: &str) -> anyhow::Result<Uri> {
+fn web_url(text: &str) -> anyhow::Result<Uri> {
     let url: Uri = text.parse()?;
-    ensure!(url.scheme_str() == Some("http"), "the gateway's URL must begin with http://");
+    ensure!(
+        matches!(url.scheme_str(), Some("http" | "https")),
+        "the gateway's URL must begin with http:// or https://"
+    );
     Ok(url)
 }

@@ -13,7 +13,7 @@ use tollgate_archive::{Archive, Error, GameId, Recorder};
 use tollgate_evidence::SavedStep;
 use tollgate_explorer::{Config, Explorer};
 use tollgate_model_import::Catalog;
-use tollgate_protocol::{AnswerNo, AnswerRef, Query, Reply};
+use tollgate_protocol::{AnswerNo, AnswerRef, Query, Reply, Transaction};
 use tollgate_rules::{MemoryStore, Rules};
 
 use self::converted::{converted_rules, genesis};
@@ -52,7 +52,10 @@ fn explore(mirror: &Path) -> impl Fn(&str) -> Value + use<> {
     runtime.spawn(axum::serve(listener, Explorer::new(config).router()).into_future());
     move |path| {
         let _serving = &runtime;
-        let mut reply = ureq::get(format!("http://{address}/api/{path}")).call().expect(path);
+        let mut reply = match ureq::get(format!("http://{address}/api/{path}")).call() {
+            Err(ureq::Error::StatusCode(403)) => return "private".into(),
+            reply => reply.expect(path),
+        };
         serde_json::from_slice(&reply.body_mut().read_to_vec().unwrap()).unwrap()
     }
 }
@@ -79,12 +82,37 @@ fn pages(fixture: &Fixture) -> impl Iterator<Item = (&String, &Value)> {
     fixture.facts["pages"].as_object().unwrap().iter()
 }
 
+fn is_text(path: &str) -> bool {
+    path.ends_with("/text")
+}
+
+#[test]
+fn a_converted_archive_shows_an_old_text_only_once_its_buyer_has_published_it() {
+    let fixture = Fixture::unpack(PAGES);
+    let mirror = convert(&fixture).unwrap();
+    let mut rules = start_mirror(&fixture, &mirror, 0);
+    let read = explore(&mirror);
+    let texts = Vec::from_iter(pages(&fixture).filter(|(path, _)| is_text(path)));
+    assert!(!texts.is_empty());
+    let mut recorder = Recorder::open(&mirror, &genesis(&fixture)).unwrap();
+    for (path, old) in texts {
+        assert_eq!(read(path), "private");
+        let answer = read(path.trim_end_matches("/text"));
+        let buyer = answer["user"]["key"].as_str().unwrap().parse().unwrap();
+        let id = answer["id"].as_str().unwrap().parse().unwrap();
+        rules.transact(buyer, &Transaction::Publish { id }).unwrap();
+        recorder.record(recorder.last_index() + 1, &[], &[], &mut rules).unwrap();
+        recorder.flush(&mut rules).unwrap().wait().unwrap();
+        assert_eq!(&read(path), old);
+    }
+}
+
 #[test]
 fn a_converted_archive_shows_all_that_the_old_explorer_showed() {
     let fixture = Fixture::unpack(PAGES);
     let read = explore(&convert(&fixture).unwrap());
     let mut resumed = 0;
-    for (path, old) in pages(&fixture) {
+    for (path, old) in pages(&fixture).filter(|(path, _)| !is_text(path)) {
         let mut new = read(path);
         // A timeout that was resumed is now a lost game of its own.
         if old["games"][0]["resumptions"] == 1 {

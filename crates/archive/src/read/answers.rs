@@ -2,25 +2,32 @@
 
 use rusqlite::Row;
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Credits, Lengths, LogTime, PartyKey, Receipt, Status,
+    AnswerNo, AnswerRef, Credits, Lengths, LogTime, Manifest, PartyKey, Receipt, Status,
 };
 
 use super::{Archive, party};
 use crate::error::Result;
-use crate::records::{Answer, Audit, Party, Tokens};
+use crate::records::{Answer, Audit, Commitment, Party, Tokens};
 use crate::schema::{AUDIT_STATUSES, decoded, integer, maybe_by, maybe_number, number, unpack};
 
 pub(super) const SELECT: &str = "
     SELECT number, answers.id, root, output_root, prompt_tokens, output_tokens, price, collateral,
         claimed_at, window_closes_at, status, decided_by, settled_at, model, games, lost_games,
         was_pruned, server.key, server.name, user.key, user.name, refunder.key, refunder.name,
-        audit, audit_is_ordered, audit_price, auditor.key, auditor.name, forcer.key, forcer.name
+        audit, audit_is_ordered, audit_price, auditor.key, auditor.name, forcer.key, forcer.name,
+        is_public
     FROM answers
     CROSS JOIN accounts server ON server.id = server
     CROSS JOIN accounts user ON user.id = user
     LEFT JOIN accounts refunder ON refunder.id = refunded_by
     LEFT JOIN accounts auditor ON auditor.id = auditor
     LEFT JOIN accounts forcer ON forcer.id = audit_forced_by";
+
+const COMMITMENTS: &str = "
+    SELECT answer, manifest, starts.root, output_tokens, output_root
+    FROM starts
+    CROSS JOIN answers ON number = answer
+    CROSS JOIN models ON models.id = model";
 
 /// A list of answers. Each has an index of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,8 +96,22 @@ impl Archive {
         self.all(&select, (integer(before.0), most, party), answer)
     }
 
-    /// An answer's tokens. None if the judge had dropped them before the
-    /// snapshot that the answer was copied from.
+    /// The `most` oldest public answers whose tokens the mirror has yet to fetch.
+    pub fn wanted(&self, most: u32) -> Result<Vec<Commitment>> {
+        let select = COMMITMENTS.replace("FROM starts", "FROM starts INDEXED BY wanted");
+        self.all(&format!("{select} WHERE is_wanted ORDER BY answer LIMIT ?"), [most], commitment)
+    }
+
+    /// Whether these are the `tokens` of an overturned or a public answer.
+    pub fn are_claimed(&self, answer: AnswerNo, tokens: &Tokens) -> Result<bool> {
+        let select = format!("{COMMITMENTS} WHERE answer = ?");
+        Ok(self
+            .first(&select, [integer(answer.0)], commitment)?
+            .is_some_and(|it| it.matches(tokens)))
+    }
+
+    /// An answer's tokens, if the archive has them. An earlier release kept them all, so show them to a
+    /// stranger only if the answer [is public](Answer::is_public).
     pub fn tokens(&self, answer: AnswerNo) -> Result<Option<Tokens>> {
         let select = "SELECT task, prompt, output FROM tokens WHERE answer = ?";
         self.first(select, [integer(answer.0)], |row| {
@@ -136,10 +157,21 @@ pub(super) fn answer(row: &Row) -> rusqlite::Result<Answer> {
         games,
         open_games: if status == Status::Pending { games - number(row, 15)? } else { 0 },
         was_pruned: row.get(16)?,
+        is_public: row.get(30)?,
         server: party(row, 17)?,
         user: party(row, 19)?,
         refunded_by: maybe_party(row, 21)?,
         audit: audit(row)?,
+    })
+}
+
+fn commitment(row: &Row) -> rusqlite::Result<Commitment> {
+    Ok(Commitment {
+        answer: AnswerNo(number(row, 0)?),
+        image: decoded::<Manifest>(row, 1)?.image,
+        start_root: decoded(row, 2)?,
+        output_len: row.get(3)?,
+        output_root: decoded(row, 4)?,
     })
 }
 

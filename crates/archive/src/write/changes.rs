@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, AnswerView, AssertionNo, By, Effect, LogTime, Manifest, PartyKey, Refusal, Side,
-    Transaction, Transcript,
+    AnswerNo, AnswerView, AssertionNo, By, Effect, LogTime, Manifest, PartyKey, Refusal, Root,
+    Side, Transaction,
 };
 use tollgate_rules::{AssertionCopy, NextMove};
 
@@ -34,7 +34,7 @@ pub struct Changes {
 
 /// Something that the rules' state does not keep for good.
 pub enum Fact {
-    Claimed(Arc<Transcript>),
+    Start { answer: AnswerNo, root: Root, is_public: bool },
     Game(AnswerNo, GameFact),
     Clock { at: LogTime, unix_ms: u64 },
     Gap(Gap),
@@ -69,7 +69,6 @@ impl Fact {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Claimed(it) => size_of_val(&it.prompt[..]) + size_of_val(&it.output[..]),
                 Self::Game(_, GameFact::Asserted(_, it) | GameFact::Proved(_, it)) => {
                     let proof = it.proof.as_ref().map_or(0, |(_, proof)| proof.len());
                     size_of::<AssertionCopy>() + size_of_val(&it.dissection[..]) + proof

@@ -1,6 +1,6 @@
 //! Copying an answer from the rules' state, because its entries lie in a gap.
 //!
-//! The state has every answer and its verdict. It has the tokens until their retention ends, and the
+//! The state has every answer and its verdict. It has the first root until the retention ends, and the
 //! games, assertions and proofs until they are pruned. It has no time for any move, and no dissections
 //! once the answer is settled.
 
@@ -16,9 +16,7 @@ use crate::records::{Ending, GameId};
 /// Adds all that `state` has on `answer` to `changes`.
 pub fn copy(state: &dyn State, answer: AnswerNo, changes: &mut Changes) {
     let Some(mut view) = state::answer(state, answer, 0) else { return };
-    if let Some(transcript) = state::transcript(state, answer) {
-        changes.facts.push((None, Fact::Claimed(transcript.into())));
-    }
+    changes.facts.extend(state::start(state, &view).map(|fact| (None, fact)));
     let mut note = |fact| changes.facts.push((None, Fact::Game(answer, fact)));
     let read = |no| state.assertion(answer, AssertionNo(no)).map(Arc::new);
     let assertions = Vec::from_iter((0..).map_while(read));

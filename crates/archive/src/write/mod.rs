@@ -20,7 +20,7 @@ pub use self::writer::Flush;
 use self::writer::Writer;
 use crate::error::Result;
 use crate::read::Archive;
-use crate::records::{Account, Deviation, Gap, Head, Seats, Signature};
+use crate::records::{Account, Deviation, Gap, Head, Seats, Signature, Tokens};
 use crate::schema;
 
 /// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
@@ -145,16 +145,10 @@ impl Recorder {
         }
         for event in events {
             let answer = event.answer();
-            match event {
-                Event::Claimed(_) => {
-                    if let Some(transcript) = state::transcript(state, answer) {
-                        note(Fact::Claimed(transcript.into()));
-                    }
-                }
-                Event::Demanded { .. } | Event::Settled { status: Status::Overturned(_), .. } => {
-                    self.played.insert(answer);
-                }
-                _ => {}
+            if let Event::Demanded { .. } | Event::Settled { status: Status::Overturned(_), .. } =
+                event
+            {
+                self.played.insert(answer);
             }
             match event {
                 Event::Demanded { .. } | Event::Asserted { .. } | Event::Called { .. } => {}
@@ -188,6 +182,12 @@ impl Recorder {
         self.writer.send_deviation(what)
     }
 
+    /// Takes the tokens of some [wanted](Archive::wanted) answers, which the caller has checked. With none,
+    /// the judge has dropped them.
+    pub fn keep_tokens(&mut self, fetched: Vec<(AnswerNo, Option<Tokens>)>) -> Result<Flush> {
+        self.writer.send_tokens(fetched)
+    }
+
     /// Hands all that has been recorded to the writing thread. `state` must be the one that was last
     /// given. It must not become durable before the flush has, or a kill would leave a gap.
     pub fn flush(&mut self, state: &mut dyn State) -> Result<Flush> {
@@ -219,11 +219,17 @@ impl Recorder {
         let accounts = state.changed_accounts(FLUSH_ACCOUNTS);
         self.has_accounts_left = accounts.len() == FLUSH_ACCOUNTS;
         changes.accounts = accounts.into_iter().map(Account::from).collect();
+        while let Some(answer) = state.nth_publication(self.head.publications) {
+            self.touched.entry(answer).or_default();
+            self.head.publications += 1;
+        }
         for (answer, settled_at) in std::mem::take(&mut self.touched) {
             // Only a copy may tell of an answer that was settled in a gap, since it brings the games too.
             let awaits_copy = settled_at.is_none() && self.head.uncopied.contains(&answer.0);
             let view = state::answer(state, answer, u64::MAX)
                 .filter(|view| !awaits_copy || view.status == Status::Pending);
+            let start = view.as_ref().and_then(|view| state::start(state, view));
+            self.facts.extend(start.map(|fact| (None, fact)));
             changes.answers.extend(view.zip(Some(settled_at)));
         }
         let played = std::mem::take(&mut self.played).into_iter();

@@ -2,10 +2,11 @@
 
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, AssertionNo, LogTime, Manifest, Overview,
-    PartyKey, Query, Reply, Scope, Staffing, Transcript,
+    PartyKey, Query, Reply, Root, Staffing, Status,
 };
 use tollgate_rules::{AssertionCopy, NextMove, Rules, Store};
 
+use super::changes::Fact;
 use crate::records::GameId;
 
 /// The rules' state, between two entries. Each method is that of [`Rules`].
@@ -17,6 +18,9 @@ pub trait State {
     fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Option<AssertionCopy>;
     fn newest_assertions(&self, answer: AnswerNo, game: GameId) -> Vec<AssertionNo>;
     fn next_move(&self, answer: AnswerNo) -> Option<NextMove>;
+    fn nth_publication(&self, nth: u64) -> Option<AnswerNo>;
+    /// That of a [kept claim](Rules::kept_claim).
+    fn start_root(&self, answer: AnswerNo) -> Option<Root>;
 }
 
 impl<S: Store> State for Rules<S> {
@@ -42,6 +46,14 @@ impl<S: Store> State for Rules<S> {
 
     fn next_move(&self, answer: AnswerNo) -> Option<NextMove> {
         self.next_move(answer)
+    }
+
+    fn nth_publication(&self, nth: u64) -> Option<AnswerNo> {
+        self.nth_publication(nth)
+    }
+
+    fn start_root(&self, answer: AnswerNo) -> Option<Root> {
+        self.kept_claim(answer).map(|it| it.summary.start_root)
     }
 }
 
@@ -71,8 +83,13 @@ pub fn answer(state: &dyn State, answer: AnswerNo, games_from: u64) -> Option<An
     ask!(state, Answer { answer: AnswerRef::No(answer), games_from })
 }
 
-pub fn transcript(state: &dyn State, answer: AnswerNo) -> Option<Transcript> {
-    ask!(state, Transcripts(Scope::Only(vec![answer]))).items.pop()
+/// The first root of an answer whose tokens a replica or a buyer may yet bring.
+pub fn start(state: &dyn State, view: &AnswerView) -> Option<Fact> {
+    let AnswerView { is_public, status, .. } = *view;
+    let answer = view.receipt.answer;
+    let is_needed = is_public || matches!(status, Status::Overturned(_));
+    let root = is_needed.then(|| state.start_root(answer))??;
+    Some(Fact::Start { answer, root, is_public })
 }
 
 pub fn account(state: &dyn State, key: PartyKey) -> Option<AccountView> {

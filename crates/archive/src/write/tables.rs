@@ -13,7 +13,7 @@ use tollgate_rules::{AssertionCopy, NextMove};
 use super::changes::{Changes, Fact, GameFact};
 use crate::checksums::checked;
 use crate::error::Result;
-use crate::records::{Account, Deviation, Ending, GameId, Head};
+use crate::records::{Account, Deviation, Ending, GameId, Head, Tokens};
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
 
 pub struct Tables<'a> {
@@ -68,6 +68,18 @@ impl<'a> Tables<'a> {
 
     pub fn write_deviation(&self, what: Deviation) -> Result<()> {
         self.write_head(&Head { deviation: Some(what), ..schema::single(self.db, "head")? })
+    }
+
+    pub fn write_tokens(&self, fetched: &[(AnswerNo, Option<Tokens>)]) -> Result<()> {
+        for (answer, tokens) in fetched {
+            let answer = integer(answer.0);
+            if let Some(Tokens { task, prompt, output }) = tokens {
+                let values = (answer, encode(task), pack(prompt), pack(output));
+                self.run("INSERT OR IGNORE INTO tokens VALUES (?, ?, ?, ?)", values)?;
+            }
+            self.run("UPDATE starts SET is_wanted = false WHERE answer = ?", [answer])?;
+        }
+        Ok(())
     }
 
     fn write_head(&self, head: &Head) -> Result<()> {
@@ -157,19 +169,21 @@ impl<'a> Tables<'a> {
             audit.map(|it| integer(it.price.0)),
             audit.and_then(|it| it.auditor).map(|key| self.party(key)).transpose()?,
             audit.and_then(|it| it.forced_by).map(|key| self.party(key)).transpose()?,
+            view.is_public,
         ];
         self.run(
             "INSERT INTO answers (number, id, server, user, model, prompt_tokens, output_tokens,
                  root, output_root, price, collateral, claimed_at, window_closes_at,
                  status, decided_by, settled_at, refunded_by,
-                 audit, audit_is_ordered, audit_price, auditor, audit_forced_by)
-             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+                 audit, audit_is_ordered, audit_price, auditor, audit_forced_by, is_public)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
              ON CONFLICT DO UPDATE SET status = excluded.status, decided_by = excluded.decided_by,
                  settled_at = coalesce(excluded.settled_at, settled_at),
                  collateral = excluded.collateral,
                  refunded_by = excluded.refunded_by, audit = excluded.audit,
                  audit_is_ordered = excluded.audit_is_ordered, audit_price = excluded.audit_price,
-                 auditor = excluded.auditor, audit_forced_by = excluded.audit_forced_by",
+                 auditor = excluded.auditor, audit_forced_by = excluded.audit_forced_by,
+                 is_public = excluded.is_public",
             values,
         )
         .map(drop)
@@ -177,9 +191,11 @@ impl<'a> Tables<'a> {
 
     fn write_fact(&mut self, at: Option<i64>, fact: &Fact) -> Result<()> {
         match *fact {
-            Fact::Claimed(ref it) => self.run(
-                "INSERT OR IGNORE INTO tokens VALUES (?, ?, ?, ?)",
-                (integer(it.answer.0), encode(&it.task), pack(&it.prompt), pack(&it.output)),
+            Fact::Start { answer, root, is_public } => self.run(
+                "INSERT INTO starts
+                 VALUES (?1, ?2, ?3 AND NOT EXISTS (SELECT 1 FROM tokens WHERE answer = ?1))
+                 ON CONFLICT DO UPDATE SET is_wanted = true WHERE excluded.is_wanted",
+                (integer(answer.0), encode(&root), is_public),
             ),
             Fact::Game(answer, ref fact) => self.write_game(answer, at, fact),
             Fact::Clock { at, unix_ms } => {

@@ -6,12 +6,13 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use rusqlite::Connection;
+use tollgate_protocol::AnswerNo;
 
 use super::changes::Changes;
 use super::tables::Tables;
 use crate::checkpoints::{Mark, checkpoint_if_due};
 use crate::error::{Error, Result};
-use crate::records::Deviation;
+use crate::records::{Deviation, Tokens};
 
 /// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
 const QUEUED: usize = 32;
@@ -19,6 +20,7 @@ const QUEUED: usize = 32;
 enum Job {
     Changes(Box<Changes>),
     Deviation(Deviation),
+    Tokens(Vec<(AnswerNo, Option<Tokens>)>),
 }
 
 pub struct Writer {
@@ -81,6 +83,10 @@ impl Writer {
         self.send_job(Job::Deviation(what))
     }
 
+    pub fn send_tokens(&mut self, fetched: Vec<(AnswerNo, Option<Tokens>)>) -> Result<Flush> {
+        self.send_job(Job::Tokens(fetched))
+    }
+
     /// All that has been sent.
     pub fn latest(&self) -> Flush {
         Flush { number: self.sent, progress: self.progress.clone() }
@@ -116,6 +122,7 @@ fn write(db: &Connection, mark: &Mark, jobs: &Receiver<Job>, progress: &Progress
             match job {
                 Job::Changes(changes) => tables.write(&changes)?,
                 Job::Deviation(what) => tables.write_deviation(what)?,
+                Job::Tokens(fetched) => tables.write_tokens(&fetched)?,
             }
             done += 1;
         }

@@ -10,5 +10,6 @@ mod toy;
 mod damage;
 mod history;
 mod lists;
+mod privacy;
 mod restarts;
 mod script;

@@ -3,6 +3,7 @@
 use tempfile::TempDir;
 use tollgate_archive::{
     Answer, Answers, Archive, Branch, Earnings, Game, GameId, Parties, Recorder, Result as Found,
+    Tokens,
 };
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, Credits, Entropy, Equivocation,
@@ -14,7 +15,7 @@ use tollgate_rules::{MemoryStore, Rules};
 use crate::harness::{
     CLUSTER, Harness, OPERATOR, Party, RIVAL, SERVER, SETTINGS, USER, WATCHER, claim,
 };
-use crate::toy::{OUTPUT, Run, TOY, task};
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
 pub const VOLUNTEER: Party = Party(6);
@@ -77,6 +78,18 @@ impl Script {
         let mut script = Self::new();
         script.transact(OPERATOR, Transaction::Prune { before: OPEN });
         assert!(script.room.answer(CAUGHT).is_pruned);
+        script
+    }
+
+    /// Two answers in a private market. The last entry publishes the first, long after it is final.
+    pub fn with_a_publication() -> Self {
+        let settings = GameParams { retention_ms: 1_000_000, ..SETTINGS };
+        let mut script =
+            Self::empty(Harness::private(&TOY.manifest, MemoryStore::default(), settings, 3));
+        (0..2).for_each(|_| script.sell(&Run::honest()));
+        script.wait(2 * SETTINGS.challenge_window_ms);
+        let id = script.room.answer(AnswerNo(0)).receipt.id;
+        script.transact(USER, Transaction::Publish { id });
         script
     }
 
@@ -274,6 +287,11 @@ impl Script {
     }
 }
 
+/// Those of every answer.
+pub fn tokens() -> Tokens {
+    Tokens { task: task(), prompt: PROMPT.into(), output: OUTPUT.into() }
+}
+
 /// What one [`Entry::Tick`] adds to log time.
 const TICKS_MS: u64 = 20_000;
 
@@ -356,14 +374,18 @@ impl<'a> Mirror<'a> {
         self.archive()
     }
 
-    /// Once all is written and copied.
+    /// Once all is written, copied and fetched.
     pub fn archive(&mut self) -> Archive {
         loop {
             self.recorder.flush(&mut self.rules).unwrap().wait().unwrap();
             let archive = Archive::open(self.directory.path()).unwrap();
-            if archive.head.uncopied.is_empty() {
+            let wanted = archive.wanted(99).unwrap();
+            if archive.head.uncopied.is_empty() && wanted.is_empty() {
                 return archive;
             }
+            assert!(wanted.iter().all(|it| it.matches(&tokens())));
+            let fetched = wanted.iter().map(|it| (it.answer, Some(tokens()))).collect();
+            self.recorder.keep_tokens(fetched).unwrap();
         }
     }
 

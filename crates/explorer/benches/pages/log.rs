@@ -51,6 +51,13 @@ impl Log {
             .as_ref()
             .map(|(party, transactions)| (key(*party), &transactions[..], &outcomes[..]));
         self.recorder.record(self.index, batch.as_slice(), events, &mut self.market).unwrap();
+        let claims = events.iter().filter(|event| matches!(event, Event::Claimed(_)));
+        let fetched = Vec::from_iter(
+            claims.map(|it| (it.answer(), Some(self.market.transcript(it.answer()).into()))),
+        );
+        if !fetched.is_empty() {
+            self.recorder.keep_tokens(fetched).unwrap();
+        }
     }
 
     pub fn flush(&mut self) {

@@ -104,7 +104,8 @@ impl Market {
         )
     }
 
-    fn transcript(&self, answer: AnswerNo) -> Transcript {
+    /// The market is public, so its archive is as large as one can be.
+    pub fn transcript(&self, answer: AnswerNo) -> Transcript {
         let Sale { id, server, lengths, mut random, .. } = sale(answer.0);
         let vocabulary = self.manifest.vocabulary;
         let mut tokens = |len| (0..len).map(|_| random.random_range(0..vocabulary)).collect();
@@ -222,6 +223,14 @@ impl Market {
 }
 
 impl State for Market {
+    fn nth_publication(&self, _: u64) -> Option<AnswerNo> {
+        None
+    }
+
+    fn start_root(&self, _: AnswerNo) -> Option<Root> {
+        Some(self.manifest.root())
+    }
+
     fn now(&self) -> LogTime {
         self.now
     }
@@ -231,10 +240,6 @@ impl State for Market {
         match *query {
             Query::Answer { answer: AnswerRef::No(no), .. } => {
                 Reply::Answer(Some(self.answer(no.0)))
-            }
-            Query::Transcripts(Scope::Only(ref answers)) => {
-                let items = answers.iter().map(|&answer| self.transcript(answer)).collect();
-                Reply::Transcripts(Page { items, next: None })
             }
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::Staffing => Reply::Staffing(vec![Staffing {

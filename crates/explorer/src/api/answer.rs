@@ -112,6 +112,7 @@ impl View {
             "settled_at": self.time(answer.settled_at)?,
             "log_time_ms": head.now,
             "has_gap": has_gap,
+            "is_public": answer.is_public,
             "is_uncopied": head.uncopied.contains(&receipt.answer.0),
             "was_pruned": answer.was_pruned && has_gap,
         });

@@ -72,6 +72,7 @@ pub async fn mirror(explorer: State) -> Reply {
             "gaps": gaps.collect::<Result<Value>>()?,
             "models": Vec::from_iter(models),
             "has_playground": view.explorer.config.gateway.is_some(),
+            "gateway": view.explorer.config.gateway.as_ref().map(ToString::to_string),
         })))
     })
     .await

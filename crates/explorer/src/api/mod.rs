@@ -12,9 +12,10 @@ mod view;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 
-pub use self::view::Failure;
+use self::view::Failure;
 use crate::state::Explorer;
 
 pub fn routes(explorer: Arc<Explorer>) -> Router {
@@ -28,9 +29,10 @@ pub fn routes(explorer: Arc<Explorer>) -> Router {
         .route("/answers", get(lists::answers))
         .route("/answers/{answer}", get(answer::standing))
         .route("/answers/{answer}/text", get(text::claimed))
-        .route("/answers/{answer}/right-text", get(text::right))
+        .route("/answers/{answer}/right-text", get(text::right).post(text::right_for_buyer))
         .route("/answers/{answer}/games/{game}", get(game::story))
         .route("/answers/{answer}/games/{game}/proof", get(game::proof))
         .fallback(async || Failure::missing("The explorer has nothing at this address."))
+        .layer(DefaultBodyLimit::max(text::MAX_TRANSCRIPT_BYTES))
         .with_state(explorer)
 }

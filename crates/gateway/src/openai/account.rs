@@ -7,7 +7,9 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey};
+use tollgate_protocol::{
+    AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey, Transcript, encode,
+};
 
 use super::error::ApiError;
 use super::{Gateway, auth};
@@ -37,7 +39,7 @@ fn describe(view: &AnswerView) -> Value {
     })
 }
 
-/// The output that was paid for, from the judge.
+/// The prompt and the output that was paid for, from the judge.
 pub async fn content(
     State(gateway): State<Arc<Gateway>>,
     Path(id): Path<String>,
@@ -53,13 +55,19 @@ pub async fn content(
             "the judge no longer keeps this answer's tokens",
         )
     };
-    let tokens = transcript.ok_or_else(gone)?.output;
+    let Transcript { task, prompt, output, .. } = transcript.ok_or_else(gone)?;
     let model = gateway.models.iter().find(|model| model.manifest().root() == view.model);
-    let text = model.and_then(|model| model.tokenizer.decode(&tokens).ok());
-    Ok(Json(
-        json!({"id": view.receipt.id, "object": "answer.content", "status": view.status.to_string(),
-        "text": text, "tokens": tokens}),
-    ))
+    let text = |tokens| model.and_then(|model| model.tokenizer.decode(tokens).ok());
+    Ok(Json(json!({
+        "id": view.receipt.id,
+        "object": "answer.content",
+        "status": view.status.to_string(),
+        "prompt": text(task.prompt_in(&prompt)),
+        "text": text(&output),
+        "tokens": output,
+        // What an explorer needs in order to run the order again.
+        "transcript": hex::encode(encode(&(&task, &prompt, &output))),
+    })))
 }
 
 /// Lets anyone read an answer's prompt and output, for good.

@@ -58,6 +58,11 @@ fn publication_key(no: AnswerNo) -> Vec<u8> {
     encode(&(b'p', answer_key(no)))
 }
 
+/// The key of the row that says which answer was the `nth` to be published.
+fn nth_publication_key(nth: u64) -> Vec<u8> {
+    encode(&(b'n', nth.to_be_bytes()))
+}
+
 impl State {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
@@ -76,6 +81,12 @@ impl State {
 
     pub fn keep_publication(&mut self, no: AnswerNo) {
         self.rows.write(Table::Purchases, &publication_key(no), &no);
+        self.rows.write(Table::Purchases, &nth_publication_key(self.readers.publications), &no);
+        self.readers.publications += 1;
+    }
+
+    pub fn nth_publication(&self, nth: u64) -> Result<Option<AnswerNo>, Refusal> {
+        self.rows.read(Table::Purchases, &nth_publication_key(nth))
     }
 
     /// Keeps an answer that has just been claimed.

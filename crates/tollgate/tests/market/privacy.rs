@@ -10,7 +10,8 @@ use tollgate_devnet::{Layout, Ports};
 use tollgate_protocol::{AnswerNo, Query, ReadRequest, Refusal, Reply, Scope, Signed};
 use tollgate_wire::{Cluster, Founding, new_identity, read_key};
 
-use crate::local::Local;
+use crate::explorer::shown;
+use crate::local::{Local, agent, get};
 use crate::newcomers::{Service, run};
 
 const SECRET: &str = "My password is marmalade.";
@@ -78,11 +79,60 @@ async fn assert_raw_reads_are_refused(local: &Local) {
     }
 }
 
+/// Whether any file under `path` has the secret, with one to four bytes for each token.
+fn holds_secret(path: &Path) -> bool {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries.flatten().any(|entry| holds_secret(&entry.path()));
+    }
+    let mut bytes = fs::read(path).unwrap_or_default();
+    bytes.retain(|&byte| byte != 0);
+    bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())
+}
+
+#[test]
+fn a_mirror_and_its_explorer_have_no_prompt_until_the_buyer_publishes_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "");
+    let id = buy_secret(&local, "server-0");
+    let text = format!("answers/{id}/text");
+    shown(&local, &format!("answers/{id}"), |answer| answer["is_public"] == false);
+    assert_eq!(get(&format!("{}/api/{text}", local.roster.explorer)).unwrap().0, 403);
+    assert!(!holds_secret(&local.node("mirror-0").data) && !holds_secret(&dir.path().join("logs")));
+
+    local.json(&format!("publish {id}"));
+    assert!(shown_prompt(&local, &id).contains(SECRET));
+    assert!(holds_secret(&local.node("mirror-0").data));
+}
+
+fn shown_prompt(local: &Local, id: &str) -> String {
+    let text = shown(local, &format!("answers/{id}/text"), |_| true);
+    let pieces = text["prompt"].as_array().unwrap().iter();
+    pieces.map(|piece| piece.as_str().unwrap()).collect()
+}
+
+#[test]
+fn the_right_text_of_a_private_answer_is_only_for_whoever_has_its_transcript() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--cheaters 1 --challenge-window 1h");
+    let [lie, other] = ["cheater-0", "server-0"].map(|server| buy_secret(&local, server));
+    shown(&local, &format!("answers/{lie}"), |answer| answer["status"] == "overturned");
+    let url = format!("{}/api/answers/{lie}/right-text", local.roster.explorer);
+    let post = |body: &str| agent().post(&url).send(body).unwrap().status();
+    let transcript = |id| local.api(&format!("answers/{id}/content"), None)["transcript"].take();
+    assert_eq!(post(transcript(&lie).as_str().unwrap()), 200);
+    for body in [transcript(&other).as_str().unwrap(), "", "zz", "ffffffff"] {
+        assert_eq!(post(body), 403);
+    }
+    assert_eq!(get(&url).unwrap().0, 403);
+}
+
 #[test]
 fn a_public_market_shows_every_prompt_to_anyone() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "--watchers 0 --public");
-    assert!(shows_prompt(strangers_home(&local).path(), &buy_secret(&local, "server-0")));
+    let id = buy_secret(&local, "server-0");
+    assert!(shows_prompt(strangers_home(&local).path(), &id));
+    assert!(shown_prompt(&local, &id).contains(SECRET));
 }
 
 #[test]

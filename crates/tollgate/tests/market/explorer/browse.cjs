@@ -2,6 +2,7 @@
 // and the step proof that it saves there. With $SCREENSHOTS, it leaves a picture of each page in that directory.
 
 const assert = require("node:assert/strict");
+const { setTimeout: sleep } = require("node:timers/promises");
 const { chromium } = require("playwright-core");
 
 const { CHEATER, CHROMIUM, CLUSTER_DIR, SCREENSHOTS } = process.env;
@@ -74,7 +75,9 @@ async function aCheatIsOverturnedAtOneInstruction(page) {
   await page.getByRole("link", { name: "Answer #1" }).click();
   await see(page, ".quote", `${MARKUP}\ufffd\ufffd`);
   await see(page, ".facts .party", CHEATER);
+  await page.getByRole("button", { name: "Run it again" }).click();
   await see(page, ".card:has-text('The right output') .note", RERUN);
+  await aStrangerSeesTheTextOnlyOnceItIsPublished(page.context(), page.url());
   await see(page, ".facts time", String(new Date().getFullYear()));
   await inspect(page, "answer");
 
@@ -92,6 +95,36 @@ async function aCheatIsOverturnedAtOneInstruction(page) {
   await see(page, "details[open] .hash", /^[0-9a-f]{32}$/);
   assert.equal(await page.locator("details b.picked").count(), Number(rounds));
   await inspect(page, "game");
+}
+
+/** A new tab has no API key. */
+async function aStrangerSeesTheTextOnlyOnceItIsPublished(context, url) {
+  const buyer = await context.newPage();
+  await buyer.goto(url);
+  await see(buyer, "form", "Its text is private");
+  assert.equal(await buyer.locator(".quote").count(), 0);
+  await inspect(buyer, "private");
+  const signIn = async (key) => {
+    await buyer.getByLabel("API key").fill(key);
+    await buyer.getByRole("button", { name: "Sign in" }).click();
+  };
+  await signIn("sk-wrong");
+  await see(buyer, "[role=alert]", "API key is missing or wrong");
+  await signIn(api_key);
+  await see(buyer, ".quote", MARKUP);
+  await inspect(buyer, "signed-in");
+  await buyer.close();
+
+  const publish = `${gateway}/answers/${url.split("/").at(-1)}/publish`;
+  const headers = { authorization: `Bearer ${api_key}` };
+  assert.ok((await fetch(publish, { method: "POST", headers })).ok);
+  const standing = url.replace("/answers/", "/api/answers/");
+  while (!(await (await fetch(standing)).json()).is_public) await sleep(100);
+  const stranger = await context.newPage();
+  await stranger.goto(url);
+  await see(stranger, ".quote", MARKUP);
+  await see(stranger, ".card:has-text('The right output') .note", RERUN);
+  await stranger.close();
 }
 
 async function search(page, text) {
@@ -207,10 +240,11 @@ async function browse(browser) {
   context.setDefaultTimeout(PATIENCE_MS);
   context.on("dialog", (dialog) => faults.push(`a script ran: ${dialog.message()}`));
   context.on("weberror", (error) => faults.push(error.error().stack));
-  context.on(
-    "request",
-    (request) => new URL(request.url()).origin !== explorer && faults.push(request.url()),
-  );
+  context.on("request", (request) => {
+    const hasKey = JSON.stringify([request.headers(), request.postData()]).includes(api_key);
+    const isFine = new URL(request.url()).origin === explorer ? !hasKey : request.url().startsWith(gateway);
+    if (!isFine) faults.push(request.url());
+  });
   context.on(
     "console",
     (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()),

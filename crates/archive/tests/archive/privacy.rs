@@ -1,0 +1,49 @@
+//! Whose tokens the archive wants, and which it takes for theirs.
+
+use tollgate_archive::Tokens;
+use tollgate_protocol::{AnswerNo, AnswerRef};
+
+use crate::script::{CAUGHT, Mirror, Script, tokens};
+
+#[test]
+fn only_a_published_answers_tokens_are_fetched_even_if_the_mirror_missed_the_publication() {
+    let script = Script::with_a_publication();
+    let last = script.entries.len() - 1;
+    let fetched = |mirror: &mut Mirror| {
+        let archive = mirror.archive();
+        [0, 1].map(AnswerNo).map(|no| {
+            let is_public = archive.answer(AnswerRef::No(no)).unwrap().unwrap().is_public;
+            assert_eq!(archive.tokens(no).unwrap().is_some(), is_public);
+            is_public
+        })
+    };
+    for resumed_at in [last, last + 1] {
+        let mut mirror = Mirror::new(&script);
+        mirror.run_to(last);
+        assert_eq!(fetched(&mut mirror), [false, false]);
+        let mut mirror = mirror.restart(resumed_at);
+        mirror.finish();
+        assert_eq!(fetched(&mut mirror), [true, false]);
+    }
+}
+
+#[test]
+fn no_altered_task_prompt_or_output_passes_for_the_claimed_one() {
+    let script = Script::new();
+    let archive = Mirror::new(&script).finish();
+    assert!(archive.are_claimed(CAUGHT, &tokens()).unwrap());
+    let alterations: [fn(&mut Tokens); 7] = [
+        |it| it.prompt[0] ^= 1,
+        |it| it.prompt.push(0),
+        |it| it.output[0] ^= 1,
+        |it| it.output.push(0),
+        |it| it.task.sampling.seed ^= 1,
+        |it| it.task.salt.0[0] ^= 1,
+        |it| it.task.prompt_len = u32::MAX,
+    ];
+    for alter in alterations {
+        let mut altered = tokens();
+        alter(&mut altered);
+        assert!(!archive.are_claimed(CAUGHT, &altered).unwrap(), "{altered:?}");
+    }
+}

@@ -1,0 +1,19 @@
+// Calls that carry the visitor's API key. They go straight to the gateway, so the explorer never
+// sees the key.
+
+import { send } from "./live.js";
+
+const KEY_SLOT = "tollgate-api-key";
+
+/** The key that this tab has signed in with, or "". */
+export const apiKey = () => sessionStorage.getItem(KEY_SLOT) ?? "";
+
+export const keepApiKey = (key) => sessionStorage.setItem(KEY_SLOT, key.trim());
+
+/** The response from `path` under the `gateway`'s base URL. It is a POST if it has a `body`. */
+export function callGateway(gateway, path, body) {
+  const headers = { authorization: `Bearer ${apiKey()}`, "content-type": "application/json" };
+  const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
+  const away = `This browser cannot reach the gateway at ${gateway}. Is it running?`;
+  return send(`${gateway.replace(/\/+$/, "")}/${path}`, { ...options, cache: "no-store" }, away);
+}
