@@ -47,6 +47,7 @@ and [rejoining](rejoining.md).
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
 | [claim-split](claim-split.md) | A claim is a public header, and a payload that is named by what the header states |
+| [private-prompts](private-prompts.md) | Who may read tokens at the judge, a mirror, the explorer and a gateway; and TLS to servers |
 | [salt](salt.md) | No public hash confirms a guess: the salt, masked outputs, and passes that reveal nothing |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |

@@ -87,4 +87,4 @@ prompt that is a `<script>`.
 
 An explorer that held the API key would let any visitor spend. Calling the gateway from the page would need CORS there
 and a second origin here. So the explorer relays one path with the visitor's own key, and `up` prints a link with the key
-after the `#`, which no request carries.
+after the `#`, which no request carries. The page [now calls the gateway itself](private-prompts.md#at-the-explorer).
