@@ -47,6 +47,7 @@ and [rejoining](rejoining.md).
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
 | [claim-split](claim-split.md) | A claim is a public header, and a payload that is named by what the header states |
+| [private-prompts](private-prompts.md) | Who may read tokens at the judge, a mirror, the explorer and a gateway; and TLS to servers |
 | [salt](salt.md) | No public hash confirms a guess: the salt, masked outputs, and passes that reveal nothing |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
@@ -72,6 +73,8 @@ and [rejoining](rejoining.md).
 | [open-disputes](open-disputes.md) | Games stay in the log until they are old, and what a move costs now |
 | [signed-log](signed-log.md) | A key for each replica, what a head must cover, and what a public log would let strangers replay |
 | [mirrors](mirrors.md) | Checking the judge, what evidence needs, and one hash that lets a watcher use a mirror that it does not trust |
+| [segments](segments.md) | Where a replica keeps payloads, and how they get into backups |
+| [restart-time](restart-time.md) | A restart that does not read every row, the store's cost for a claim, and 140 million answers on paper |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |
 | [upgrades](upgrades.md) | One backup by the old binary with its clock stopped, a new hash chain, kills, and every stored file |
