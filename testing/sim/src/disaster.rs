@@ -4,7 +4,7 @@
 //! enough of the disks come back, and nothing may be lost at all, or the operator salvages. A salvage must keep
 //! all that a survivor held. Afterwards one of the disks that were given up comes back, and must never serve.
 
-use tollgate_judge::Position;
+use tollgate_judge::{Position, Replica, Status};
 
 use crate::checks::Knowledge;
 use crate::faults::{Fault, Loss, Spell};
@@ -84,6 +84,12 @@ impl Disaster {
     pub fn poll(&mut self, world: &World, has_recovered: bool) -> Option<Event> {
         let now_ms = world.now_ms();
         let flushed = |node: Node| world.disks[node.index()].lock().last_flushed();
+        // One that has taken a snapshot has the entries before it has their tokens.
+        let holds = |node: Node, entry: Position| {
+            let status = world.network.service::<Replica>(node).map(|it| it.status());
+            let has_tokens = |it: Status| it.waiting_because.is_none() && !it.is_refilling;
+            flushed(node) >= entry && status.is_some_and(has_tokens)
+        };
         match self.stage {
             Stage::Due { at_ms } if at_ms <= now_ms => {
                 self.known = Some(world.history.lock().knowledge());
@@ -91,7 +97,7 @@ impl Disaster {
                 None
             }
             Stage::Replicating(entry)
-                if self.survivors.first().is_none_or(|&it| flushed(it) >= entry) =>
+                if self.survivors.first().is_none_or(|&it| holds(it, entry)) =>
             {
                 Some(Event::Faults(self.fail(now_ms)))
             }

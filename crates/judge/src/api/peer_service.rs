@@ -245,7 +245,8 @@ impl Replica {
     fn extent(&self) -> Extent {
         // Recovery's verdict is about the log, so it must be read before the log is.
         let last = self.rejoin.gate().is_open().then(|| self.host.log.state().last.index);
-        Extent { applied: self.machine.applied().index, last }
+        let salvaged = self.roster.disk().history.map_or(0, |history| history.from.index);
+        Extent { committed: self.machine.applied().index.max(salvaged), last }
     }
 
     /// Refuses an append that [contradicts](crate::recovery::undone_entries) what is committed here.

@@ -144,7 +144,7 @@ impl Payloads {
             held.riders = payloads.iter().map(Verified::to_proto).collect();
             self.disk.start_write(payloads).await.await?;
         }
-        self.obtain(follower, &mut ids, &mut held).await;
+        let _ = self.obtain(follower, &mut ids, &mut held).await;
         // The follower may not have written them yet, and its push may only be slow.
         let _ = timeout(INCOMING_GRACE, self.disk.hold_on_arrival(&mut ids, &mut held)).await;
         Ok(ids.is_empty().then_some(held))
@@ -160,7 +160,7 @@ impl Payloads {
         let mut ids = Vec::from_iter(claims.iter().map(|&(_, id)| id));
         let mut held = Held::default();
         self.disk.clone().receive(leader, riders).await?;
-        self.obtain(leader, &mut ids, &mut held).await;
+        self.obtain(leader, &mut ids, &mut held).await?;
         let mut sources = self.fetcher.sources().into_iter().filter(|&peer| peer != leader);
         while let Some(&(index, _)) = claims.iter().rfind(|(_, id)| Some(id) == ids.last()) {
             if self.commit_check.is_committed(index, leader, committed, own()).await {
@@ -174,8 +174,14 @@ impl Payloads {
         Ok(held)
     }
 
-    /// Moves `ids` to `held` as their payloads arrive, and fetches the late ones from `source`.
-    async fn obtain(&self, source: ReplicaId, ids: &mut Vec<Id>, held: &mut Held) {
+    /// Moves `ids` to `held` as their payloads arrive, and fetches the late ones from `source`. Fails if
+    /// that does not answer.
+    async fn obtain(
+        &self,
+        source: ReplicaId,
+        ids: &mut Vec<Id>,
+        held: &mut Held,
+    ) -> io::Result<()> {
         let began = Instant::now();
         while timeout(PUSH_GRACE, self.disk.hold_on_arrival(ids, held)).await.is_err() {
             let is_late = |id: &Id| began.elapsed() > INCOMING_GRACE || !self.disk.is_incoming(id);
@@ -188,12 +194,14 @@ impl Payloads {
                 biased;
                 () = self.disk.hold_on_arrival(ids, held) => {}
                 // It goes on by itself, since many calls that are cut short cost the connection.
-                _ = tokio::spawn(self.fetcher.clone().fetch_recent(source, late)) => {}
+                fetched = tokio::spawn(self.fetcher.clone().fetch_recent(source, late)) => fetched??,
             }
             if is_last_try {
-                return self.disk.hold_flushed(ids, held);
+                self.disk.hold_flushed(ids, held);
+                break;
             }
         }
+        Ok(())
     }
 
     /// Whether the recent payloads `ids` can be read here, once the peers have been asked for the rest.

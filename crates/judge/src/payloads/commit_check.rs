@@ -25,24 +25,28 @@ impl CommitCheck {
         Self { id, peers, committed: Mutex::default() }
     }
 
-    /// Whether the entry at `index` is committed. `leader` has `said` that those up to another are.
+    /// Whether the entry at `index` is committed. `leader` has `said` in its append that those up to
+    /// another are. A new leader says that of none until it has committed one itself, so it is asked too.
     pub async fn is_committed(
         &self,
         index: u64,
         leader: ReplicaId,
-        said: u64,
+        mut said: u64,
         own: Extent,
     ) -> bool {
         let mut committed = self.committed.lock().await;
-        *committed = own.applied.max(*committed);
-        let ask = |peer| self.peers.ask(peer, request::Kind::Extent(Nothing {}));
-        let witnesses = others(self.id).filter(|&peer| peer != leader);
-        let mut answers = FuturesUnordered::from_iter(witnesses.map(ask));
+        *committed = own.committed.max(*committed);
+        let ask =
+            async |peer| (peer, self.peers.ask(peer, request::Kind::Extent(Nothing {})).await);
+        let mut answers = FuturesUnordered::from_iter(others(self.id).map(ask));
         let mut extents = vec![own];
         while *committed < index {
             match answers.next().await {
-                Some(Ok(response::Kind::Extent(extent))) => {
-                    *committed = extent.applied.max(*committed);
+                Some((peer, Ok(response::Kind::Extent(extent)))) if peer == leader => {
+                    said = extent.committed.max(said);
+                }
+                Some((_, Ok(response::Kind::Extent(extent)))) => {
+                    *committed = extent.committed.max(*committed);
                     extents.push(extent);
                 }
                 Some(_) => {}
@@ -67,7 +71,7 @@ fn most_committed(extents: &[Extent]) -> u64 {
 #[test]
 fn three_replicas_that_never_held_an_entry_show_that_it_is_not_committed() {
     let most = |ends: &[Option<u64>]| {
-        most_committed(&Vec::from_iter(ends.iter().map(|&last| Extent { applied: 0, last })))
+        most_committed(&Vec::from_iter(ends.iter().map(|&last| Extent { committed: 0, last })))
     };
     assert_eq!(most(&[Some(5), Some(9), Some(7), Some(6)]), 7);
     assert_eq!(most(&[Some(5), Some(9), Some(7)]), 9);

@@ -165,8 +165,7 @@ impl Actor {
     /// compares them with those that were claimed. None if the replica does not answer.
     async fn read_back(&self, replica: Node, answer: AnswerNo) -> Option<()> {
         let (world, judge) = (&self.world, self.interface().judge(replica));
-        let retention_ms = world.scenario.genesis.settings.retention_ms;
-        let kept_until = world.history.lock().tokens_kept_until(answer, retention_ms);
+        let kept_until = world.history.lock().tokens_kept_until(answer, &world.scenario);
         let ask =
             async |query| timeout(Duration::from_secs(15), judge.query(query)).await.ok()?.ok();
         let read = ask(Query::Transcripts(Scope::Only(vec![answer]))).await?;

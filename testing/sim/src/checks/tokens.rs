@@ -4,6 +4,7 @@ use tollgate_protocol::{AnswerNo, Claim, Effect, LogTime, Outcome, Payload, Tran
 
 use super::history::History;
 use super::require;
+use crate::scenario::{Kind, Scenario};
 use crate::world::Node;
 
 impl History {
@@ -36,8 +37,11 @@ impl History {
     }
 
     /// The log time until which the tokens of an acknowledged answer are kept, at least.
-    pub fn tokens_kept_until(&self, answer: AnswerNo, retention_ms: u64) -> Option<LogTime> {
-        let (receipt, _) = self.answers.get(&answer)?.receipt.as_ref()?;
-        Some(receipt.window_closes_at.after(retention_ms))
+    pub fn tokens_kept_until(&self, answer: AnswerNo, scenario: &Scenario) -> Option<LogTime> {
+        let answer = self.answers.get(&answer)?;
+        // A salvage need keep no claim that its survivor lacked, and may keep the header alone.
+        let is_owed = answer.tokens.is_some() || scenario.kind != Kind::Salvages;
+        let (receipt, _) = answer.receipt.as_ref().filter(|_| is_owed)?;
+        Some(receipt.window_closes_at.after(scenario.genesis.settings.retention_ms))
     }
 }

@@ -288,11 +288,14 @@ async fn expired_tokens_leave_the_disks_and_laggards_catch_up_without_them_from_
     let [leader, second, third, laggards @ ..] = bench.roles();
     laggards.iter().for_each(|node| bench.unplug(node.id));
     let sales = bench.sell_many(0..20).await;
-    let stored = || leader.state.payloads.list().unwrap().iter().map(|(_, len)| len).sum::<u64>();
-    assert!(stored() > 100_000);
-    until(|| stored() < 1000).await;
+    let stored =
+        |node: &Node| node.state.payloads.list().unwrap().iter().map(|(_, len)| len).sum::<u64>();
+    assert!(stored(leader) > 100_000);
+    until(|| stored(leader) < 1000).await;
 
-    [second, third].iter().for_each(|node| bench.unplug(node.id));
+    // The holder that is left must first be elected, and can commit nothing until the laggards catch up.
+    until(|| stored(third) < 1000).await;
+    [leader, second].iter().for_each(|node| bench.unplug(node.id));
     laggards.iter().for_each(|node| bench.replug(node.id as usize));
     let later = bench.sell_many(20..22).await;
     for node in laggards {
