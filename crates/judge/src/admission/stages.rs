@@ -42,7 +42,7 @@ pub(crate) struct Admission {
     pub receipts: Arc<Receipts>,
     cpu: Arc<dyn Cpu>,
     halt: Halt,
-    rejoin: Arc<Rejoin>,
+    pub rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
     pub clock: Arc<ClockDriver>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{Stream, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
+use tollgate_protocol::LogTime;
 use tollgate_wire::{Heartbeat, Pace};
 
 use crate::admission::Admission;
@@ -75,6 +76,8 @@ impl Heartbeats {
         let leader =
             self.admission.leader().filter(|_| !self.admission.clock.path_probe.is_unheard(now));
         let lag_ms = self.monitor.lag().as_millis() as u64;
+        // Until it has heard from its peers, its disk may be one whose entries a salvage has undone.
+        let now = if self.admission.rejoin.has_bound() { now } else { LogTime(0) };
         Heartbeat { term, leader, now, lag_ms, history: Some(self.machine.history()) }
     }
 }

@@ -106,6 +106,11 @@ impl Rejoin {
         self.gate.borrow().clone()
     }
 
+    /// Whether it knows how much it may have forgotten, and so that its disk is in the judge's history.
+    pub fn has_bound(&self) -> bool {
+        self.gate.borrow().bound().is_some()
+    }
+
     /// Whether to consider a candidate in `term` whose log ends at `last`, in a vote that `is_binding` or
     /// in a pre-vote.
     pub fn admits_campaign(&self, is_binding: bool, term: u64, last: Position) -> bool {

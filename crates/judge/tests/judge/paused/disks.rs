@@ -135,3 +135,15 @@ async fn claims_wait_while_no_quorum_has_room_and_all_else_goes_on() {
     set_free_bytes(&nodes, 1 << 30).await;
     timeout(5 * SECOND, sale).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_tells_no_log_time_from_a_disk_that_its_peers_have_not_confirmed() {
+    let bench = Bench::new().await;
+    sleep(10 * SECOND).await;
+    let old = &bench.nodes[0];
+    let (log, state) = (old.log.after_power_cut(), Arc::new(old.state.copy()));
+    let alone = boot(&Switch::default(), 0, log, state).await;
+    assert!(alone.now() > LogTime(0));
+    let heartbeat = alone.replica.heartbeats(tollgate_wire::Pace::Quick).next().await;
+    assert_eq!(heartbeat.unwrap().now, LogTime(0));
+}
