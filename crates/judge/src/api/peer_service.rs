@@ -17,7 +17,7 @@ use crate::consensus::append_validation::CheckedAppend;
 use crate::consensus::peer::snapshot::{self, Received};
 use crate::consensus::peer::{Footing, Peers, refuse, unexpected};
 use crate::consensus::raft::{self, Commands, SnapshotData, Types, Wire};
-use crate::consensus::reads;
+use crate::consensus::read_index;
 use crate::host::{Caller, Export};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
@@ -383,7 +383,7 @@ impl Replica {
         let raft = self.raft.clone();
         let lead = move |Nothing {}| {
             let raft = raft.clone();
-            async move { reads::lead_read(&raft).await.map(Answer::ReadIndex) }
+            async move { read_index::lead_read(&raft).await.map(Answer::ReadIndex) }
         };
         reads.then(lead).boxed()
     }

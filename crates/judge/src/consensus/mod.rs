@@ -4,6 +4,7 @@ pub(crate) mod append_validation;
 pub(crate) mod codec;
 pub(crate) mod peer;
 pub(crate) mod raft;
+pub(crate) mod read_index;
 pub(crate) mod read_queue;
 pub(crate) mod reads;
 pub(crate) mod receipts;

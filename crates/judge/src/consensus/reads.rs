@@ -1,20 +1,18 @@
 //! Linearizable reads, on any replica.
 //!
 //! A read waits until this replica has applied all that the leader had committed when the read
-//! began. Asking the leader can cost a round of heartbeats, so reads that arrive together share one.
+//! began.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::ReadPolicy;
-use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tollgate_protocol::{Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Reply, Scope};
 use tollgate_wire::Unavailable;
 
-use crate::consensus::peer::{Peers, ReadIndexes};
-use crate::consensus::raft::{self, Leadership, Raft};
+use crate::consensus::peer::Peers;
+use crate::consensus::raft::{Leadership, Raft};
+use crate::consensus::read_index::Rounds;
 use crate::consensus::read_queue::{Owner, ReadQueue};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
@@ -23,8 +21,6 @@ use crate::{Position, ReplicaId};
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
-const NEXT_ENTRY: Duration = Duration::from_millis(5);
 /// Queries run on the rules' thread, so an entry waits behind at most this weight of parties'
 /// queries. Free places are refilled only once in each round of the parties' runtime, so small
 /// queries need many.
@@ -35,8 +31,6 @@ const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
 const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
 /// This leaves threads for the peers that wait for payloads.
 const PAGES_READ_AT_ONCE: u32 = 2;
-
-const LONGEST_REST: Duration = Duration::from_millis(6);
 
 /// Which queue a query waits in. The ports bound the length of each.
 #[derive(Clone, Copy)]
@@ -80,43 +74,11 @@ impl Reads {
         peers: Peers,
         rejoin: Arc<Rejoin>,
         payloads: Arc<Payloads>,
-        mut leadership: watch::Receiver<Leadership>,
+        leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<Position>>();
-        let task = async move {
-            let (mut readers, mut call) = (vec![], None);
-            while asked.recv_many(&mut readers, usize::MAX).await > 0 {
-                let now = *leadership.borrow_and_update();
-                let asking = async {
-                    match now.leader? {
-                        leader if leader == id => lead_read(&raft).await.ok(),
-                        leader => {
-                            let open = call.take().filter(|(opened_under, _)| *opened_under == now);
-                            let open =
-                                open.map_or_else(|| ReadIndexes::open(&peers, leader), |it| it.1);
-                            let (index, open) = open.ask().await?;
-                            call = Some((now, open));
-                            Some(index)
-                        }
-                    }
-                };
-                let index = tokio::select! {
-                    biased;
-                    index = asking => index,
-                    _ = leadership.changed() => None,
-                };
-                let rest = rest_after(readers.len());
-                for reader in readers.drain(..) {
-                    // A reader whose channel is dropped learns that no leader can be reached.
-                    if let Some(index) = index {
-                        let _ = reader.send(Position { term: now.term, index });
-                    }
-                }
-                if !rest.is_zero() {
-                    tokio::time::sleep(rest).await;
-                }
-            }
-        };
+        let (asking, asked) = mpsc::unbounded_channel();
+        let meters = payloads.machine().meters.clone();
+        let task = Rounds { id, raft, peers, leadership, meters }.run(asked);
         let parties = ReadQueue::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);
@@ -138,29 +100,6 @@ impl Reads {
             task,
         )
     }
-}
-
-/// How long to wait before asking the leader again. Asking costs the same however many reads share
-/// it, so many readers wait a little. A party that asks one thing at a time never waits.
-fn rest_after(readers: usize) -> Duration {
-    LONGEST_REST.min(Duration::from_millis(2 * (readers as u64 - 1)))
-}
-
-/// The index that a read must wait for, once a quorum has confirmed that this replica still leads.
-/// No lease is used, so a paused process or a jumping clock cannot make a read stale.
-///
-/// Acknowledgements of entries confirm it as well as those of heartbeats do, and cost nothing more.
-/// So while entries are under way, the next is given a moment to come.
-pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
-    let by_entries =
-        LinearizerOption::new(Some(Duration::ZERO), false).with_wait_timeout(NEXT_ENTRY);
-    if raft::is_replicating(raft)
-        && let Ok(read) = raft.get_read_linearizer(by_entries).await
-    {
-        return Ok(read.read_log_id().index());
-    }
-    let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
-    Ok(read.read_log_id().index())
 }
 
 impl Reads {

@@ -120,3 +120,17 @@ async fn distant_replicas_recover_from_a_power_cut_and_then_from_the_loss_of_two
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_at_a_distant_follower_does_not_wait_for_the_one_before_it() {
+    let (bench, round_trip) = (Bench::new().await, Duration::from_millis(150));
+    bench.spread(round_trip);
+    sleep(5 * SECOND).await;
+    let follower = &bench.roles()[1].replica;
+    let read = async |number| {
+        sleep(round_trip / 7 * number).await;
+        let reply = follower.query(tollgate_protocol::Query::Overview);
+        matches!(timeout(round_trip * 5 / 2, reply).await, Ok(Ok(_)))
+    };
+    assert_eq!(futures::future::join_all((0..30).map(read)).await, [true; 30]);
+}
