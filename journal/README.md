@@ -320,7 +320,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](known-issues.md) |
 | [X27](bug-X27-killed-init.md) | A killed `init` left keys on which the next failed | No |
 | [X28](bug-X28-signatures-that-never-come.md) | A mirror waited two minutes for signatures that nobody could give | No |
-| [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | |
+| [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | No |
 | [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](known-issues.md) |
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |

@@ -39,7 +39,7 @@ A third was considered later: to give Raft a clock that runs slow at a distance.
 **The fix** is in `consensus/raft/lease.rs`, and has two parts.
 
 - The silence after a lapse is no longer `openraft`'s. The replica holds its own appends back, on the same schedule, with a lease of 300 ms plus two round trips, and 400 ms at least. The round trip is the quickest of the last four pings of the farthest peer. Followers' timeouts do not change, so nobody waits longer for a dead leader.
-- `openraft` still takes no entry 400 ms after its last acknowledgement. That is why "no silence" alone had failed. So beyond 100 ms, a leader whose log has stood still for 50 ms appends an empty entry.
+- `openraft` still takes no entry 400 ms after its last acknowledgement. That is why "no silence" alone had failed. So beyond 100 ms, a leader whose log has stood still for 45 ms appends an empty entry. At first it only looked every 50 ms, which left gaps of 100, and reads waited in those.
 
 Single runs on the paused clock again:
 
@@ -58,6 +58,7 @@ No election followed in any of them. The pace beyond 200 ms is the clock's own l
 |---|---|---|
 | The round trip that the proposer's pipeline covers | 100 ms, so at 150 a full pipeline made batches wait | As measured, up to 350 ms |
 | Appends of one call that are checked, or wait for payloads, side by side | 8 | 32 |
+| Rounds in which a replica asks the leader for its reads | One at a time, so a follower's read took up to four round trips | From 50 ms on they overlap, and a read takes under two and a half |
 | The window for responses, which carry fetches and refills | 4 MiB | 32 MiB. A refill asks for up to four times as much at a time, by the measured round trip |
 | The window for requests | 4 MiB, or 28 MB a second | The same. The log now has only headers, about 1 MB a second at the target. A larger one would let a stolen key fill more of a replica's memory |
 

@@ -21,6 +21,8 @@ pub const SHORTEST_LEASE: Duration = Duration::from_millis(400);
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// What a lease leaves for a busy machine.
 const SLACK: Duration = Duration::from_millis(200);
+/// The longest that a distant leader goes without an entry. A read waits for the next too.
+const LONGEST_GAP: Duration = Duration::from_millis(45);
 /// A longer round trip is taken for a fault, so that no peer can stretch the lease without limit.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(350);
 
@@ -66,13 +68,23 @@ impl LeaderLease {
     /// Raft itself takes no entry after the shortest lease. Entries renew that too, and many can be in
     /// flight. So while heartbeats are too slow for it, a leader whose log stands still appends empty ones.
     pub async fn keep_entries_flowing(self, raft: Raft) {
-        let last = || raft.metrics().borrow_watched().last_log_index;
+        let mut metrics = raft.metrics();
         loop {
-            let before = last();
-            let is_far = self.oldest_heartbeat() + SLACK / 2 > SHORTEST_LEASE;
-            sleep(if is_far { HEARTBEAT / 2 } else { SHORTEST_LEASE }).await;
-            if is_far && raft.is_leader() && last() == before {
-                let _ = raft.write(Commands::default()).await;
+            if self.oldest_heartbeat() + SLACK / 2 <= SHORTEST_LEASE {
+                sleep(SHORTEST_LEASE).await;
+                continue;
+            }
+            let last = metrics.borrow_watched().last_log_index;
+            let grown = async {
+                while metrics.borrow_watched().last_log_index == last {
+                    metrics.changed().await.ok()?;
+                }
+                Some(())
+            };
+            match timeout(LONGEST_GAP, grown).await {
+                Ok(None) => return,
+                Err(_) if raft.is_leader() => _ = raft.write(Commands::default()).await,
+                _ => {}
             }
         }
     }
