@@ -159,6 +159,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within four hours"
           action: Enlarge it. New claims wait while fewer than three replicas have 512 MiB free.
 
+      - alert: TokensLost
+        expr: tollgate_judge_payloads_lost > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No replica has the tokens of {{ $value }} answers, so nobody can check those"
+          action: Keep every disk that was moved aside, since one may hold the last copy.
+
       - alert: ReplicaLinksBroken
         expr: tollgate_judge_links_broken == 1 or rate(tollgate_judge_uncalled_held_clock_seconds[2m]) > 0.5
         for: 1m
