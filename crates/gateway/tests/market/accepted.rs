@@ -151,10 +151,10 @@ async fn a_claim_in_the_outbox_is_filed_before_the_speed_is_lowered_and_an_unrea
         engine.commit(&run).cache_root,
     );
 
-    // A record is its version, the claim and the payload.
+    // A record is its version, the order's header, the lock and the payload.
     let config = square.config(&provider);
     let (outbox, later) = (square.dir.path().join("server"), "11".repeat(32));
-    let record = |version: u8| encode(&(version, &claim, &payload));
+    let record = |version: u8| encode(&(version, &claim.order, claim.pass_lock, &payload));
     fs::write(outbox.join(id.to_string()), record(1)).unwrap();
     fs::write(outbox.join(&later), record(2)).unwrap();
     let earlier = "22".repeat(32);

@@ -1,8 +1,6 @@
 //! Who may read an answer's tokens in a private market.
 
-use tollgate_protocol::{
-    Admission, AnswerNo, MILLION, Query, Refusal, Reply, Scope, Status, Transaction,
-};
+use tollgate_protocol::{Admission, AnswerNo, MILLION, Query, Refusal, Scope, Status, Transaction};
 use tollgate_rules::MemoryStore;
 
 use crate::auditing::{THIRD, pass, permit};
@@ -21,8 +19,8 @@ fn admit(party: Party, version: u64, is_admitted: bool) -> Transaction {
 impl Harness {
     fn read(&self, reader: Option<Party>, scope: Scope) -> Result<Vec<AnswerNo>, Refusal> {
         let query = self.rules.screen(reader.map(Party::key), Query::Transcripts(scope))?;
-        let Reply::Transcripts(page) = self.rules.query(&query) else { panic!("{query:?}") };
-        Ok(page.items.iter().map(|it| it.answer).collect())
+        let Query::Transcripts(scope) = &query else { panic!("{query:?}") };
+        Ok(self.rules.kept_claims(scope).items.iter().map(|it| it.summary.answer).collect())
     }
 
     fn may_read(&self, reader: Party, answer: AnswerNo) -> bool {

@@ -263,7 +263,7 @@ fn a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_windo
 fn leave_in_outbox(dir: &Path, client: &Client, manifest: &Manifest) -> AnswerId {
     let Filing { claim, payload } = claim_on(dir, client, manifest);
     let id = claim.id();
-    let record = encode(&(1_u8, claim, payload));
+    let record = encode(&(1_u8, claim.order, claim.pass_lock, payload));
     std::fs::write(dir.join("me/outbox").join(id.to_string()), record).unwrap();
     id
 }
