@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tollgate_protocol::{Event, LogTime, Topics};
@@ -80,9 +80,15 @@ impl Drop for Feed {
 impl Client {
     /// The events on `topics`, from the present on.
     pub fn feed(&self, topics: Topics) -> Feed {
+        self.feed_with_urgency(topics, watch::channel(false).1)
+    }
+
+    /// The same. While `is_urgent` holds and the replicas are far away, the leader sends the events.
+    pub fn feed_with_urgency(&self, topics: Topics, is_urgent: watch::Receiver<bool>) -> Feed {
         self.spawn_feed(|reader| {
             let (cursor, era, silent_rests) = Default::default();
-            Follower { client: self.clone(), topics, cursor, era, silent_rests, reader }.run()
+            let client = self.clone();
+            Follower { client, topics, is_urgent, cursor, era, silent_rests, reader }.run()
         })
     }
 
@@ -99,6 +105,7 @@ impl Client {
 struct Follower {
     client: Client,
     topics: Topics,
+    is_urgent: watch::Receiver<bool>,
     cursor: Option<Cursor>,
     /// The era in which the cursor was given. A cursor means nothing in another.
     era: u64,
@@ -115,7 +122,8 @@ impl Follower {
                 self.client.ready().await;
                 sleep(SETTLING).await;
             }
-            let (connection, era) = self.client.0.router.best().await;
+            let is_urgent = *self.is_urgent.borrow();
+            let (connection, era) = self.client.0.router.best(is_urgent).await;
             if std::mem::replace(&mut self.era, era) != era {
                 self.cursor = None;
             }
@@ -126,11 +134,17 @@ impl Follower {
     /// Returns when the stream ends, another replica would serve it better, or the pace changes.
     async fn follow(&mut self, connection: &Arc<Connection>) {
         let router = self.client.0.router.clone();
+        let mut urgency = self.is_urgent.clone();
         let mut bettered = std::pin::pin!(async {
             loop {
-                router.bettered(connection).await;
+                let is_urgent = *urgency.borrow_and_update();
+                tokio::select! {
+                    biased;
+                    () = router.bettered(connection, is_urgent) => {}
+                    Ok(()) = urgency.changed() => continue,
+                }
                 sleep(SETTLING).await;
-                if router.is_bettered(connection) {
+                if router.is_bettered(connection, *urgency.borrow()) {
                     return;
                 }
             }

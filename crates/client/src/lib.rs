@@ -181,7 +181,7 @@ impl Client {
 
     /// Waits until some replica is serving, and tells the log time.
     pub async fn ready(&self) -> LogTime {
-        self.0.router.best().await;
+        self.0.router.best(false).await;
         self.now()
     }
 

@@ -21,6 +21,9 @@ use crate::timings::WorkTimings;
 /// How long a replica that has been late with work is used only if no other can be.
 const SHUNNING: Duration = Duration::from_secs(20);
 
+/// From this round trip on, an urgent feed comes from the leader.
+const FAR_TRIP: Duration = Duration::from_millis(50);
+
 /// Where work should go. Any good replica will do if that kind cannot be had.
 #[derive(Clone, Copy)]
 pub(crate) enum Prefer {
@@ -431,8 +434,13 @@ impl Router {
     }
 
     /// Waits until there is a good replica, and gives the best, with its [era](Epochs::era).
-    pub(crate) async fn best(&self) -> (Arc<Connection>, u64) {
-        self.wait_for(|routes| Some((routes.connections().next()?.clone(), routes.era))).await
+    pub(crate) async fn best(&self, is_urgent: bool) -> (Arc<Connection>, u64) {
+        self.wait_for(|routes| {
+            let best =
+                self.far_leader(routes).filter(|_| is_urgent).or(routes.connections().next())?;
+            Some((best.clone(), routes.era))
+        })
+        .await
     }
 
     /// Waits until there is a good replica for one request.
@@ -523,16 +531,25 @@ impl Router {
         }
     }
 
-    /// Waits until another connection would serve a feed better than `connection`: that is not good, or it leads.
-    pub(crate) async fn bettered(&self, connection: &Arc<Connection>) {
-        self.wait_for(|routes| Self::betters(routes, connection).then_some(())).await;
+    /// Waits until another connection would serve a feed better than `connection`.
+    pub(crate) async fn bettered(&self, connection: &Arc<Connection>, is_urgent: bool) {
+        self.wait_for(|routes| self.betters(routes, connection, is_urgent).then_some(())).await;
     }
 
-    pub(crate) fn is_bettered(&self, connection: &Arc<Connection>) -> bool {
-        Self::betters(&self.routes.borrow(), connection)
+    pub(crate) fn is_bettered(&self, connection: &Arc<Connection>, is_urgent: bool) -> bool {
+        self.betters(&self.routes.borrow(), connection, is_urgent)
     }
 
-    fn betters(routes: &Routes, connection: &Arc<Connection>) -> bool {
+    /// The leader hears of a commit one hop before the followers do. Only if hops are long is that worth the
+    /// time that a feed takes from it.
+    fn far_leader<'a>(&self, routes: &'a Routes) -> Option<&'a Arc<Connection>> {
+        routes.leader.as_ref().filter(|_| self.trip() >= FAR_TRIP)
+    }
+
+    fn betters(&self, routes: &Routes, connection: &Arc<Connection>, is_urgent: bool) -> bool {
+        if let Some(leader) = self.far_leader(routes).filter(|_| is_urgent) {
+            return leader != connection;
+        }
         routes.connections().next().is_some_and(|best| best != connection)
             && !routes.followers.contains(connection)
     }

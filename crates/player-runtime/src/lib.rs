@@ -25,7 +25,7 @@ use std::marker::PhantomData;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::PartyNo;
@@ -179,7 +179,9 @@ impl<D> PlayerRuntime<D> {
         };
         let (inboxes, messages) = Inboxes::new(shards);
         let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
-        tasks.spawn(inboxes.clone().forward_feed(client.feed(tracker().topics())));
+        let is_feed_urgent = watch::Sender::new(false);
+        let feed = client.feed_with_urgency(tracker().topics(), is_feed_urgent.subscribe());
+        tasks.spawn(inboxes.clone().forward_feed(feed));
         let to_shards = inboxes.clone();
         let deliver = move |answer, line, transaction| {
             to_shards.send(answer, Message::Move(line, transaction));
@@ -193,6 +195,7 @@ impl<D> PlayerRuntime<D> {
             inboxes,
             query_permits: Semaphore::new(MAX_QUERIES),
             open_answers: AtomicUsize::new(0),
+            is_feed_urgent,
             put_off: Mutex::default(),
             unchallenged: Default::default(),
         });

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
@@ -29,6 +29,10 @@ const MESSAGES_AT_ONCE: usize = 128;
 
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 pub(crate) const TRANSCRIPTS_AT_ONCE: usize = 128;
+
+/// So few games wait only for round trips, so their feed is urgent. Many wait for the leader's time, which
+/// an urgent feed would take from them.
+const FEW_ANSWERS: usize = 64;
 
 /// How many overturned answers a shard remembers. It forgets the oldest claims first.
 const MOST_FALLEN: usize = 1 << 14;
@@ -74,6 +78,7 @@ pub(crate) struct Shared {
     pub inboxes: Arc<Inboxes>,
     pub query_permits: Semaphore,
     pub open_answers: AtomicUsize,
+    pub is_feed_urgent: watch::Sender<bool>,
     /// The challenges that wait until it is fast enough again.
     pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
     pub unchallenged: Unchallenged,
@@ -128,6 +133,7 @@ impl Shard {
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The clock is followed for a window after the game tracker last waited for anything.
         let (mut clock, mut waited_at) = (None, LogTime(0));
+        let mut played_at = LogTime(0);
         loop {
             tokio::select! {
                 biased;
@@ -151,7 +157,19 @@ impl Shard {
             } else if now.since(waited_at) > window_ms {
                 clock = None;
             }
+            let open_answers = self.shared.open_answers.load(Ordering::Relaxed);
+            played_at = if open_answers > 0 { now } else { played_at };
+            self.review_urgency(open_answers, now.since(played_at) <= window_ms);
         }
+    }
+
+    /// To move a feed takes a round trip, so an urgent one stays so for longer than it has to.
+    fn review_urgency(&self, open_answers: usize, has_played_lately: bool) {
+        self.shared.is_feed_urgent.send_if_modified(|is_urgent| {
+            let stays = *is_urgent && has_played_lately && open_answers <= 4 * FEW_ANSWERS;
+            let new = stays || (1..=FEW_ANSWERS).contains(&open_answers);
+            mem::replace(is_urgent, new) != new
+        });
     }
 
     fn handle_news(&mut self, news: News) {

@@ -405,6 +405,29 @@ async fn the_feed_goes_on_from_another_replica_with_nothing_missed_or_repeated()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_feed_comes_from_the_leader_only_while_it_is_urgent_and_the_link_is_slow() {
+    for trip in [Duration::ZERO, Duration::from_millis(300)] {
+        let (stage, party) = open_on_a_slow_link(trip).await;
+        let urgency = tokio::sync::watch::Sender::new(false);
+        let mut feed = party.client().feed_with_urgency(Topics::default(), urgency.subscribe());
+        assert_eq!(next_tick(&mut feed).await, None);
+        let mut tick = next_tick(&mut feed).await.unwrap();
+        let mut leader = 0;
+        stage.edit(|script| leader = script.leader);
+        for is_urgent in [false, true, false] {
+            party.transact(pick(0)).await.unwrap();
+            urgency.send_replace(is_urgent);
+            for _ in 0..40 {
+                tick += 1;
+                assert_eq!(next_tick(&mut feed).await, Some(tick));
+            }
+            let source = *stage.seen.lock().unwrap().feeds.last().unwrap();
+            assert_eq!(source == leader, is_urgent && !trip.is_zero(), "{trip:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cursor_that_is_too_old_is_told_as_a_gap() {
     let (stage, party) = Stage::open().await;
     let mut feed = party.client().feed(Topics::default());
