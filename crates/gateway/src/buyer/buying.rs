@@ -48,6 +48,7 @@ pub struct Buying<'a, R> {
     is_in_doubt: bool,
     /// Whether the last server that was tried went on long after it was asked to stop.
     has_run_on: bool,
+    is_noted_as_abandoned: bool,
     /// The length limit of its orders. It is under the task's only if the user cannot afford that.
     limit: u32,
     /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
@@ -86,6 +87,7 @@ impl<'a, R: Route> Buying<'a, R> {
             last_expiry,
             is_in_doubt: false,
             has_run_on: false,
+            is_noted_as_abandoned: false,
             limit: purchase.max_tokens,
             funded: None,
             place: None,
@@ -253,7 +255,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                let wanted = self.wanted(&output, receipt.price).await?;
+                let wanted = self.wanted(&output).await?;
                 self.stream(wanted);
                 return Ok(Bought {
                     server,
@@ -277,20 +279,14 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// The part of a claimed `output` that is for the user, if it is an answer to this request.
-    async fn wanted<'o>(
-        &self,
-        output: &'o [Token],
-        price: Credits,
-    ) -> Result<&'o [Token], Failure> {
+    async fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
         let mut wanted = early_end.wanted(&self.task, output);
-        // An earlier try may have run out of credits, whatever the balance is now. If it may have been abandoned
-        // instead, only a user who could not pay for it again has all that its balance buys.
+        // An earlier try may have run out of credits, whatever the balance is now.
         if wanted.is_none()
             && early_end.fits_balance
             && (early_end.is_abandoned.is_none()
-                || output.len() >= self.lowest_limit() as usize
-                || self.balance().await? < price)
+                || output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize)
         {
             wanted = Some(output);
         }
@@ -358,7 +354,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if tokens_root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        let wanted = self.wanted(&output, view.receipt.price).await?;
+        let wanted = self.wanted(&output).await?;
         self.stream(wanted);
         let signing = self.buyer.client.certify(&view.receipt, view.server);
         let signed = timeout(SIGNATURES_PATIENCE, signing).await.ok().flatten();
@@ -410,6 +406,7 @@ impl<'a, R: Route> Buying<'a, R> {
                 shortening.poll_limit(output, self.streamed.len(), self.funded, Instant::now());
             if let Some(shorter) = limit.or(last_funded).and_then(|limit| order.shortened_to(limit))
             {
+                self.note_if_abandoned().await;
                 tokio::spawn(seller.shorten(user.sign(client.cluster(), shorter)));
             }
             self.has_run_on = shortening.has_run_on(&received.output);
@@ -465,6 +462,14 @@ impl<'a, R: Route> Buying<'a, R> {
                 Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
                 _ => return Ok(Attempt::Broken),
             }
+        }
+    }
+
+    async fn note_if_abandoned(&mut self) {
+        let early_end = &self.purchase.early_end;
+        if early_end.fits_balance && early_end.is_abandoned() && !self.is_noted_as_abandoned {
+            self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
+            self.is_noted_as_abandoned = true;
         }
     }
 

@@ -4,6 +4,7 @@
 //! share an id. That is what makes it safe to turn to another server at any moment, even in
 //! mid-stream and without knowing whether the first will claim after all.
 
+mod abandoned;
 mod audit;
 mod buying;
 mod cost;
@@ -30,6 +31,7 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
+use self::abandoned::Abandoned;
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
@@ -46,6 +48,7 @@ pub struct Buyer {
     manifest: Arc<Manifest>,
     audits: Arc<AuditFeed>,
     unclaimed: Arc<Unclaimed>,
+    abandoned: Arc<Abandoned>,
     queue: Arc<Queue>,
 }
 
@@ -171,8 +174,8 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        let (audits, unclaimed, queue) = Default::default();
-        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed, queue }
+        let (audits, unclaimed, abandoned, queue) = Default::default();
+        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed, abandoned, queue }
     }
 
     /// The same buyer, but its purchases wait up to `longest_wait` while their servers are full with other orders.
@@ -193,6 +196,7 @@ impl Buyer {
         folder: PathBuf,
         users: impl IntoIterator<Item = Identity>,
     ) -> io::Result<()> {
+        self.abandoned.keep_in(folder.with_file_name("abandoned"));
         if self.unclaimed.keep_in(folder)? {
             let users = users.into_iter().map(|user| (user.key(), user)).collect();
             let unclaimed = Arc::downgrade(&self.unclaimed);

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use tollgate_gateway::buyer::{
     EarlyEnd, Listing, Purchase, Route, Service, StopScanner, StopStrings,
 };
+use tollgate_gateway::openai::Gateway;
 use tollgate_model::{Replay, seeded_spelling};
 use tollgate_protocol::{
     AnswerRef, Credits, Delivery, Lengths, LogTime, Order, PartyKey, Status, Task, Token,
@@ -447,4 +448,87 @@ async fn a_retry_gets_the_answer_that_ended_at_the_last_credit_though_more_have_
         assert_eq!(ask().await, first);
         assert_eq!(square.funds(&user).await.balance, balance);
     }
+}
+
+/// Two gateways that share a cache.
+async fn peers(square: &Square, user: &tollgate_protocol::Identity) -> [Arc<Gateway>; 2] {
+    let open = async |name| {
+        let gateway = crate::hostile::gateway(square, &[("sk-test", user)]).await;
+        gateway.remember_in(square.dir.path().join("gateways").join(name)).unwrap();
+        gateway
+    };
+    [open("first").await, open("second").await]
+}
+
+/// The stream of a chat with no key and no limit, after its first event.
+async fn begin_chat(gateway: Router) -> BodyDataStream {
+    let request = Request::post("/v1/chat/completions").header("authorization", "Bearer sk-test");
+    let request = request.body(Body::from(chat_with_no_limit(true).to_string())).unwrap();
+    let mut events = gateway.oneshot(request).await.unwrap().into_body().into_data_stream();
+    events.next().await.unwrap().unwrap();
+    events
+}
+
+/// Sends that chat again, once the first gateway has left it for a retry. Gives its last event.
+async fn retry_chat(square: &Square, gateway: Arc<Gateway>) -> Value {
+    let folder = square.dir.path().join("gateways/first");
+    let is_free = |file: std::fs::DirEntry| {
+        file.path().extension().is_none()
+            && std::fs::File::open(file.path()).is_ok_and(|it| it.try_lock_shared().is_ok())
+    };
+    eventually("it is left", async || folder.read_dir().unwrap().flatten().any(is_free)).await;
+    let reply = post_to(gateway.router(), "/v1/chat/completions", None, chat_with_no_limit(true));
+    reply.await.parts.into_iter().find(|it| it["receipt"].is_object()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_with_no_key_that_ended_at_the_last_credit_is_paid_once_though_more_have_come() {
+    let square = Square::open().await;
+    for name in ["second", "third"] {
+        square.server(name, |_| {}).await;
+    }
+    for retried_at in 0..2 {
+        let user = square.party(Credits(400)).await;
+        let gateways = peers(&square, &user).await;
+        let events = begin_chat(gateways[0].clone().router()).await;
+        eventually("the purchase ends", async || gateways[0].requests() == 0).await;
+        drop(events);
+        let operator = square.client.party(square.judge.operator().clone());
+        operator.issue(user.key(), Credits(800)).await.unwrap();
+        let balance = square.funds(&user).await.balance;
+        let last = retry_chat(&square, gateways[retried_at].clone()).await;
+        assert_eq!(last["choices"][0]["finish_reason"], "length");
+        assert_eq!(square.funds(&user).await.balance, balance, "the retry has paid again");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_peer_gateway() {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(Credits(400)).await, Vec::new());
+    for name in ["second", "third"] {
+        square.server(name, |config| runs.push(Runs::hold(config))).await;
+    }
+    let [second, third] = &mut runs[..] else { unreachable!() };
+    let [first, peer] = peers(&square, &user).await;
+    let events = tokio::spawn(begin_chat(first.router()));
+    let job = tokio::select! { job = second.next() => job, job = third.next() => job };
+    let mut run = Stepped::new(&square, job);
+    run.made = 30;
+    run.send(0);
+    drop(events.await.unwrap());
+    let Next::End(order) = run.until_not(Next::Run, Instant::now()).await else {
+        panic!("it runs on")
+    };
+    run.job.progress.send(Progress::Shortened(order.clone())).ok().unwrap();
+    run.finish(&order.body.task);
+
+    let serve_again = async {
+        let job = tokio::select! { job = second.next() => job, job = third.next() => job };
+        second.release(job);
+        std::future::pending().await
+    };
+    let last =
+        tokio::select! { last = retry_chat(&square, peer) => last, never = serve_again => never };
+    assert_ne!(last["id"], run.job.id.to_string());
 }

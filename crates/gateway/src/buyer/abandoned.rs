@@ -1,0 +1,80 @@
+//! Why an answer with a default length limit ended short: its reader left, or its user's credits ran out.
+//!
+//! The two claims look alike. A retry must pass over the first, which is only the start of an answer, and
+//! take the second, or it pays twice. So before a buyer shortens such an order for a reader who has left, it
+//! notes how many tokens the credits were good for. The note is a file, which peer gateways read too.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tollgate_protocol::AnswerId;
+
+use crate::disk;
+
+/// As many as a gateway keeps unfinished purchases. These serve if it has no disk.
+const KEPT_IN_MEMORY: usize = 16_384;
+/// Each day's notes have a folder, which is removed after so many more days. No purchase waits as long for a retry.
+const KEPT_DAYS: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Abandoned {
+    folder: OnceLock<PathBuf>,
+    latest: Mutex<VecDeque<(AnswerId, u32)>>,
+}
+
+impl Abandoned {
+    pub fn keep_in(&self, folder: PathBuf) {
+        self.folder.get_or_init(|| folder);
+    }
+
+    /// The reader of answer `id` has left. Otherwise it could have run to `limit` tokens.
+    pub async fn note(&self, id: AnswerId, limit: u32) {
+        {
+            let mut latest = self.latest.lock();
+            latest.truncate(KEPT_IN_MEMORY - 1);
+            latest.push_front((id, limit));
+        }
+        let Some(folder) = self.folder.get().cloned() else { return };
+        if let Ok(Err(error)) = spawn_blocking(move || write(&folder, id, limit)).await {
+            tracing::warn!(%error, "cannot note a hang-up; after a restart, its retry would get a short answer");
+        }
+    }
+
+    /// The length below which a claim of answer `id` was cut short for a reader who had left.
+    pub async fn cut_below(&self, id: AnswerId) -> u32 {
+        let noted = self.latest.lock().iter().filter(|it| it.0 == id).map(|it| it.1).min();
+        let on_disk = match self.folder.get().cloned() {
+            Some(folder) => spawn_blocking(move || read(&folder, id)).await.ok().flatten(),
+            None => None,
+        };
+        noted.into_iter().chain(on_disk).min().unwrap_or(0)
+    }
+}
+
+fn days(folder: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
+}
+
+fn write(folder: &Path, id: AnswerId, limit: u32) -> io::Result<()> {
+    let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 3600);
+    for (_, old) in days(folder).filter(|(day, _)| today.saturating_sub(*day) > KEPT_DAYS) {
+        _ = fs::remove_dir_all(old);
+    }
+    let limit = read(folder, id).map_or(limit, |earlier| earlier.min(limit));
+    let folder = folder.join(today.to_string());
+    disk::make_folder(&folder)?;
+    disk::update(&folder.join(id.to_string()), |mut file| file.write_all(&limit.to_le_bytes()))
+}
+
+/// A note that a crash has torn counts as none, since no order was shortened before it was whole.
+fn read(folder: &Path, id: AnswerId) -> Option<u32> {
+    let note = |day: PathBuf| fs::read(day.join(id.to_string())).ok()?.try_into().ok();
+    days(folder).filter_map(|(_, day)| note(day)).map(u32::from_le_bytes).min()
+}
