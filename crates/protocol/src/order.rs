@@ -117,6 +117,11 @@ pub struct PlacedOrder {
     /// Text after which the user will shorten the order. An honest server waits for that once its
     /// output holds one of these. They are in no signature and no claim.
     pub stop_strings: Vec<Vec<u8>>,
+    /// Whether the user expects that the nonce is unspent and the balance suffices. The server may then
+    /// begin before it has asked the judge, and so may decline after it has sent tokens.
+    pub is_fresh: bool,
+    /// Whether somebody is waiting to read the first token, which is then worth a signature of its own.
+    pub is_streamed: bool,
 }
 
 const PLACING: &str = "tollgate 1 placing";
@@ -126,7 +131,14 @@ impl Identity {
     pub fn place(&self, cluster: ClusterId, order: Order) -> PlacedOrder {
         let signature = self.sign_bytes(&digest(PLACING, cluster, self.key(), &order));
         let order = self.sign(cluster, order);
-        PlacedOrder { order, signature, logprobs: None, stop_strings: Vec::new() }
+        PlacedOrder {
+            order,
+            signature,
+            logprobs: None,
+            stop_strings: Vec::new(),
+            is_fresh: false,
+            is_streamed: false,
+        }
     }
 }
 

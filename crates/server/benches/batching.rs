@@ -73,6 +73,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
     while Instant::now() < end {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
+            is_streamed: false,
             logprobs: None,
             id: AnswerId([0; 32]),
             order: order.clone(),

@@ -232,7 +232,8 @@ impl Slot<'_> {
             return;
         }
         // A finished run's last tokens go out with its commitment, so as to wake its sale once.
-        let is_due = self.is_waiting || now >= self.reported_at + REPORT_INTERVAL;
+        let is_first = self.job.is_streamed && self.reported == 0;
+        let is_due = is_first || self.is_waiting || now >= self.reported_at + REPORT_INTERVAL;
         if is_due && !self.run.is_finished() {
             let _ = self.job.progress.send(Progress::Tokens(news.to_vec()));
             (self.reported, self.reported_at) = (self.run.output().len(), now);

@@ -86,6 +86,20 @@ impl Exposures {
         exposure.read_at = now;
     }
 
+    /// Whether the user has lately had an order go unpaid, or is known to lack the balance or the trust for `risk`.
+    pub fn is_doubtful(&self, risk: Risk, now: Instant) -> bool {
+        self.users.get(&risk.user).is_some_and(|it| {
+            now < it.forgiven_at.max(it.repeats_forgiven_at)
+                || !it.covers(risk.price)
+                || it.unclaimed_tokens + risk.tokens > self.cap_tokens
+        })
+    }
+
+    /// A claim for which nothing was reserved has taken `price`.
+    pub fn handle_payment(&mut self, user: PartyKey, price: Credits) {
+        self.users.entry(user).and_modify(|it| it.balance.release(Credits::ZERO, price));
+    }
+
     /// Fails if the user's unpaid runs leave too little trust for `risk`.
     pub fn check_unpaid(&self, risk: Risk, now: Instant) -> Result<(), Decline> {
         let debtor = self.users.get(&risk.user).filter(|it| now < it.forgiven_at);

@@ -19,16 +19,16 @@ use crate::queue::CROWDED;
 use crate::shared::{Shared, steering_room};
 
 pub const BUSY: Decline = Decline::busy(BusyCause::Other, 250);
-const NO_JUDGE: Decline = Decline::busy(BusyCause::Judge, 250);
+pub const NO_JUDGE: Decline = Decline::busy(BusyCause::Judge, 250);
 /// Stake, and room under the cap, come free only as answers are settled.
 const NO_STAKE: Decline = Decline::busy(BusyCause::Stake, 5000);
 const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
 
 /// How long an order waits for each thing that it asks the judge.
-const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
+pub const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// How far ahead of its output a run holds the server's memory, stake, cap and trust. With less, a crowd
 /// would all get in, and most would be stopped halfway.
-const ROOM_AHEAD: u32 = 512;
+pub const ROOM_AHEAD: u32 = 512;
 /// The same for a user's balance, if that is small.
 const BALANCE_AHEAD: u32 = 64;
 /// A balance that covers an order so many times over is held for all of it at once.
@@ -80,6 +80,14 @@ impl<'a> Deal<'a> {
     pub fn tokens(self, output: u32) -> u64 {
         let lengths = self.lengths(output);
         u64::from(lengths.prompt + lengths.steering_tokens() + output)
+    }
+
+    /// Whether what the server knows of the user speaks against running the order before a read.
+    pub fn is_doubtful(self) -> bool {
+        let limit = self.order.body.task.max_tokens;
+        let price = self.charge(limit).times(AMPLE_BALANCE);
+        let ample = Risk { user: self.order.signer, price, tokens: self.tokens(limit) };
+        self.shared.exposures.lock().is_doubtful(ample, Instant::now())
     }
 
     pub async fn read_purchase(self, places: &Semaphore) -> Result<PurchaseView, Decline> {

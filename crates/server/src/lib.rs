@@ -7,6 +7,7 @@
 //!
 //! [`role`] is the whole process of `tollgate server`, and [`standby`] that of `tollgate standby`.
 
+mod advance;
 mod batcher;
 mod capacity;
 mod config;
@@ -14,6 +15,7 @@ mod early_end;
 mod estimate;
 mod exposure;
 mod filing;
+mod funding;
 mod holdings;
 mod listing;
 mod outbox;

@@ -30,6 +30,8 @@ pub struct Job {
     pub prompt: Arc<[Token]>,
     /// What the user would like besides the answer.
     pub logprobs: Option<WantedLogprobs>,
+    /// Whether somebody is waiting to read the first token.
+    pub is_streamed: bool,
     /// Once this is closed, nobody needs the run.
     pub progress: mpsc::UnboundedSender<Progress>,
     /// While this is set, the server's defence needs the processors.

@@ -10,13 +10,15 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Claim, Decline, Delivery, Fund,
-    LogTime, Order, PurchaseView, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token,
-    Transcript, WantedLogprobs,
+    LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, Task, Token, Transcript,
+    WantedLogprobs,
 };
 
+use crate::advance::Sponsor;
 use crate::early_end::{EarlyEnd, ShorterOrder};
 use crate::filing::file;
-use crate::holdings::{BUSY, Credit, Deal, Room, ask};
+use crate::funding::Funding;
+use crate::holdings::{BUSY, Deal, Room};
 use crate::provider::OpenProvider;
 use crate::queue::{CROWDED, Counted};
 use crate::runner::{Finished, Job, Progress};
@@ -33,9 +35,6 @@ const DEFENCE_PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_STALL_MS: u64 = 5000;
 /// How often a run that could not grow tries again.
 const GROWTH_RETRY: Duration = Duration::from_millis(200);
-/// How many unpaid tokens an order with a spent nonce counts as. It is not run, but it takes a place
-/// among the queries to the judge, which its user must not be able to fill for nothing.
-const SPENT_NONCE_TOKENS: u64 = 512;
 /// How many times over a run counts if its user made the claim fail. A failover does not do that.
 const BAD_FAITH: u64 = 16;
 
@@ -49,6 +48,9 @@ pub struct Sale {
     pub prompt: Arc<[Token]>,
     pub logprobs: Option<WantedLogprobs>,
     pub stop_strings: Vec<Vec<u8>>,
+    pub is_fresh: bool,
+    pub is_streamed: bool,
+    pub sponsor: Sponsor,
     pub shorter: ShorterOrder,
     pub sender: watch::Sender<Vec<Delivery>>,
 }
@@ -82,40 +84,18 @@ impl Sale {
 
     async fn serve(&self, funded: oneshot::Sender<()>) -> Result<CertifiedReceipt, Decline> {
         self.check_time()?;
-        let (mut credit, purchase) = Credit::open(self.deal()).await?;
-        let _ = funded.send(());
-
-        // Defence comes first: a forfeit costs a hundred times what a sale earns.
-        timeout(DEFENCE_PATIENCE, self.shared.config.player_runtime.idle())
-            .await
-            .map_err(|_| DEFENDING)?;
-        // No stake is set aside until the order is known to be one that can be claimed.
-        self.check_nonce(purchase, &mut credit).await?;
-        if self.order.body.audit {
-            self.check_staffing().await?;
-        }
-        let mut running = self.provider().queue.admit(|| self.try_start(credit.covered())).await?;
-        let (order, finished) = self.run(&mut running, &mut credit).await?;
-        self.claim(order, finished, &mut running, &mut credit).await
-    }
-
-    async fn check_nonce(
-        &self,
-        purchase: Option<PurchaseView>,
-        credit: &mut Credit<'_>,
-    ) -> Result<(), Decline> {
-        let purchase = match purchase {
-            Some(purchase) => purchase,
-            None => self.deal().read_purchase(&self.shared.customer_queries).await?,
+        let funding = Funding::open(self.deal(), self.is_fresh, self.sponsor, funded).await?;
+        let run = async {
+            // Defence comes first: a forfeit costs a hundred times what a sale earns.
+            timeout(DEFENCE_PATIENCE, self.shared.config.player_runtime.idle())
+                .await
+                .map_err(|_| DEFENDING)?;
+            let covered = funding.covered().await;
+            let mut running = self.provider().queue.admit(|| self.try_start(covered)).await?;
+            Ok((self.run(&mut running, &funding).await?, running))
         };
-        let Some(by) = purchase.spent_on else { return Ok(()) };
-        if by == self.id {
-            let mut exposures = self.shared.exposures.lock();
-            exposures.handle_repeat(self.order.signer, SPENT_NONCE_TOKENS, Instant::now());
-        } else {
-            credit.unpaid_tokens = SPENT_NONCE_TOKENS;
-        }
-        Err(Refusal::Superseded { by }.into())
+        let ((order, finished), mut running) = funding.check_beside(pin!(run)).await?;
+        self.claim(order, finished, &mut running, &funding).await
     }
 
     fn check_time(&self) -> Result<(), Decline> {
@@ -128,16 +108,6 @@ impl Sale {
             return Err(Decline::Expiring { needed_ms });
         }
         Ok(())
-    }
-
-    /// With no seat, an ordered audit would hold the collateral for a week and cost its buyer nothing.
-    async fn check_staffing(&self) -> Result<(), Decline> {
-        let staffing = self.shared.config.client.staffing();
-        let staffing = ask(&self.shared.customer_queries, staffing).await?;
-        if staffing.iter().any(|it| it.model == self.order.body.model && it.seats > 0) {
-            return Ok(());
-        }
-        Err(Decline::no_auditor())
     }
 
     /// Takes the server's room for the run, and starts it. The user is good for `funded` tokens of output.
@@ -153,6 +123,7 @@ impl Sale {
             order: self.order.body.clone(),
             prompt: self.prompt.clone(),
             logprobs: self.logprobs,
+            is_streamed: self.is_streamed,
             progress,
             is_paused: is_paused.clone(),
             early_end: early_end.within(covered.clone()),
@@ -169,7 +140,7 @@ impl Sale {
         order: Signed<Order>,
         Finished { output, cache_root, trace }: Finished,
         running: &mut Running<'_>,
-        credit: &mut Credit<'_>,
+        funding: &Funding<'_>,
     ) -> Result<CertifiedReceipt, Decline> {
         let config = &self.shared.config;
         let task = order.body.task.clone();
@@ -182,13 +153,13 @@ impl Sale {
             Ok(CertifiedReceipt { body: receipt, .. })
                 if receipt.claimed_at >= running.started_at =>
             {
-                credit.paid = self.deal().charge(made);
+                funding.handle_payment(self.deal().charge(made)).await;
                 running.room.claim(receipt.output_len, true);
                 config.player_runtime.keep(self.transcript(receipt, task, output).into(), trace);
             }
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(CertifiedReceipt { body: receipt, .. }) => {
-                credit.unpaid_tokens = tokens;
+                funding.handle_unpaid(tokens).await;
                 running.room.claim(receipt.output_len, false);
             }
             // Not the user's doing.
@@ -197,12 +168,12 @@ impl Sale {
             }
             Err(Refusal::OverCap { .. }) => self.provider().capacity.doubt(),
             Err(Refusal::Unfunded { fund: Fund::Balance, .. }) => {
-                credit.unpaid_tokens = BAD_FAITH * tokens;
+                funding.handle_unpaid(BAD_FAITH * tokens).await;
             }
             Err(Refusal::Superseded { by }) if *by != self.id => {
-                credit.unpaid_tokens = BAD_FAITH * tokens;
+                funding.handle_unpaid(BAD_FAITH * tokens).await;
             }
-            _ => credit.unpaid_tokens = tokens,
+            _ => funding.handle_unpaid(tokens).await,
         }
         Ok(result?)
     }
@@ -213,7 +184,7 @@ impl Sale {
     async fn run<'a>(
         &'a self,
         running: &mut Running<'a>,
-        credit: &mut Credit<'_>,
+        funding: &Funding<'_>,
     ) -> Result<(Signed<Order>, Finished), Decline> {
         let (mut streamed, mut ready) = (0, vec![]);
         let mut fulfilled = self.order.clone();
@@ -238,7 +209,7 @@ impl Sale {
                 }
             }
             if self.shared.config.client.now() >= self.order.body.expires_at {
-                credit.unpaid_tokens = (self.order.body.task.prompt_len + streamed).into();
+                funding.handle_unpaid((self.order.body.task.prompt_len + streamed).into()).await;
                 return Err(Refusal::Expired.into());
             }
             for tokens in tokens.chunks(CHUNK_TOKENS as usize) {
@@ -258,11 +229,14 @@ impl Sale {
             }
             let grown = tokio::select! {
                 biased;
-                grown = self.grow(running, credit, streamed) => grown,
+                grown = self.grow(running, funding, streamed) => grown,
                 never = &mut pausing => match never {},
             };
             // These count as unpaid, or filling a server would be a way to get tokens free without limit.
-            grown.inspect_err(|_| credit.unpaid_tokens = self.deal().tokens(streamed))?;
+            if let Err(decline) = grown {
+                funding.handle_unpaid(self.deal().tokens(streamed)).await;
+                return Err(decline);
+            }
         }
     }
 
@@ -270,7 +244,7 @@ impl Sale {
     async fn grow<'a>(
         &'a self,
         running: &mut Running<'a>,
-        credit: &mut Credit<'_>,
+        funding: &Funding<'_>,
         made: u32,
     ) -> Result<(), Decline> {
         let is_overdrawn = |running: &Running| made > running.covered.load(Ordering::Relaxed);
@@ -281,8 +255,8 @@ impl Sale {
         let room = running.room.grow(made).await;
         // One user's want of credits holds up nobody else.
         let holding_orders_back = room.is_err().then(|| self.provider().queue.hold_back());
-        let grown = credit.grow(made).await.and(room);
-        let covered = running.room.covered.min(credit.covered());
+        let grown = funding.grow(made).await.and(room);
+        let covered = running.room.covered.min(funding.covered().await);
         running.covered.store(self.run_limit(covered), Ordering::Relaxed);
         let stopped_at = running.stall.take().and_then(|stall| stall.stopped_at);
         let Err(decline) = grown else { return Ok(()) };

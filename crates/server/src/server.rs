@@ -15,6 +15,7 @@ use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token};
 use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
+use crate::advance::{Advances, Sponsor};
 use crate::capacity::{FULL_FOR, Full};
 use crate::config::{Config, OpenError};
 use crate::early_end::ShorterOrder;
@@ -77,6 +78,7 @@ impl Server {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
             exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
+            advances: Advances::new(config.limits.unclaimed_tokens),
             stranger_queries: Semaphore::new(QUERIES_AT_ONCE),
             customer_queries: Semaphore::new(QUERIES_AT_ONCE),
             memory: Semaphore::new(positions as usize),
@@ -137,11 +139,12 @@ impl Server {
         &self,
         placed: PlacedOrder,
         prompt: Vec<Token>,
+        sponsor: Sponsor,
         funded: oneshot::Sender<()>,
     ) -> Result<Sent, Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let PlacedOrder { order, logprobs, stop_strings, .. } = placed;
+        let PlacedOrder { order, logprobs, stop_strings, is_fresh, is_streamed, .. } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
@@ -165,6 +168,9 @@ impl Server {
                     prompt: prompt.into(),
                     logprobs,
                     stop_strings,
+                    is_fresh,
+                    is_streamed,
+                    sponsor,
                     shorter,
                     sender,
                 };
@@ -179,7 +185,7 @@ impl Server {
 
 impl Seller for Server {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        self.take(order, prompt).deliveries
+        self.take(order, prompt, None).deliveries
     }
 
     fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
@@ -190,13 +196,13 @@ impl Seller for Server {
 
 impl OrderTaker for Server {
     /// The sale goes on if the stream is dropped: the user has signed, and the work is begun.
-    fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder {
+    fn take(&self, order: PlacedOrder, prompt: Vec<Token>, sponsor: Sponsor) -> TakenOrder {
         let next = async |(mut deliveries, place): (Sent, usize)| {
             let delivery = deliveries.wait_for(|all| place < all.len()).await.ok()?[place].clone();
             Some((delivery, (deliveries, place + 1)))
         };
         let (funded, is_funded) = oneshot::channel();
-        let deliveries = match self.join_or_start(order, prompt, funded) {
+        let deliveries = match self.join_or_start(order, prompt, sponsor, funded) {
             Ok(deliveries) => stream::unfold((deliveries, 0), next).boxed(),
             Err(decline) => stream::iter([Delivery::Declined(decline)]).boxed(),
         };
@@ -224,7 +230,7 @@ async fn keep_house(shared: Weak<Shared>) {
         tokio::time::sleep(HOUSEKEEPING).await;
         let Some(shared) = shared.upgrade() else { return };
         shared.providers.values().for_each(|provider| provider.capacity.lower_speed_if_idle());
-        let has_customers = !shared.exposures.lock().is_empty();
+        let has_customers = shared.advances.sweep() || !shared.exposures.lock().is_empty();
         shared.exposures.lock().sweep(Instant::now());
         if !has_customers || terms_read_at.elapsed() < TERMS_BELIEVED_FOR {
             continue;

@@ -9,6 +9,7 @@ use tollgate_protocol::{
     AnswerId, Decline, Delivery, Economics, Order, PartyKey, PlacedOrder, Refusal, Signed, Token,
 };
 
+use crate::advance::Advances;
 use crate::config::Config;
 use crate::early_end::ShorterOrder;
 use crate::exposure::Exposures;
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     pub providers: BTreeMap<PartyKey, OpenProvider>,
     pub terms: Mutex<Economics>,
     pub exposures: Mutex<Exposures>,
+    pub advances: Advances,
     /// Places for the orders that are waiting to hear from the judge what their user can pay.
     pub stranger_queries: Semaphore,
     /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.

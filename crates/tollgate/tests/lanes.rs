@@ -36,6 +36,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
+            is_streamed: false,
             id: AnswerId([0; 32]),
             order,
             prompt: prompt.into(),

@@ -36,7 +36,7 @@ struct Doubter {
 }
 
 impl OrderTaker for Doubter {
-    fn take(&self, order: PlacedOrder, _: Vec<Token>) -> TakenOrder {
+    fn take(&self, order: PlacedOrder, _: Vec<Token>, _: Option<PartyKey>) -> TakenOrder {
         if order.order.signer == self.customer {
             let deliveries = stream::iter([Delivery::Declined(Decline::NotOffered)]).boxed();
             return TakenOrder { is_funded: ready(true).boxed(), deliveries };

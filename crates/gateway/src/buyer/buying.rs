@@ -385,10 +385,8 @@ impl<'a, R: Route> Buying<'a, R> {
         } else if let (Some(file), Some(_)) = (&mut self.file, &self.purchase.stream) {
             file.prepare(order.expires_at);
         }
-        let placed = self.purchase.user.place(client.cluster(), order.clone());
-        let Purchase { user, early_end, logprobs, .. } = self.purchase;
-        let stop_strings = early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect();
-        let placed = PlacedOrder { logprobs: *logprobs, stop_strings, ..placed };
+        let Purchase { user, early_end, .. } = self.purchase;
+        let placed = self.place_order(order.clone());
         let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
         let mut deliveries = seller.sell(placed, self.purchase.input());
@@ -507,6 +505,17 @@ impl<'a, R: Route> Buying<'a, R> {
             shortened_by: 0,
         };
         full.shortened_to(self.lowest_limit()).unwrap_or(full)
+    }
+
+    fn place_order(&self, order: Order) -> PlacedOrder {
+        let Purchase { user, early_end, logprobs, stream, .. } = self.purchase;
+        PlacedOrder {
+            logprobs: *logprobs,
+            stop_strings: early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect(),
+            is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
+            is_streamed: stream.is_some(),
+            ..user.place(self.buyer.client.cluster(), order)
+        }
     }
 
     fn lowest_limit(&self) -> u32 {

@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tollgate_gateway::buyer::Listing;
+use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_protocol::{
     CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PlacedOrder, Refusal,
     Side, Tariff,
 };
-use tollgate_server::{Provider, Server};
+use tollgate_server::{Next, Provider, Server};
 use tollgate_wire::market::Seller;
 use tollgate_wire::{new_identity, random};
 
 use crate::selling::Runs;
-use crate::square::{PLENTY, PRICE, PROMPT, Square, TARIFF};
+use crate::square::{PLENTY, PRICE, PROMPT, Square, TARIFF, purchase};
 
 /// An honest server whose runs wait for the test.
 struct Victim {
@@ -113,9 +113,8 @@ async fn an_order_that_is_copied_from_the_log_is_not_held_against_its_user() {
     let (user, nonce) = (victim.square.party(PLENTY).await, random());
     assert!(matches!(victim.buy(&user, |it| it.nonce = nonce).await, Delivery::Receipt(_)));
 
-    let order = victim.square.order(&user, &victim.listing, |it| it.nonce = nonce).order;
-    let copy =
-        PlacedOrder { signature: order.signature, order, logprobs: None, stop_strings: vec![] };
+    let placed = victim.square.order(&user, &victim.listing, |it| it.nonce = nonce);
+    let copy = PlacedOrder { signature: placed.order.signature, ..placed };
     for _ in 0..8 {
         let decline = victim.runs.decline(victim.server.sell(copy.clone(), PROMPT.to_vec())).await;
         assert_eq!(decline, Decline::Refused(Refusal::BadSignature));
@@ -177,4 +176,58 @@ async fn a_user_who_moves_its_balance_during_a_run_loses_far_more_trust_than_the
 
     party.unstake(PRICE).await.unwrap();
     assert!(matches!(victim.decline(&user, |_| {}).await, Decline::Capped { .. }));
+}
+
+impl Victim {
+    fn fresh_order(
+        &self,
+        user: &Identity,
+        adapt: impl FnOnce(&mut Order),
+    ) -> BoxStream<'static, Delivery> {
+        let placed = self.square.order(user, &self.listing, adapt);
+        self.server.sell(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_order_gets_its_first_tokens_with_no_replica_up_but_only_so_many() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let user = victim.square.party(PLENTY).await;
+    (0..5).for_each(|replica| victim.square.judge.stop(replica));
+    let mut sale = victim.fresh_order(&user, |it| it.task.max_tokens = 600);
+    let mut job = victim.runs.next().await;
+    let (spellings, now) = (victim.square.model.weights().spellings(), tokio::time::Instant::now());
+    let next = [511, 512].map(|made| job.early_end.next(spellings, &vec![0; made], now));
+    assert_eq!(next, [Next::Run, Next::Wait]);
+    victim.runs.release(job);
+    assert!(matches!(sale.next().await, Some(Delivery::Excerpt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_with_no_account_have_their_runs_stopped_and_soon_get_none() {
+    let mut victim = Victim::open(TARIFF, 4096).await;
+    let is_unfunded = |last| matches!(last, Delivery::Declined(Decline::Unfunded { .. }));
+    assert!(is_unfunded(last(victim.fresh_order(&new_identity(), |_| {})).await));
+    assert!(victim.runs.next().await.progress.is_closed(), "the run goes on");
+
+    let next = victim.fresh_order(&new_identity(), |_| {});
+    assert!(is_unfunded(Delivery::Declined(victim.runs.decline(next).await)));
+    let sale = victim.fresh_order(&victim.square.party(PLENTY).await, |_| {});
+    let job = victim.runs.next().await;
+    victim.runs.release(job);
+    assert!(matches!(last(sale).await, Delivery::Receipt(_)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_order_with_a_spent_nonce_has_its_run_stopped_and_its_user_gets_no_other() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let (user, nonce) = (victim.square.party(PLENTY).await, random());
+    let elsewhere = purchase(&user, &[&victim.square.plain_server("other").await]);
+    let first = victim.square.buyer.buy(Purchase { nonce, ..elsewhere }).await.unwrap();
+    let spent = Decline::Refused(Refusal::Superseded { by: first.receipt.id });
+    let reuse = |it: &mut Order| (it.nonce, it.task.max_tokens) = (nonce, 999);
+    assert_eq!(last(victim.fresh_order(&user, reuse)).await, Delivery::Declined(spent.clone()));
+    assert!(victim.runs.next().await.progress.is_closed(), "the run goes on");
+    let again = victim.fresh_order(&user, reuse);
+    assert_eq!(victim.runs.decline(again).await, spent);
 }

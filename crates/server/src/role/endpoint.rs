@@ -107,9 +107,14 @@ impl Reception {
 }
 
 impl OrderTaker for Reception {
-    fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder {
+    fn take(
+        &self,
+        order: PlacedOrder,
+        prompt: Vec<Token>,
+        sponsor: Option<PartyKey>,
+    ) -> TakenOrder {
         if let Some(server) = self.server.get() {
-            return server.take(order, prompt);
+            return server.take(order, prompt, sponsor);
         }
         if order.order.body.nonce == self.nonce {
             self.probed.notify_one();

@@ -138,12 +138,14 @@ impl Remote {
 impl Seller for Remote {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         let client = self.0.clone();
+        let PlacedOrder { is_fresh, is_streamed, .. } = order;
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
         let stop_strings = order.stop_strings.into_iter().map(Into::into).collect();
         let order = encode(&order.order).into();
-        let request = SellRequest { order, prompt, placing, logprobs, stop_strings };
+        let request =
+            SellRequest { order, prompt, placing, logprobs, stop_strings, is_fresh, is_streamed };
         let call = async move {
             let response = client?.sell(request).await;
             response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()

@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tollgate_listener::grpc::Requests;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Usage, http2};
 use tollgate_protocol::{
-    BusyCause, Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs,
+    BusyCause, Decline, Delivery, Order, PartyKey, PlacedOrder, Signed, Token, WantedLogprobs,
 };
 use tonic::{Request, Response, Status};
 
@@ -40,8 +40,9 @@ const BUSY: Decline = Decline::busy(BusyCause::Other, 1000);
 
 /// A server, as its port sees it.
 pub trait OrderTaker: Send + Sync {
-    /// Starts on `order`.
-    fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder;
+    /// Starts on `order`. Its `sponsor` is the last user who was good for an order on the same connection.
+    fn take(&self, order: PlacedOrder, prompt: Vec<Token>, sponsor: Option<PartyKey>)
+    -> TakenOrder;
 
     /// Hears that a user wants a sale under way to end early. The signature has not been checked.
     fn take_shorter(&self, order: Signed<Order>);
@@ -83,7 +84,8 @@ impl seller_server::Seller for Edge {
         request: Request<SellRequest>,
     ) -> Result<Response<Self::SellStream>, Status> {
         let tab = Usage::of(request.extensions()).clone();
-        let SellRequest { order, prompt, placing, logprobs, stop_strings } = request.into_inner();
+        let SellRequest { order, prompt, placing, logprobs, stop_strings, is_fresh, is_streamed } =
+            request.into_inner();
         let logprobs =
             logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
         let order = decode_order(&order)?;
@@ -97,8 +99,10 @@ impl seller_server::Seller for Edge {
             Err(_) => stream::iter([Delivery::Declined(BUSY)]).boxed(),
             Ok(place) => {
                 let user = Owner::Party(order.signer);
-                let order = PlacedOrder { order, signature, logprobs, stop_strings };
-                let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt);
+                let order =
+                    PlacedOrder { order, signature, logprobs, stop_strings, is_fresh, is_streamed };
+                let sponsor = if let Owner::Party(key) = owner { Some(key) } else { None };
+                let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt, sponsor);
                 // The checks go on if the caller hangs up, so they keep their place.
                 tokio::spawn(async move {
                     if is_funded.await {

@@ -1,0 +1,172 @@
+//! Finding out whether an order will be paid for: before its run, or beside one that has an [advance](crate::advance).
+
+use std::future::pending;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{Credits, Decline, PurchaseView, Refusal};
+
+use crate::advance::{Advance, Sponsor};
+use crate::holdings::{Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
+
+/// How many unpaid tokens an order with a spent nonce counts as. It takes a place among the queries to
+/// the judge, which its user must not be able to fill for nothing.
+const SPENT_NONCE_TOKENS: u64 = 512;
+/// A run that ends sooner needs no read, since the judge checks its claim as quickly.
+const READ_AFTER: Duration = Duration::from_millis(20);
+/// A run that has begun is not given up for an obstacle that may be gone within this long.
+const BRIEF: Duration = Duration::from_secs(1);
+
+/// What stands behind one sale.
+pub(crate) struct Funding<'a> {
+    deal: Deal<'a>,
+    /// None until the judge has been read.
+    credit: tokio::sync::Mutex<Option<Credit<'a>>>,
+    /// Until the order is known to be good: who is to be told of that, and any advance.
+    unconfirmed: Mutex<Option<(oneshot::Sender<()>, Option<Advance<'a>>)>>,
+}
+
+impl<'a> Funding<'a> {
+    /// Waits for the judge, unless the order `is_fresh` and its `sponsor` can have an advance. `funded` is
+    /// told once the user is known to be good for the price.
+    pub async fn open(
+        deal: Deal<'a>,
+        is_fresh: bool,
+        sponsor: Sponsor,
+        funded: oneshot::Sender<()>,
+    ) -> Result<Self, Decline> {
+        let may_advance = is_fresh
+            && !deal.order.body.audit
+            && !deal.is_doubtful()
+            && !deal.shared.advances.was_sold(deal.id);
+        let tokens = deal.tokens(advanced_output(deal));
+        let advance = may_advance.then(|| deal.shared.advances.take(sponsor, tokens)).flatten();
+        let must_wait = advance.is_none();
+        let funding =
+            Self { deal, credit: None.into(), unconfirmed: Some((funded, advance)).into() };
+        if must_wait {
+            funding.check().await?;
+        }
+        Ok(funding)
+    }
+
+    /// Does `run`, and gives it up if the judge says meanwhile that the order cannot be paid.
+    pub async fn check_beside<T>(
+        &self,
+        run: impl Future<Output = Result<T, Decline>>,
+    ) -> Result<T, Decline> {
+        let checking = async {
+            if self.is_unconfirmed() {
+                sleep(READ_AFTER).await;
+                self.check_patiently().await?;
+            }
+            pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            refused = checking => return refused,
+            result = run => result,
+        };
+        // A sale may fail through no fault of its sponsor's.
+        if result.is_err() && self.is_unconfirmed() {
+            timeout(JUDGE_PATIENCE, self.check_patiently()).await.unwrap_or(Ok(()))?;
+        }
+        result
+    }
+
+    /// How many tokens of output the run may make.
+    pub async fn covered(&self) -> u32 {
+        self.credit.lock().await.as_ref().map_or(advanced_output(self.deal), Credit::covered)
+    }
+
+    /// Stays ahead of a run that has `made` so many tokens. An advance does not grow.
+    pub async fn grow(&self, made: u32) -> Result<(), Decline> {
+        let advanced = advanced_output(self.deal);
+        match &mut *self.credit.lock().await {
+            Some(credit) => credit.grow(made).await,
+            None if made < advanced || advanced == self.deal.order.body.task.max_tokens => Ok(()),
+            None => Err(NO_JUDGE),
+        }
+    }
+
+    /// The judge has taken the claim, at this `price`.
+    pub async fn handle_payment(&self, price: Credits) {
+        self.deal.shared.advances.handle_sale(self.deal.id);
+        match &mut *self.credit.lock().await {
+            Some(credit) => credit.paid = price,
+            None => self.deal.shared.exposures.lock().handle_payment(self.deal.order.signer, price),
+        }
+        self.confirm();
+    }
+
+    /// So many `tokens` were run for nothing, and count against the user. With no read yet, the advance is lost instead.
+    pub async fn handle_unpaid(&self, tokens: u64) {
+        self.credit.lock().await.iter_mut().for_each(|credit| credit.unpaid_tokens = tokens);
+    }
+
+    fn is_unconfirmed(&self) -> bool {
+        self.unconfirmed.lock().is_some()
+    }
+
+    fn confirm(&self) {
+        if let Some((funded, advance)) = self.unconfirmed.lock().take() {
+            let _ = funded.send(());
+            advance.into_iter().for_each(Advance::repay);
+        }
+    }
+
+    async fn check_patiently(&self) -> Result<(), Decline> {
+        // Most sales end before this begins, and should not have room for it.
+        while let Err(decline) = Box::pin(self.check()).await {
+            let wait = decline.retry_after().filter(|wait| !wait.is_zero() && *wait < BRIEF);
+            sleep(wait.ok_or(decline)?).await;
+        }
+        Ok(())
+    }
+
+    async fn check(&self) -> Result<(), Decline> {
+        let (mut credit, purchase) = Credit::open(self.deal).await?;
+        self.check_nonce(purchase, &mut credit).await?;
+        if self.deal.order.body.audit {
+            self.check_staffing().await?;
+        }
+        *self.credit.lock().await = Some(credit);
+        self.confirm();
+        Ok(())
+    }
+
+    async fn check_nonce(
+        &self,
+        purchase: Option<PurchaseView>,
+        credit: &mut Credit<'_>,
+    ) -> Result<(), Decline> {
+        let Deal { shared, id, order } = self.deal;
+        let purchase = match purchase {
+            Some(purchase) => purchase,
+            None => self.deal.read_purchase(&shared.customer_queries).await?,
+        };
+        let Some(by) = purchase.spent_on else { return Ok(()) };
+        if by == id {
+            shared.exposures.lock().handle_repeat(order.signer, SPENT_NONCE_TOKENS, Instant::now());
+        } else {
+            credit.unpaid_tokens = SPENT_NONCE_TOKENS;
+        }
+        Err(Refusal::Superseded { by }.into())
+    }
+
+    /// With no seat, an ordered audit would hold the collateral for a week and cost its buyer nothing.
+    async fn check_staffing(&self) -> Result<(), Decline> {
+        let Deal { shared, order, .. } = self.deal;
+        let staffing = ask(&shared.customer_queries, shared.config.client.staffing()).await?;
+        if staffing.iter().any(|it| it.model == order.body.model && it.seats > 0) {
+            return Ok(());
+        }
+        Err(Decline::no_auditor())
+    }
+}
+
+fn advanced_output(deal: Deal<'_>) -> u32 {
+    deal.order.body.task.max_tokens.min(ROOM_AHEAD)
+}
