@@ -9,6 +9,7 @@ pub mod api_keys;
 pub mod buyer;
 pub mod directory;
 mod disk;
+mod file_log;
 pub mod openai;
 mod purchase_log;
 pub mod role;

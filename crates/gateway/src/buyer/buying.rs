@@ -116,7 +116,7 @@ impl<'a, R: Route> Buying<'a, R> {
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
         if may_be_claimed && (has_audited_order || self.evidence.count() > 0) {
-            self.save().await;
+            self.save(true).await;
             let Self { evidence, file, hold, last_expiry, .. } = self;
             tokio::spawn(async move {
                 evidence.await_late_claim(last_expiry).await;
@@ -129,12 +129,19 @@ impl<'a, R: Route> Buying<'a, R> {
         result
     }
 
-    async fn save(&mut self) {
+    /// An order `is_shared` if other gateways must see it: one that is audited, or that outlasts its purchase.
+    async fn save(&mut self, is_shared: bool) {
         if let Some(file) = &mut self.file {
+            let saving = async {
+                match is_shared {
+                    true => file.save(self.last_expiry, &self.evidence.excerpts).await,
+                    false => file.log(self.last_expiry, &self.evidence.excerpts).await,
+                }
+            };
             // The claim must be checked within its window, however long the disk takes.
             tokio::select! {
                 biased;
-                () = file.save(self.last_expiry, &self.evidence.excerpts) => {}
+                () = saving => {}
                 () = self.evidence.keep_watch(self.last_expiry) => {}
             }
         }
@@ -381,9 +388,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
         if self.hold.is_some() || !self.streamed.is_empty() {
-            self.save().await;
-        } else if let (Some(file), Some(_)) = (&mut self.file, &self.purchase.stream) {
-            file.prepare(order.expires_at);
+            self.save(self.hold.is_some()).await;
         }
         let Purchase { user, early_end, .. } = self.purchase;
         let placed = self.place_order(order.clone());
@@ -486,7 +491,7 @@ impl<'a, R: Route> Buying<'a, R> {
                 Some(Some(Delivery::Logprobs(lists)))
                     if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
                 other => {
-                    self.save().await;
+                    self.save(self.hold.is_some()).await;
                     return other;
                 }
             }

@@ -5,6 +5,8 @@
 //! has been examined, or none can come. Files that another process wrote are *inherited*. That process may
 //! still be finishing its purchases, so they are listed and read again for every look.
 //!
+//! While a stream goes well, its file is only in the process's [log](crate::file_log).
+//!
 //! The version of a file's format is the first byte of its name, so that no crash can leave a file without one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,17 +17,17 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::FutureExt;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tollgate_protocol::{AnswerId, ClusterId, LogTime, PartyKey, Signed, SignedTokens, encode};
 
 use crate::disk;
+use crate::file_log::{FileLog, Logs};
 
 const SUFFIX: &str = ".order";
 const VERSION: u8 = 1;
+const LOG_SEGMENT_BYTES: usize = 8 << 20;
 /// A file that nobody could use, such as that of a user who has been dropped, goes after this long.
 const STALE_AFTER: Duration = Duration::from_secs(90 * 24 * 3600);
 
@@ -44,6 +46,7 @@ struct Folder {
     path: PathBuf,
     /// Tells this process's files from inherited ones.
     writer: [u8; 8],
+    log: FileLog,
     problems: Arc<Problems>,
 }
 
@@ -70,16 +73,36 @@ pub(super) struct Contents {
     pub is_damaged: bool,
 }
 
-/// One try's file, which is not made until it is prepared or first saved.
+/// One try's file, which is not made until it is first saved.
 pub(super) struct OrderFile {
     path: PathBuf,
+    log: FileLog,
     has_been_opened: bool,
-    preparing: Option<JoinHandle<()>>,
-    /// What is known to be in it.
+    /// What is known to be in the file itself, and what has gone to the log.
+    saved: Written,
+    logged: Written,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Written {
     expiry: LogTime,
     excerpts: usize,
-    bytes: u64,
+    bytes: u32,
 }
+
+impl Written {
+    /// The parts to write, each at its offset, and what will have been written then. None if nothing is new.
+    fn update(self, expiry: LogTime, excerpts: &Excerpts) -> Option<(Vec<Part>, Self)> {
+        let excerpts = excerpts.borrow();
+        let news = Vec::from_iter(excerpts[self.excerpts..].iter().flat_map(encode));
+        let from = self.bytes.max(size_of::<LogTime>() as u32);
+        let after = Self { expiry, excerpts: excerpts.len(), bytes: from + news.len() as u32 };
+        let head = (expiry != self.expiry).then(|| (0, encode(&expiry)));
+        (after != self).then(|| (head.into_iter().chain([(from, news)]).collect(), after))
+    }
+}
+
+type Part = (u32, Vec<u8>);
 
 /// A file that another process wrote.
 pub(super) struct Inherited {
@@ -117,7 +140,9 @@ impl Unclaimed {
     /// Only the first call counts, which this says.
     pub fn keep_in(&self, path: PathBuf) -> io::Result<bool> {
         disk::make_folder(&path)?;
-        let folder = Folder { path, writer: tollgate_wire::random(), problems: Arc::default() };
+        let log = FileLog::new(Logs::of(&path, "tokens"), LOG_SEGMENT_BYTES);
+        let folder =
+            Folder { path, log, writer: tollgate_wire::random(), problems: Arc::default() };
         Ok(self.folder.set(folder).is_ok())
     }
 
@@ -133,16 +158,15 @@ impl Unclaimed {
     }
 
     pub fn file(&self, user: PartyKey, id: AnswerId) -> Option<OrderFile> {
-        let &Folder { ref path, writer, .. } = self.folder.get()?;
+        let &Folder { ref path, ref log, writer, .. } = self.folder.get()?;
         let name = Name { user, id, writer, attempt: tollgate_wire::random() };
         let path = path.join(name.to_file_name());
         Some(OrderFile {
             path,
             has_been_opened: false,
-            preparing: None,
-            expiry: LogTime(0),
-            excerpts: 0,
-            bytes: 0,
+            log: log.clone(),
+            saved: Written::default(),
+            logged: Written::default(),
         })
     }
 
@@ -160,7 +184,13 @@ impl Unclaimed {
 
     pub async fn inherited(&self) -> Vec<Inherited> {
         let Some(own) = self.folder.get().cloned() else { return vec![] };
-        spawn_blocking(move || own.list(&own.path)).await.unwrap_or_default()
+        let look = move || {
+            if let Err(error) = own.log.logs().recover() {
+                own.problems.report(&own.path, error);
+            }
+            own.list(&own.path)
+        };
+        spawn_blocking(look).await.unwrap_or_default()
     }
 }
 
@@ -204,56 +234,46 @@ impl Drop for Hold {
 }
 
 impl OrderFile {
-    /// Starts making the file while the server reads the prompt, so that the first token waits for only one flush.
-    pub fn prepare(&mut self, expiry: LogTime) {
-        let path = self.path.clone();
-        let make = move || {
-            if disk::update(&path, |file| file.write_all_at(&encode(&expiry), 0)).is_err() {
-                _ = fs::remove_file(path);
-            }
-        };
-        if !std::mem::replace(&mut self.has_been_opened, true) {
-            self.preparing = Some(spawn_blocking(make));
+    /// Adds what is new to the log. A disk that fails stops no purchase, since memory still serves until a restart.
+    pub async fn log(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+        if let Some((parts, logged)) = self.logged.update(expiry, excerpts) {
+            self.log.write(&self.path, parts);
+            self.logged = logged;
         }
+        _ = self.log.flush().await;
     }
 
-    /// Adds what is new. A disk that fails stops no purchase, since memory still serves until a restart.
+    /// The same, but to the file itself, which other gateways see while this one lives.
     pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) {
-        OptionFuture::from(self.preparing.as_mut()).await;
-        self.preparing = None;
-        let count = excerpts.borrow().len();
-        while (self.expiry, self.excerpts) != (expiry, count) {
-            let (path, head) = (self.path.clone(), encode(&expiry));
-            let news =
-                Vec::from_iter(excerpts.borrow()[self.excerpts..count].iter().flat_map(encode));
-            let (had, from) = (self.bytes, self.bytes.max(head.len() as u64));
-            let end = from + news.len() as u64;
+        while let Some((parts, saved)) = self.saved.update(expiry, excerpts) {
+            let (path, had) = (self.path.clone(), u64::from(self.saved.bytes));
             let write = move |file: &fs::File| {
                 // The next gateway removes a file that it is done with.
                 if file.metadata()?.len() < had {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
-                file.write_all_at(&head, 0)?;
-                file.write_all_at(&news, from)
+                parts
+                    .iter()
+                    .try_for_each(|(offset, bytes)| file.write_all_at(bytes, (*offset).into()))
             };
             self.has_been_opened = true;
             let written = spawn_blocking(move || disk::update(&path, write)).await;
             match written.unwrap_or_else(|error| Err(error.into())) {
-                Ok(()) => (self.expiry, self.excerpts, self.bytes) = (expiry, count, end),
-                Err(_) if had > 0 => (self.expiry, self.excerpts, self.bytes) = (LogTime(0), 0, 0),
+                Ok(()) => self.saved = saved,
+                Err(_) if had > 0 => self.saved = Written::default(),
                 Err(error) => {
                     return tracing::warn!(%error, "cannot save an order; a restart would forget it");
                 }
             }
         }
+        self.log.remove(&self.path);
+        self.logged = Written::default();
     }
 
     pub fn remove(self) {
-        let remove = || drop(spawn_blocking(|| fs::remove_file(self.path)));
-        match self.preparing {
-            Some(preparing) => drop(tokio::spawn(preparing.map(|_| remove()))),
-            None if self.has_been_opened => remove(),
-            None => {}
+        self.log.remove(&self.path);
+        if self.has_been_opened {
+            spawn_blocking(|| fs::remove_file(self.path));
         }
     }
 }

@@ -2,15 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::Shared;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, future};
+use futures::{StreamExt, future};
 use serde_json::json;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
@@ -80,16 +78,7 @@ async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_
     eventually("the evidence is thrown away", async || files(&folder) == 0).await;
 }
 
-/// Sends what another seller does, and then one more message when that is ready.
-struct Postscript(Arc<dyn Seller>, Shared<oneshot::Receiver<Delivery>>);
-
-impl Seller for Postscript {
-    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        self.0.sell(order, prompt).chain(self.1.clone().map(Result::unwrap).into_stream()).boxed()
-    }
-}
-
-/// The order's file becomes a pipe, which cannot be opened until somebody reads it.
+/// The buyer cannot begin its log while the test holds the lock that guards that.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
     let square = Square::open().await;
@@ -99,27 +88,24 @@ async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
         keep.send(deal).unwrap();
         async { sent }
     });
-    let (mut liar, (say, postscript)) = (liar.await, oneshot::channel());
-    let seller = Postscript(square.seller(&liar), postscript.shared());
-    liar.endpoint = square.list("postscript", &user, seller).endpoint;
-    let folder = square.dir.path().join("buyer");
-    square.buyer.remember_in(folder.clone(), []).unwrap();
-    let (sender, mut tokens) = mpsc::unbounded_channel();
+    let mut liar = liar.await;
+    liar.endpoint = square.list("lingering", &user, Lingering(square.seller(&liar))).endpoint;
+    square.buyer.remember_in(square.dir.path().join("buyer"), []).unwrap();
+    std::fs::create_dir(square.dir.path().join("buyer.tokens")).unwrap();
+    let guard = std::fs::File::create(square.dir.path().join("buyer.tokens/guard")).unwrap();
+    guard.lock().unwrap();
+    let (sender, tokens) = mpsc::unbounded_channel();
     let plot = async {
-        tokens.recv().await.unwrap();
-        let file = folder.read_dir().unwrap().next().unwrap().unwrap().path();
-        std::fs::remove_file(&file).unwrap();
-        assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
         let deal = deals.recv().await.unwrap();
-        say.send(Delivery::Excerpt(deal.excerpt(2, &deal.truth[2..3]))).unwrap();
         let id = deal.claim(&deal.truth).await.unwrap().body.id;
         let is_settled = async || square.status(id).await != Some(Status::Pending);
         eventually("the claim is settled", is_settled).await;
-        let reader = std::fs::File::options().read(true).write(true).open(file).unwrap();
-        (square.status(id).await, reader)
+        assert!(tokens.is_empty(), "a token was streamed before its proof was on the disk");
+        guard.unlock().unwrap();
+        square.status(id).await
     };
     let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
-    let (bought, (status, _reader)) = tokio::join!(square.buyer.buy(purchase), plot);
+    let (bought, status) = tokio::join!(square.buyer.buy(purchase), plot);
     assert_eq!(status, Some(Status::Overturned(By::Contradiction)));
     assert_eq!(bought, Err(Failure::Contradicted));
 }
@@ -185,7 +171,10 @@ async fn a_streamed_purchase_leaves_nothing_on_disk() {
         .unwrap();
     let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
     assert_eq!(streamed, square.truth());
-    eventually("its file is removed", async || files(&folder) == 0).await;
+    let logs = folder.with_extension("tokens").read_dir().unwrap().map(|it| it.unwrap().path());
+    let log = logs.into_iter().find(|it| it.is_dir()).unwrap();
+    eventually("its log is empty", async || crate::selling::bytes_in(&log) == 0).await;
+    assert_eq!(files(&folder), 0);
 }
 
 /// A gateway that is served with the least buffers that the kernel allows.
@@ -305,15 +294,17 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
     for connection in ["keep-alive", "close"] {
         let (user, client) = (square.party(PLENTY).await, Arc::new(Mutex::new(None)));
         let leaving = client.clone();
-        let (folder, link) = (
-            square.dir.path().join(connection),
-            square.dir.path().join(format!("{connection}-link")),
-        );
-        let (saved_in, linked) = (folder.clone(), link.clone());
+        let folder = square.dir.path().join(connection);
+        let logs = folder.with_extension("purchases");
+        let first_record = Arc::new(OnceLock::new());
+        let (record, saved_in) = (first_record.clone(), folder.clone());
         let hang_up = Box::new(move |_: &_| {
             if leaving.lock().unwrap().take().is_some() {
-                let file = saved_in.read_dir().unwrap().next().unwrap().unwrap();
-                std::fs::hard_link(file.path(), &linked).unwrap();
+                let mut logs = logs.read_dir().unwrap().map(|it| it.unwrap().path().join("1"));
+                let segment = logs.find(|it| it.exists()).unwrap();
+                record.set((std::fs::read(&segment).unwrap(), segment)).unwrap();
+                // With no folder to move to, the purchase stays in the log, whose bytes show any removal.
+                std::fs::remove_dir(&saved_in).unwrap();
             }
         });
         let gateway = observed_gateway(&square, &[("sk", &user)], hang_up).await;
@@ -333,9 +324,9 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
         let is_over = async || client.lock().unwrap().is_none() && (served.held_bytes)() == 0;
         eventually("the gateway has let go", is_over).await;
         eventually("the purchase is unfinished", async || gateway.unfinished() == 1).await;
-        eventually("it is saved", async || files(&folder) == 1).await;
-        // A gateway that ended or started while the file was away would not know of the purchase.
-        assert_eq!(link.metadata().unwrap().nlink(), 2, "its file went, and came back");
+        // A gateway that ended or started while the record was away would not know of the purchase.
+        let (record, segment) = first_record.get().unwrap();
+        assert_eq!(std::fs::read(segment).unwrap(), *record, "its record went, and came back");
 
         for answers in [1, 2] {
             assert_eq!(post(gateway.clone().router(), "sk", None, json!({})).await.0, 200);

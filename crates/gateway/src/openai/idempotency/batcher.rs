@@ -3,18 +3,13 @@
 //! To wake a thread for a job costs more than a write or a rename does.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-/// How long jobs gather after a batch. One that comes to an idle batcher starts at once.
-const GATHERING: Duration = Duration::from_millis(2);
-
-type Step<T> = Box<dyn FnOnce() -> T + Send>;
-type Job = Step<Step<()>>;
+type Job = Box<dyn FnOnce() + Send>;
 
 /// Runs its jobs in order, on one thread at a time. Its list is None while it has no thread.
 #[derive(Default)]
@@ -27,19 +22,8 @@ impl Batcher {
         T: Send + 'static,
         J: FnOnce() -> T + Send + 'static,
     {
-        self.run_in_two_steps(Box::new(|| Box::new(job)))
-    }
-
-    /// The same, but the second step of `job` follows the first steps of all the jobs in its batch.
-    pub fn run_in_two_steps<T: Send + 'static>(
-        &self,
-        job: Step<Step<T>>,
-    ) -> impl Future<Output = Option<T>> + Send + use<T> {
         let (reply, result) = oneshot::channel();
-        let job = move || -> Step<()> {
-            let second = job();
-            Box::new(move || _ = reply.send(second()))
-        };
+        let job = move || _ = reply.send(job());
         let mut waiting = self.0.lock();
         let is_idle = waiting.is_none();
         waiting.get_or_insert_default().push(Box::new(job));
@@ -53,9 +37,7 @@ impl Batcher {
 
     fn work(&self) {
         while let Some(batch) = self.next_batch() {
-            let seconds = Vec::from_iter(batch.into_iter().map(|first| first()));
-            seconds.into_iter().for_each(|second| second());
-            std::thread::sleep(GATHERING);
+            batch.into_iter().for_each(|job| job());
         }
     }
 

@@ -1,7 +1,7 @@
 //! Unfinished purchases on disk, so that a retry with no key is the same purchase after a restart.
 //!
-//! Each is an empty file, whose name says all. It is there before the first order goes out, and until
-//! the response has. Its making is flushed and its removal is not: one that comes back after a power
+//! Each is an empty file, whose name says all. It is there, or in a [log](logs), before the first order goes
+//! out and until the response has. Its making is flushed and its removal is not: one that comes back after a power
 //! cut only gives an answer again, for nothing. The request that has the purchase [locks](super::locks) it.
 
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use tollgate_protocol::PartyKey;
 
 use super::table::{Fingerprint, PurchaseKey};
 use crate::disk;
+use crate::file_log::Logs;
 
 /// No client still waits for a purchase that was last tried so long ago.
 const STALE_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -31,14 +32,11 @@ pub fn draft(path: &Path) -> PathBuf {
     path.with_extension(DRAFT)
 }
 
-/// A draft's name that no purchase has. One that is saved again must not make its file out of its own spare.
-pub fn spare(path: &Path) -> PathBuf {
-    draft(
-        &path.with_file_name(hex::encode(tollgate_wire::random::<{ size_of::<PurchaseKey>() }>())),
-    )
+pub fn logs(folder: &Path) -> Logs {
+    Logs::of(folder, "purchases")
 }
 
-fn key(name: &Path) -> Option<PurchaseKey> {
+pub fn key(name: &Path) -> Option<PurchaseKey> {
     let bytes = hex::decode(name.file_name()?.as_encoded_bytes()).ok()?;
     let (user, rest) = bytes.split_first_chunk()?;
     let (fingerprint, nonce) = rest.split_first_chunk()?;
@@ -105,10 +103,9 @@ pub fn read(folder: &Path) -> io::Result<Vec<PurchaseKey>> {
     Ok(keys.into_iter().map(|(_, key)| key).collect())
 }
 
-/// Has [`read`] give it before those whose tries were cut short. It goes ahead whether or not anyone waits for it.
-pub fn put_first(path: PathBuf) -> impl Future + Send {
-    let long_ago = SystemTime::now() - DATED_BACK;
-    tokio::task::spawn_blocking(move || fs::File::open(path)?.set_modified(long_ago))
+/// Has [`read`] give it before those whose tries were cut short. It blocks.
+pub fn put_first(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.set_modified(SystemTime::now() - DATED_BACK)
 }
 
 #[cfg(test)]

@@ -3,26 +3,28 @@
 //! One rule decides: a request has a purchase for as long as it holds the [`Lock`] on that purchase's
 //! [file](super::files). A file that is not locked is free for a retry at any gateway, which moves it to its own
 //! folder. The kernel frees the locks of a gateway that dies. What a gateway remembers only says where to try.
+//!
+//! A new purchase is only in its gateway's [log](crate::file_log), where no other can take it. It gets its
+//! file if it is left unfinished, or if that gateway dies.
 
-use std::collections::VecDeque;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 
-use super::batcher::Batcher;
 use super::files;
 use super::table::{Fingerprint, PurchaseKey, SHARED_FOR_S};
 use crate::disk;
+use crate::file_log::FileLog;
 
 /// The least for which a peer takes a purchase up. A file may be older by as much as it is [dated back](files::put_first).
 pub const TAKEN_WITHIN: Duration = Duration::from_secs(SHARED_FOR_S);
@@ -32,8 +34,6 @@ const MARK: &str = "shared";
 const LOOK_TIMEOUT_MS: u32 = 1000;
 /// How often a file that could not be removed is tried again.
 const REMOVAL_POLL: Duration = Duration::from_secs(1);
-/// With so many purchases in a second, their files are used again.
-pub const BUSY_SAVES_PER_S: usize = 100;
 
 /// A purchase's file, which no other request can have until this is dropped.
 #[derive(Debug)]
@@ -74,13 +74,6 @@ impl Lock {
         // On a disk with no locks the file still serves for a restart.
         _ = lock.0.try_lock();
         fs::rename(draft, path).map(|()| lock)
-    }
-
-    /// The same, out of a `spare` file.
-    fn reuse(spare: &Path, path: &Path) -> io::Result<Self> {
-        let lock = Self::take(spare)?.ok_or(ErrorKind::WouldBlock)?;
-        lock.0.set_modified(SystemTime::now())?;
-        fs::rename(spare, path).map(|()| lock)
     }
 }
 
@@ -137,6 +130,8 @@ pub fn free_in(
     };
     let mut free = vec![];
     for folder in folders {
+        files::logs(folder).wait_for_moves()?;
+        disk::if_readable(files::logs(folder).recover())?;
         for (path, key) in files::matching(folder, user, fingerprint)? {
             let file = disk::if_readable(File::open(&path))?.filter(|file| !is_held(file));
             free.extend(file.and_then(age).map(|age| (key, path, age)));
@@ -144,50 +139,6 @@ pub fn free_in(
     }
     free.sort_by_key(|(.., age)| std::cmp::Reverse(*age));
     Ok(free)
-}
-
-/// The files of finished purchases, which a busy gateway keeps as drafts for the next ones.
-///
-/// A new file needs an inode and two flushes of its own. A spare is on the disk already, so
-/// it needs only a rename, and one flush of the folder serves a whole batch of those.
-#[derive(Default)]
-pub struct Spares {
-    /// The oldest goes first, so that no date on the disk falls far behind.
-    files: Mutex<VecDeque<PathBuf>>,
-    unflushed: Mutex<Vec<PathBuf>>,
-    saves_this_second: AtomicUsize,
-    is_busy: AtomicBool,
-    saving: Batcher,
-    /// No removal waits for a flush.
-    removing: Batcher,
-}
-
-impl Spares {
-    /// Call this each second. A gateway that is no longer busy removes its spares.
-    pub fn tick(&self) {
-        let is_busy = self.saves_this_second.swap(0, Relaxed) >= BUSY_SAVES_PER_S;
-        self.is_busy.store(is_busy, Relaxed);
-        if !is_busy {
-            self.files
-                .lock()
-                .drain(..)
-                .for_each(|it| drop(self.removing.run(|| fs::remove_file(it))));
-        }
-    }
-
-    /// Whether the file at `path` has become a spare. It blocks.
-    fn keep(&self, path: &Path) -> bool {
-        let spare = files::spare(path);
-        let is_kept = self.is_busy.load(Relaxed) && fs::rename(path, &spare).is_ok();
-        self.files.lock().extend(is_kept.then_some(spare));
-        is_kept
-    }
-
-    /// It blocks.
-    fn flush(&self) -> io::Result<()> {
-        let mut unflushed = self.unflushed.lock();
-        disk::flush_names(&unflushed).map(|()| unflushed.clear())
-    }
 }
 
 /// How a request's attempt to take up a purchase ends.
@@ -218,6 +169,8 @@ enum Place {
     Memory,
     Here,
     Elsewhere,
+    /// It was in the log of the last gateway in this folder.
+    LastLog,
 }
 
 impl FileLock {
@@ -231,14 +184,34 @@ impl FileLock {
         Self { last_seen: Place::Elsewhere.into(), ..Self::default() }
     }
 
+    /// Of a purchase that the last gateway in this folder has in its log.
+    pub fn in_last_log() -> Self {
+        Self { last_seen: Place::LastLog.into(), ..Self::default() }
+    }
+
     pub fn note_found_at(&self, path: PathBuf) {
         *self.found_at.lock() = Some(path);
     }
 
     /// Locks the file for `hold`. One in another folder goes to `path`, if it `may_move`.
-    pub async fn take(self: Arc<Self>, path: PathBuf, may_move: bool, hold: Weak<Hold>) -> Outcome {
+    pub async fn take(
+        self: Arc<Self>,
+        path: PathBuf,
+        log: FileLog,
+        may_move: bool,
+        hold: Weak<Hold>,
+    ) -> Outcome {
         let take = move || {
             let mut last_seen = self.last_seen.lock();
+            last_seen.move_out_of(&log, &path, drop);
+            if *last_seen == Place::LastLog {
+                match is_in_a_live_log(&log, &path) {
+                    Ok(true) => return Outcome::Held,
+                    Ok(false) => *last_seen = Place::Here,
+                    Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
+                    Err(_) => *last_seen = Place::Memory,
+                }
+            }
             if *last_seen == Place::Memory || hold.strong_count() == 0 {
                 return Outcome::Taken;
             }
@@ -272,32 +245,18 @@ impl FileLock {
         spawn_blocking(take).await.unwrap_or(Outcome::Gone)
     }
 
-    /// Dates and flushes the file, which is made if `hold` has none. A disk that fails stops no purchase, since
-    /// memory still serves until a restart. It is false only after a [shortage](disk::is_shortage), which passes.
-    pub async fn save(
-        self: Arc<Self>,
-        path: PathBuf,
-        hold: Weak<Hold>,
-        spares: &Arc<Spares>,
-    ) -> bool {
-        spares.saves_this_second.fetch_add(1, Relaxed);
-        if self.clone().save_in_spare(path.clone(), hold.clone(), spares).await.is_some() {
+    /// Dates and flushes the file, or logs the purchase if `hold` has none. A disk that fails stops no purchase,
+    /// since memory still serves until a restart. It is false only after a [shortage](disk::is_shortage), which passes.
+    pub async fn save(path: PathBuf, log: FileLog, hold: Weak<Hold>) -> bool {
+        let Some(file) = hold.upgrade().map(|hold| hold.get().map(|lock| lock.0.clone())) else {
             return true;
-        }
-        let save = move || {
-            let mut last_seen = self.last_seen.lock();
-            let Some(hold) = hold.upgrade() else { return Ok(()) };
-            if hold.get().is_none() {
-                *last_seen = Place::Memory;
-                _ = hold.set(Lock::make(&path)?);
-                *last_seen = Place::Here;
-            }
-            let file = hold.get().expect("it has been set").0.try_clone()?;
-            drop(hold);
-            drop(last_seen);
-            file.set_modified(SystemTime::now())?;
-            disk::flush(&file, &path)
         };
+        let Some(file) = file else {
+            log.write(&path, []);
+            return !log.flush().await.is_err_and(|error| disk::is_shortage(&error));
+        };
+        let save =
+            move || file.set_modified(SystemTime::now()).and_then(|()| disk::flush(&file, &path));
         if let Ok(Err(error)) = spawn_blocking(save).await {
             if disk::is_shortage(&error) {
                 return false;
@@ -307,50 +266,46 @@ impl FileLock {
         true
     }
 
-    /// None unless that has given a new purchase its file, and flushed it.
-    async fn save_in_spare(
+    /// Gives a purchase that has been left its file. This goes ahead by itself.
+    pub fn offer(self: Arc<Self>, path: PathBuf, log: FileLog) {
+        let Some(runtime) = Handle::try_current().ok().filter(|_| log.holds(&path)) else { return };
+        let moving = log.begin_move();
+        runtime.spawn_blocking(move || {
+            self.last_seen.lock().move_out_of(&log, &path, |lock| drop((lock, moving)));
+        });
+    }
+
+    /// Has the next gateway [try it last](files::put_first). This goes ahead whether or not anyone waits for it.
+    pub fn mark_failed(
         self: Arc<Self>,
         path: PathBuf,
+        log: FileLog,
         hold: Weak<Hold>,
-        spares: &Arc<Spares>,
-    ) -> Option<()> {
-        hold.upgrade().filter(|hold| hold.get().is_none())?;
-        let spare = spares.files.lock().pop_front()?;
-        let shared = spares.clone();
-        let rename = move || {
-            let mut last_seen = self.last_seen.lock();
-            let reused =
-                hold.upgrade().and_then(|hold| hold.set(Lock::reuse(&spare, &path).ok()?).ok());
-            if reused.is_some() {
-                *last_seen = Place::Here;
-                shared.unflushed.lock().push(path);
-            } else {
-                _ = fs::remove_file(spare);
-            }
-            Box::new(move || reused.and(shared.flush().ok())) as _
-        };
-        spares.saving.run_in_two_steps(Box::new(rename)).await?
+    ) -> impl Future + Send + use<> {
+        spawn_blocking(move || {
+            let keep = |lock| _ = hold.upgrade().map(|hold| hold.set(lock));
+            self.last_seen.lock().move_out_of(&log, &path, keep);
+            files::put_first(&path)
+        })
     }
 
     /// The file stays locked until it has gone. This goes ahead whether or not anyone waits for the first try.
     pub fn remove(
         self: Arc<Self>,
         path: PathBuf,
+        log: &FileLog,
         hold: Arc<Hold>,
-        spares: &Arc<Spares>,
     ) -> impl Future + Send + use<> {
-        let shared = spares.clone();
-        spares.removing.run(move || {
+        let has_file = !log.remove(&path) || hold.get().is_some();
+        let remove = move || {
             let last_seen = self.last_seen.lock();
             let elsewhere = self.found_at.lock().clone().filter(|_| *last_seen == Place::Elsewhere);
             let path = elsewhere.unwrap_or(path);
-            let is_own = *last_seen == Place::Here && hold.get().is_some();
-            if is_own && shared.keep(&path) || try_remove(&path) || hold.get().is_none() {
-                drop(hold);
-            } else {
+            if !try_remove(&path) && hold.get().is_some() {
                 tokio::spawn(self.clone().remove_later(path, hold));
             }
-        })
+        };
+        OptionFuture::from(has_file.then(|| spawn_blocking(remove)))
     }
 
     /// Waits out a disk that is read-only. With its lock freed, the file would give its answer to another request.
@@ -367,6 +322,33 @@ impl FileLock {
     }
 }
 
+impl Place {
+    /// Makes the file of a purchase that is in `log`, and hands its lock to `keep`. If that fails, the purchase
+    /// stays in the log. It blocks.
+    fn move_out_of(&mut self, log: &FileLog, path: &Path, keep: impl FnOnce(Lock)) {
+        if !log.holds(path) {
+            return;
+        }
+        let Ok(lock) = Lock::make(path) else { return *self = Self::Memory };
+        *self = Self::Here;
+        let file = lock.0.clone();
+        keep(lock);
+        if let Err(error) = disk::flush(&file, path) {
+            tracing::warn!(%error, "cannot save a purchase; its retry would pay again after a power cut");
+        }
+        // It may have been finished or forgotten meanwhile.
+        if !log.remove(path) {
+            remove_unless_held(path);
+        }
+    }
+}
+
+/// If not, the purchase has its file by now, unless it has been finished. It blocks.
+fn is_in_a_live_log(own: &FileLog, path: &Path) -> io::Result<bool> {
+    let is_there = own.logs().files()?.iter().any(|(it, is_alive)| *is_alive && it == path);
+    if is_there { Ok(true) } else { own.logs().recover().map(|()| false) }
+}
+
 /// Dates the files that are still held. This goes ahead by itself.
 pub fn date(holds: Vec<Weak<Hold>>) {
     spawn_blocking(move || {
@@ -381,11 +363,15 @@ pub fn date(holds: Vec<Weak<Hold>>) {
 /// Removes a file unless a request has it. This goes ahead by itself.
 pub fn forget(path: PathBuf) {
     let Ok(runtime) = Handle::try_current() else { return };
-    runtime.spawn_blocking(move || match Lock::take(&path) {
+    runtime.spawn_blocking(move || remove_unless_held(&path));
+}
+
+fn remove_unless_held(path: &Path) {
+    match Lock::take(path) {
         Ok(None) => {}
         Err(error) if is_missing(&error) || disk::is_shortage(&error) => {}
         _lock => _ = fs::remove_file(path),
-    });
+    }
 }
 
 /// Whether the file has gone.
@@ -400,12 +386,12 @@ fn is_missing(error: &io::Error) -> bool {
 /// [Removes](FileLock::remove) a file when it is dropped, and keeps it locked until then.
 pub struct Removal {
     held: Option<(Arc<FileLock>, PathBuf, Arc<Hold>)>,
-    spares: Arc<Spares>,
+    log: FileLog,
 }
 
 impl Removal {
-    pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>, spares: Arc<Spares>) -> Self {
-        Self { held: Some((file, path, hold)), spares }
+    pub fn new(file: Arc<FileLock>, path: PathBuf, hold: Arc<Hold>, log: FileLog) -> Self {
+        Self { held: Some((file, path, hold)), log }
     }
 
     pub fn call_off(mut self) {
@@ -416,7 +402,7 @@ impl Removal {
 impl Drop for Removal {
     fn drop(&mut self) {
         if let (Some((file, path, hold)), Ok(_)) = (self.held.take(), Handle::try_current()) {
-            drop(file.remove(path, hold, &self.spares));
+            drop(file.remove(path, &self.log, hold));
         }
     }
 }

@@ -14,15 +14,18 @@ use tokio::time::{Instant, sleep};
 use super::batcher::Batcher;
 use super::call_log::{CallReader, CallWriter};
 use super::files;
-use super::locks::{self, FileLock, Hold, Spares};
+use super::locks::{self, FileLock, Hold};
 use super::table::{PurchaseKey, Table, Try};
 use crate::disk;
+use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.
 const TIDIED_EVERY_S: u64 = 10;
 /// How often the file of a purchase that is under way is dated, since a peer takes up no old one.
 const DATED_EVERY_S: u64 = 60;
+/// Small, since the next gateway reads the whole log while it waits for a purchase that is in it.
+const LOG_SEGMENT_BYTES: usize = 256 << 10;
 
 /// What all the tries at one purchase share at this gateway.
 #[derive(Debug, Default)]
@@ -40,12 +43,12 @@ pub struct Store {
     has_peers: AtomicBool,
     /// The locks on the files that requests here have saved.
     under_way: Mutex<Vec<Weak<Hold>>>,
-    pub spares: Arc<Spares>,
     writing_calls: Batcher,
 }
 
 struct Disk {
     folder: PathBuf,
+    log: FileLog,
     reader: Mutex<CallReader>,
     writer: Mutex<CallWriter>,
 }
@@ -58,7 +61,6 @@ impl Store {
             is_stopping: AtomicBool::new(false),
             has_peers: AtomicBool::new(true),
             under_way: Mutex::default(),
-            spares: Arc::default(),
             writing_calls: Batcher::default(),
         }
     }
@@ -69,13 +71,23 @@ impl Store {
         if let Err(error) = locks::enter(&folder) {
             tracing::warn!(%error, "cannot share the cache; a retry at another gateway pays again");
         }
-        let saved = files::read(&folder)?;
+        let log = FileLog::new(files::logs(&folder), LOG_SEGMENT_BYTES);
+        // The logs come first, since the last gateway may be moving a purchase from its log to a file.
+        let warn = |error: &io::Error| {
+            tracing::warn!(%error, "cannot take up the last gateway's log; its retries may pay again");
+        };
+        let logged = log.logs().files().inspect_err(warn).unwrap_or_default();
+        _ = log.logs().recover().inspect_err(warn);
+        let saved = files::read(&folder)?.into_iter().map(|key| (key, FileLock::here()));
+        let logged = logged
+            .iter()
+            .filter_map(|(path, _)| Some((files::key(path)?, FileLock::in_last_log())));
         let writer = CallWriter::new(folder.with_file_name("calls"));
-        let disk = Disk { folder, reader: writer.reader().into(), writer: writer.into() };
+        let disk = Disk { folder, log, reader: writer.reader().into(), writer: writer.into() };
         self.disk.set(disk).map_err(|_| io::Error::other("the gateway has a folder already"))?;
         self.learn_calls();
-        for key in saved {
-            let handle = Handle { file: FileLock::here().into(), ..Handle::default() };
+        for (key, file) in saved.chain(logged) {
+            let handle = Handle { file: file.into(), ..Handle::default() };
             self.with_table(|table| table.find(key, handle.into(), false));
         }
         Ok(())
@@ -87,13 +99,22 @@ impl Store {
         let result = change(&mut table);
         let forgotten = table.poll_forgotten();
         drop(table);
-        forgotten.iter().filter_map(|key| self.path(key)).for_each(locks::forget);
+        for path in forgotten.iter().filter_map(|key| self.path(key)) {
+            self.log().remove(&path);
+            locks::forget(path);
+        }
         result
     }
 
     /// Where this gateway keeps a purchase, if it has a folder.
     pub fn path(&self, key: &PurchaseKey) -> Option<PathBuf> {
         self.disk.get().map(|disk| files::path(&disk.folder, key))
+    }
+
+    /// # Panics
+    /// Unless purchases have a [path](Self::path).
+    pub fn log(&self) -> FileLog {
+        self.disk.get().expect("the gateway has a folder").log.clone()
     }
 
     pub fn wind_down(&self) {
@@ -123,7 +144,6 @@ impl Store {
             if disk::has_a_file_to_spare() {
                 store.with_table(Table::tick);
             }
-            store.spares.tick();
             // Refused tries wait for this, or for the next purchase. One write at a time is enough for a disk that hangs.
             if store.disk.get().is_some_and(|disk| !disk.writer.is_locked()) {
                 drop(store.write_calls());
@@ -132,6 +152,7 @@ impl Store {
             under_way.retain(|hold| hold.strong_count() > 0);
             if second.is_multiple_of(DATED_EVERY_S) && !under_way.is_empty() {
                 locks::date(under_way.clone());
+                store.log().touch();
             }
             drop(under_way);
             if second.is_multiple_of(TIDIED_EVERY_S)

@@ -7,8 +7,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tollgate_protocol::{Identity, encode};
 
-use super::files;
-use super::locks::{Hold, Outcome, Removal};
+use super::locks::{FileLock, Hold, Outcome, Removal};
 use super::store::{Handle, Store};
 use super::table::{Nonce, PurchaseKey};
 use super::turns::Turn;
@@ -39,7 +38,7 @@ pub struct UnderWay {
     store: Arc<Store>,
     /// None once it has ended.
     nonce: Option<Nonce>,
-    path: Option<PathBuf>,
+    file: Option<(Arc<Handle>, PathBuf, Weak<Hold>)>,
 }
 
 impl Ticket {
@@ -83,7 +82,7 @@ impl Ticket {
     /// A try at the purchase begins.
     pub fn begin(&self) -> UnderWay {
         self.store.with_table(|table| table.begin_buying(self.nonce));
-        UnderWay { store: self.store.clone(), nonce: Some(self.nonce), path: self.path() }
+        UnderWay { store: self.store.clone(), nonce: Some(self.nonce), file: self.file() }
     }
 
     /// Whether the request holds its purchase, which a retry then finds only if it is left unfinished.
@@ -94,16 +93,16 @@ impl Ticket {
     /// Tries to make a purchase that was remembered this request's alone.
     pub(super) async fn lock(&self) -> Outcome {
         let Some((handle, path, hold)) = self.file() else { return Outcome::Taken };
-        handle.file.clone().take(path, !self.store.is_stopping(), hold).await
+        handle.file.clone().take(path, self.store.log(), !self.store.is_stopping(), hold).await
     }
 
     /// Lets a retry take the purchase up even if the gateway restarts. If this is false, the gateway is out of files,
     /// and nothing may be ordered.
     pub async fn save(&self) -> bool {
         self.held.lock().iter_mut().for_each(|held| held.may_be_ordered = true);
-        let Some((handle, path, hold)) = self.file() else { return true };
+        let Some((_, path, hold)) = self.file() else { return true };
         self.store.keep_dated(hold.clone());
-        handle.file.clone().save(path, hold, &self.store.spares).await
+        FileLock::save(path, self.store.log(), hold).await
     }
 
     /// The purchase has no answer to give, so the next try of the same call must buy another.
@@ -114,12 +113,15 @@ impl Ticket {
 
     /// Frees an unfinished purchase for a retry, at once and at every gateway.
     pub fn leave(&self) {
-        let Some(Held { hold, may_be_ordered, .. }) = self.held.lock().take() else { return };
+        let Some(Held { handle, path, hold, may_be_ordered }) = self.held.lock().take() else {
+            return;
+        };
         drop(hold);
         self.store.with_table(|table| match may_be_ordered {
             true => table.leave(self.nonce),
             false => drop(table.finish(self.nonce)),
         });
+        path.into_iter().for_each(|path| handle.file.clone().offer(path, self.store.log()));
     }
 
     /// Forgets the purchase here, and leaves its file alone.
@@ -143,10 +145,8 @@ impl Ticket {
         let hold = std::mem::take(&mut held.hold);
         let file = held.handle.file.clone();
         let (kept, removal) = match held.path.clone() {
-            Some(path) if is_in_doubt => {
-                (Some(Removal::new(file, path, hold, store.spares.clone())), None)
-            }
-            path => (None, path.map(|path| file.remove(path, hold, &store.spares))),
+            Some(path) if is_in_doubt => (Some(Removal::new(file, path, hold, store.log())), None),
+            path => (None, path.map(|path| file.remove(path, &store.log(), hold))),
         };
         Some(move |turn| {
             store.with_table(|table| finished.map(|finished| table.reopen(finished)));
@@ -164,6 +164,7 @@ impl Ticket {
         })
     }
 
+    #[cfg(test)]
     pub(super) fn path(&self) -> Option<PathBuf> {
         self.held.lock().as_ref()?.path.clone()
     }
@@ -185,7 +186,10 @@ impl UnderWay {
     /// No server is at work on it, which the next gateway must know too. That goes ahead whether or not anyone waits.
     pub fn end_unserved(mut self) -> impl Future + use<> {
         let is_last = self.finish(false);
-        OptionFuture::from(self.path.take().filter(|_| is_last).map(files::put_first))
+        let file = self.file.take().filter(|_| is_last);
+        OptionFuture::from(file.map(|(handle, path, hold)| {
+            handle.file.clone().mark_failed(path, self.store.log(), hold)
+        }))
     }
 
     pub fn end(mut self, is_paid: bool) {

@@ -79,6 +79,7 @@ fn beside(cache: &std::path::Path, seed: u8) -> Idempotency {
 fn kill(gateway: &Idempotency) {
     let folder =
         gateway.store.path(&key(&Identity::from_secret([1; 32]), 0)).unwrap().with_file_name("");
+    gateway.store.log().logs().kill();
     for entry in Vec::from_iter(folder.read_dir().unwrap().map(Result::unwrap)) {
         let tried_at = entry.metadata().unwrap().modified().unwrap();
         std::fs::remove_file(entry.path()).unwrap();

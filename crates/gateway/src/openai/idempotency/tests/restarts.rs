@@ -7,16 +7,13 @@ use super::*;
 async fn a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is_not_taken_up() {
     let (ann, folder) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let [last, next] = [1, 2].map(|seed| Idempotency::new([seed; 32]));
-    last.remember_in(folder.path().into()).unwrap();
+    last.remember_in(folder.path().join("gateway")).unwrap();
     let [mut delivered, cut_short] = [(); 2].map(|()| choose(&last, &ann, b"hi"));
     delivered.save().await;
     cut_short.save().await;
-    next.remember_in(folder.path().into()).unwrap();
-    let path = delivered.path().unwrap();
+    next.remember_in(folder.path().join("gateway")).unwrap();
     drop(delivered.finish_for_now(false));
-    while path.exists() {
-        sleep(HAND_OVER_POLL).await;
-    }
+    last.store.log().flush().await.unwrap();
     kill(&last);
 
     let retry = request(&next, &ann, b"hi").await;
@@ -42,12 +39,12 @@ async fn an_unfinished_purchase_outlasts_a_power_cut() {
 async fn after_a_restart_a_purchase_that_was_under_way_goes_before_a_later_one_that_had_failed() {
     let (ann, folder) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let [last, next] = [1, 2].map(|seed| Idempotency::new([seed; 32]));
-    last.remember_in(folder.path().into()).unwrap();
+    last.remember_in(folder.path().join("gateway")).unwrap();
     let [under_way, failed] = [(); 2].map(|()| choose(&last, &ann, b"hi"));
     under_way.save().await;
     failed.save().await;
     failed.begin().end_unserved().await;
-    next.remember_in(folder.path().into()).unwrap();
+    next.remember_in(folder.path().join("gateway")).unwrap();
     assert_eq!(choose(&next, &ann, b"hi").nonce, under_way.nonce);
 }
 
@@ -295,7 +292,14 @@ async fn a_gateway_that_is_out_of_files_neither_takes_up_a_purchase_nor_buys_ano
     let seen = ordered(&other, &ann, b"seen").await.nonce;
     survey(&first, &ann, b"seen", |_| async { false }).await.unwrap();
     let unseen = ordered(&other, &ann, b"unseen").await.nonce;
-    let unsaved = request(&first, &ann, b"new").await;
+    // A gateway needs a file for a new purchase only if its log is not open yet.
+    let unsaved = request(&beside(cache.path(), 3), &ann, b"new").await;
+    // No file may be closed from here on.
+    for gateway in [&first, &other] {
+        while !gateway.store.log().logs().files().unwrap().is_empty() {
+            sleep(HAND_OVER_POLL).await;
+        }
+    }
 
     let files = few_files::use_up();
     let refusals = [
@@ -343,14 +347,15 @@ async fn a_peer_takes_up_a_purchase_however_long_its_try_has_taken() {
         let under_way = ordered(&first, &ann, b"hi").await;
         for _ in 0..2 {
             let began_at = std::time::SystemTime::now() - 2 * TAKEN_WITHIN;
-            disk::open(&under_way.path().unwrap()).unwrap().set_modified(began_at).unwrap();
+            let log = first.store.log().logs().segments().remove(0);
+            disk::open(&log).unwrap().set_modified(began_at).unwrap();
             // A paused clock waits for the disk's threads.
             sleep(Duration::from_secs(120)).await;
         }
         if is_killed {
-            kill(&first)
+            kill(&first);
         } else {
-            under_way.leave()
+            under_way.leave();
         }
         let retry = request(&other, &ann, b"hi").await;
         assert_eq!(retry.nonce, under_way.nonce, "it has paid again");
@@ -402,21 +407,13 @@ async fn gateways_that_share_a_cache_never_give_two_requests_one_purchase() {
 }
 
 #[tokio::test]
-async fn a_busy_gateway_uses_a_file_again_and_only_its_new_purchase_outlasts_a_power_cut() {
+async fn purchases_make_no_files_and_only_the_unfinished_one_outlasts_a_power_cut() {
     let ann = Identity::from_secret([1; 32]);
     let cache = tempfile::tempdir().unwrap();
     let last = beside(cache.path(), 1);
-    let mut delivered = ordered(&last, &ann, b"old").await;
-    for _ in 0..locks::BUSY_SAVES_PER_S {
-        delivered.save().await;
-    }
-    last.store.spares.tick();
-    let file = std::fs::File::open(delivered.path().unwrap()).unwrap();
-    drop(delivered.finish_for_now(false));
-    file.lock().and_then(|()| file.unlock()).unwrap();
-
+    drop(ordered(&last, &ann, b"old").await.finish_for_now(false));
     let cut_short = ordered(&last, &ann, b"new").await;
-    assert!(file.try_lock().is_err(), "the new purchase does not hold the old one's file");
+    assert_eq!(cache.path().join("127.0.0.1:1").read_dir().unwrap().count(), 0);
     crate::disk::power::cut(cache.path());
     kill(&last);
     let next = beside(cache.path(), 11);
