@@ -2,7 +2,7 @@
 //!
 //! The judge takes credits only at a claim, and a signed order can be claimed whatever its server replies. So
 //! the gateway holds credits for each purchase before it orders. A request waits while others hold what it needs,
-//! and is refused only if the balance itself is short.
+//! and is refused only if the balance itself is short. It waits for no reading if the last one, however old, was ample.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,21 +10,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
-use tollgate_protocol::{Credits, PartyKey};
+use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
 use crate::buyer::HeldCredits;
 
 /// How long a balance is believed. It can be spent elsewhere at any time.
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
+/// An older reading still serves if it covers a request so many times over. It is then renewed beside the purchase.
+const AMPLE: u64 = 16;
 /// A judge that is slow to answer queries may still take claims, so a purchase waits no longer for a reading.
 pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Unless nothing suggests that its user can pay.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(10);
+
+const QUICK_READ: Duration = Duration::from_millis(100);
+/// These keep a gateway's start from being a burden on the judge.
+const MOST_READ_AHEAD: usize = 1 << 16;
+const READ_AHEAD_AT_ONCE: usize = 512;
 
 #[derive(Default)]
 pub struct Budgets(Mutex<BTreeMap<PartyKey, Arc<Budget>>>);
@@ -65,6 +72,8 @@ struct Ledger {
     reading: Option<Reading>,
     /// When the judge last failed to give one in time.
     unanswered_at: Option<Instant>,
+    /// When a reading was last asked for that nobody waits on.
+    renewed_at: Option<Instant>,
     /// All that the user's purchases here may have cost.
     paid: Credits,
     held: Credits,
@@ -85,12 +94,27 @@ enum Decision {
 }
 
 impl Budgets {
+    /// Reads the balances of `users`, unless a read is so quick that a first request may as well wait for it.
+    pub async fn read_ahead(self: Arc<Self>, client: Client, mut users: Vec<PartyKey>) {
+        for _ in 0..3 {
+            if timeout(QUICK_READ, client.overview()).await.is_ok() {
+                return;
+            }
+        }
+        users.truncate(MOST_READ_AHEAD);
+        for users in users.chunks(READ_AHEAD_AT_ONCE) {
+            let budgets = Vec::from_iter(users.iter().map(|&user| self.of(&client, user)));
+            join_all(budgets.iter().map(|budget| budget.read(Credits::ZERO))).await;
+        }
+    }
+
     pub fn of(&self, client: &Client, user: PartyKey) -> Arc<Budget> {
         let new = || {
             let client = client.clone();
             Budget::new(move || {
                 let client = client.clone();
-                async move { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) }
+                // The query for a purchase is the cheapest that gives a balance.
+                async move { client.purchase(user, AnswerId([0; 32])).await.balance.unwrap_or_default() }
             })
         };
         self.0.lock().entry(user).or_insert_with(new).clone()
@@ -116,6 +140,7 @@ impl Budget {
             let decision = self.ledger.lock().try_hold(need, since);
             match decision {
                 Decision::Hold { credits, short_balance } => {
+                    self.renew_if_old();
                     let budget = self.clone();
                     return Hold {
                         budget,
@@ -139,7 +164,18 @@ impl Budget {
         self.ledger.lock().reading = None;
     }
 
-    async fn read(&self, least: Credits) {
+    fn renew_if_old(self: &Arc<Self>) {
+        let mut ledger = self.ledger.lock();
+        let asked_at = ledger.reading.map(|it| it.asked_at).max(ledger.renewed_at);
+        if asked_at.is_some_and(|at| at.elapsed() >= BELIEVED_FOR) {
+            ledger.renewed_at = Some(Instant::now());
+            let budget = self.clone();
+            tokio::spawn(async move { budget.read(Credits::ZERO).await });
+        }
+    }
+
+    /// Reads the balance, for a request that needs at `least` so much.
+    pub async fn read(&self, least: Credits) {
         let asked_at = Instant::now();
         let Ledger { reading, paid: paid_by_then, .. } = *self.ledger.lock();
         let could_pay = reading.is_some_and(|last| last.balance >= least);
@@ -147,6 +183,7 @@ impl Budget {
         let balance = timeout(longest, (self.read_balance)()).await;
         let mut ledger = self.ledger.lock();
         match balance {
+            Ok(_) if ledger.reading.is_some_and(|newer| newer.asked_at > asked_at) => {}
             Ok(balance) => ledger.reading = Some(Reading { balance, asked_at, paid_by_then }),
             Err(_) => ledger.unanswered_at = Some(Instant::now()),
         }
@@ -178,7 +215,8 @@ impl Ledger {
             }
             Some(Reading { balance, asked_at, paid_by_then })
                 if fits
-                    && asked_at.elapsed() < BELIEVED_FOR
+                    && (asked_at.elapsed() < BELIEVED_FOR
+                        || self.free() >= Some(need.first.times(AMPLE)))
                     && balance >= self.paid - paid_by_then + need.most =>
             {
                 (need.first, balance)
@@ -239,7 +277,6 @@ impl fmt::Debug for Hold {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
     use tokio::time::sleep;
 
     use super::*;
@@ -261,6 +298,23 @@ mod tests {
         let start = Instant::now();
         assert_eq!(join_all([10; 50].map(&limit)).await, [None; 50]);
         assert_eq!(start.elapsed(), TIMEOUT, "a crowd waits once");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_ample_reading_holds_up_no_request_and_is_renewed_beside_it() {
+        let balance = Arc::new(Mutex::new(Credits(100_000)));
+        let read = balance.clone();
+        let budget = Budget::new(move || {
+            let balance = *read.lock();
+            sleep(TIMEOUT / 2).map(move |()| balance)
+        });
+        let limit = async || budget.clone().hold(need(1, 100, 0)).await.short_balance;
+        limit().await;
+        sleep(100 * BELIEVED_FOR).await;
+        *balance.lock() = Credits(7);
+        assert_eq!(limit().now_or_never(), Some(None));
+        sleep(TIMEOUT).await;
+        assert_eq!(limit().await, Some(Credits(7)));
     }
 
     #[tokio::test(start_paused = true)]

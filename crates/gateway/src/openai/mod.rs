@@ -100,7 +100,7 @@ pub struct Gateway {
     api_keys: ApiKeys,
     idempotency: Idempotency,
     purchase_log: PurchaseLog,
-    budgets: Budgets,
+    budgets: Arc<Budgets>,
     steering: SteeringCache,
     audit_timeout: Duration,
     places: ConcurrencyLimit,
@@ -125,7 +125,7 @@ impl Gateway {
             api_keys: users,
             idempotency,
             purchase_log: PurchaseLog::open(client.clone()),
-            budgets: Budgets::default(),
+            budgets: Arc::default(),
             steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
@@ -150,6 +150,12 @@ impl Gateway {
     /// It must be called before anything is bought.
     pub fn log_purchases_beside(&self, folder: &std::path::Path) -> anyhow::Result<()> {
         self.purchase_log.keep_beside(folder)
+    }
+
+    /// Reads its users' balances in the background if the judge is far, so that no first request waits for one.
+    pub fn read_balances_ahead(&self) {
+        let users = self.api_keys.users().into_iter().map(|user| user.key()).collect();
+        tokio::spawn(self.budgets.clone().read_ahead(self.client.clone(), users));
     }
 
     /// From now on, posts to `webhook` for each of its answers that is overturned.

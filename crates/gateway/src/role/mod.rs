@@ -134,6 +134,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             on_purchase: metrics::count_purchases(probes),
         };
         let gateway = Gateway::open(client.clone(), config).await;
+        gateway.read_balances_ahead();
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
         use_cache(&gateway, args.listen)?;
         metrics::publish(probes, &gateway, api_keys, client);
