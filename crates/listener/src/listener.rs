@@ -70,9 +70,13 @@ impl Listener {
     /// For a role's main port. Its connections hold at most `room_bytes`, and leave half of the
     /// process's files to everything else.
     pub fn for_many(socket: TcpListener, room_bytes: usize) -> Self {
+        Self::within(socket, MemoryBudget::new(room_bytes, room_bytes / 2))
+    }
+
+    /// One whose connections share this `room`.
+    pub fn within(socket: TcpListener, room: MemoryBudget) -> Self {
         // The standard library asks for 128, which a flood fills in a millisecond.
         let _ = rustix::net::listen(&socket, BACKLOG);
-        let room = MemoryBudget::new(room_bytes, room_bytes / 2);
         let files = Semaphore::new(room.capacity() + CLOSING_CONNECTIONS).into();
         Self { socket, room, files }
     }

@@ -26,7 +26,16 @@ impl MemoryBudget {
     /// Its connections hold at most `bytes`, and take at most half of the process's files.
     /// Strangers can count on `strangers_bytes` of that, and the others on the rest.
     pub fn new(bytes: usize, strangers_bytes: usize) -> Self {
-        let connection_bytes = CONNECTION_BYTES.max(bytes / files() * 2);
+        Self::with_charge(bytes / files() * 2, bytes, strangers_bytes)
+    }
+
+    /// The same, for at most so many `connections`.
+    pub fn for_connections(connections: usize, bytes: usize, strangers_bytes: usize) -> Self {
+        Self::with_charge(bytes / connections.min(files()), bytes, strangers_bytes)
+    }
+
+    fn with_charge(connection_bytes: usize, bytes: usize, strangers_bytes: usize) -> Self {
+        let connection_bytes = CONNECTION_BYTES.max(connection_bytes);
         let table = Arc::new(UsageTable::new(bytes, strangers_bytes).into());
         Self { table, connection_bytes, capacity: bytes / connection_bytes }
     }

@@ -17,15 +17,15 @@ pub use logs::start_logging;
 pub use probes::Probes;
 pub use stderr::{flush_stderr, say};
 use tokio::signal::unix::{SignalKind, signal};
-use tollgate_listener::Listener;
 pub use tollgate_listener::http::serve;
+use tollgate_listener::{Listener, MemoryBudget};
 
 /// Raft logs every retry as an error. The judge reports what matters of that itself.
 const DEFAULT_LOG: &str = "warn,openraft=off,chunked_wal::wal::chunked_wal=error,tollgate=info";
 /// How long a role that is asked to stop may go on with the work under way.
 const DRAIN: Duration = Duration::from_secs(30);
-/// What the connections to a server's, a gateway's or an explorer's main port may hold together.
-const PUBLIC_ROOM_BYTES: usize = 256 << 20;
+/// What the connections to a server's or an explorer's main port may hold together.
+pub const PUBLIC_ROOM_BYTES: usize = 256 << 20;
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Resolves once the process has been asked to stop.
@@ -112,6 +112,11 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()> + use<>> {
 /// Opens a role's main port at `address`, or says why not.
 pub fn listen(address: SocketAddr) -> anyhow::Result<Listener> {
     Ok(Listener::for_many(bind(address)?.try_into()?, PUBLIC_ROOM_BYTES))
+}
+
+/// The same, for a port with a `budget` of its own.
+pub fn listen_within(address: SocketAddr, budget: MemoryBudget) -> anyhow::Result<Listener> {
+    Ok(Listener::within(bind(address)?.try_into()?, budget))
 }
 
 fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {

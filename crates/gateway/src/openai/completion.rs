@@ -87,7 +87,7 @@ impl Completion {
         Input { prompt, steering, lengths }: Input,
         mut payer: Payer,
         dispatch: Arc<Dispatch>,
-        permit: Place,
+        mut permit: Place,
     ) -> Result<Self, ApiError> {
         let model = gateway.models.named(&request.model)?.clone();
         let ticket = &dispatch.ticket;
@@ -157,6 +157,7 @@ impl Completion {
         let reply =
             Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
         let waiting = Arc::new(());
+        permit.end_intake();
         Ok(Self {
             first_token_after: purchase.servers.first_token_after.clone(),
             stop_tokens: purchase.stop.clone(),

@@ -1,4 +1,7 @@
 //! The places for requests under way. Half of them are the users' own, so that none can shut another out.
+//!
+//! A request needs two. One is for its *intake*, until its order goes out. Intake is the gateway's own work, so those
+//! places run out when it is overloaded. The other lasts until the purchase ends, which is mostly a wait for a server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,22 +12,36 @@ use rustix::process::{Resource, getrlimit};
 use tokio::time::Instant;
 use tollgate_protocol::PartyKey;
 
-/// The most requests under way, unless there are over half as many users.
-const PLACES: usize = 1024;
-/// A request's lock is an open file. Connections take half of the process's files, and locks half of the rest.
+/// The most requests in intake, and the most under way, unless there are over half as many users.
+const INTAKE_PLACES: usize = 1024;
+const PLACES: usize = 24 << 10;
+/// A retry's lock is an open file. Connections take half of a small limit on files, and locks half of the rest.
 const FILES_PER_PLACE: u64 = 4;
+const OTHER_FILES: usize = 7 << 10;
 
 /// An overload has ended once nobody has been refused for this long.
 const CALM: Duration = Duration::from_secs(2);
 /// OpenAI's SDKs ignore a `Retry-After` of over a minute.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
+/// How many connections the API's port may hold. The other files are for servers' connections, and for locks.
+pub fn port_capacity() -> usize {
+    let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) as usize;
+    (files / 2).max(files.saturating_sub(OTHER_FILES))
+}
+
 pub struct ConcurrencyLimit {
+    intake: Pool,
+    under_way: Pool,
+    /// The first and the last refusal of the latest overload.
+    overload: Mutex<Option<(Instant, Instant)>>,
+}
+
+struct Pool {
+    places: usize,
     /// The places that there are files for. They run out first only if there are more users than that.
     with_files: usize,
     taken: Arc<Mutex<Taken>>,
-    /// The first and the last refusal of the latest overload.
-    overload: Mutex<Option<(Instant, Instant)>>,
 }
 
 #[derive(Default)]
@@ -37,6 +54,11 @@ struct Taken {
 
 /// One request's, until this is dropped.
 pub struct Place {
+    intake: Option<PoolPlace>,
+    _under_way: PoolPlace,
+}
+
+struct PoolPlace {
     taken: Arc<Mutex<Taken>>,
     /// None for a shared place.
     owner: Option<PartyKey>,
@@ -46,27 +68,22 @@ impl ConcurrencyLimit {
     pub fn new() -> Self {
         // The listener raises the limit to this.
         let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+        let with_files = (files / FILES_PER_PLACE) as usize;
+        let pool = |places, with_files| Pool { places, with_files, taken: Arc::default() };
         Self {
-            with_files: (files / FILES_PER_PLACE) as usize,
-            taken: Arc::default(),
+            intake: pool(INTAKE_PLACES, with_files),
+            under_way: pool(
+                PLACES,
+                if files < 2 * OTHER_FILES as u64 { with_files } else { port_capacity() / 8 * 7 },
+            ),
             overload: None.into(),
         }
     }
 
     /// A place for `user`, who is one of so many `users` just now.
     pub fn take(&self, user: PartyKey, users: usize) -> Option<Place> {
-        let most = self.with_files.min(PLACES);
-        let each = (most / 2 / users.max(1)).max(1);
-        let reserved = each * users;
-        let shared = (most - reserved.min(most / 2)).min(self.with_files.saturating_sub(reserved));
-        let mut taken = self.taken.lock();
-        let is_own = taken.own.get(&user).is_none_or(|&own| own < each);
-        if taken.all >= self.with_files || (!is_own && taken.shared >= shared) {
-            return None;
-        }
-        taken.all += 1;
-        *if is_own { taken.own.entry(user).or_default() } else { &mut taken.shared } += 1;
-        Some(Place { taken: self.taken.clone(), owner: is_own.then_some(user) })
+        let intake = Some(self.intake.take(user, users)?);
+        Some(Place { intake, _under_way: self.under_way.take(user, users)? })
     }
 
     /// Notes a refusal, and says how long its client should wait: about as long as the overload has
@@ -82,11 +99,35 @@ impl ConcurrencyLimit {
     }
 
     pub fn taken(&self) -> usize {
-        self.taken.lock().all
+        self.under_way.taken.lock().all
     }
 }
 
-impl Drop for Place {
+impl Pool {
+    fn take(&self, user: PartyKey, users: usize) -> Option<PoolPlace> {
+        let most = self.with_files.min(self.places);
+        let each = (most / 2 / users.max(1)).max(1);
+        let reserved = each * users;
+        let shared = (most - reserved.min(most / 2)).min(self.with_files.saturating_sub(reserved));
+        let mut taken = self.taken.lock();
+        let is_own = taken.own.get(&user).is_none_or(|&own| own < each);
+        if taken.all >= self.with_files || (!is_own && taken.shared >= shared) {
+            return None;
+        }
+        taken.all += 1;
+        *if is_own { taken.own.entry(user).or_default() } else { &mut taken.shared } += 1;
+        Some(PoolPlace { taken: self.taken.clone(), owner: is_own.then_some(user) })
+    }
+}
+
+impl Place {
+    /// Its order is going out.
+    pub fn end_intake(&mut self) {
+        self.intake = None;
+    }
+}
+
+impl Drop for PoolPlace {
     fn drop(&mut self) {
         let mut taken = self.taken.lock();
         taken.all -= 1;

@@ -48,6 +48,7 @@ use tollgate_wire::market::Sellers;
 
 use self::budget::Budgets;
 use self::completion::Completion;
+pub(crate) use self::concurrency_limit::port_capacity;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};

@@ -14,17 +14,18 @@ use axum::http::Uri;
 use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_client::Client;
-use tollgate_listener::http;
+use tollgate_listener::{CONNECTION_BYTES, MemoryBudget, http};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_party::link;
 use tollgate_party::startup::name_in_market;
 use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff};
+use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
-use crate::openai::{Config, Gateway, ModelConfig};
+use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
 use crate::purchase_log::{LaterFormat, Webhook};
 
 /// A gateway's settings.
@@ -119,7 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let read = move || Catalog::from_env().tokenizer(&model);
             tokenizers.push(tokio::task::spawn_blocking(read).await??);
         }
-        let api = tollgate_service::listen(args.listen)?;
+        let api = tollgate_service::listen_within(args.listen, api_budget())?;
         let registered = client.models().await;
         let terms = client.overview().await.terms;
         let titles = Vec::from_iter(wanted.iter().map(|it| &*it.title)).join(", ");
@@ -149,6 +150,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         Ok(serving.map(Ok))
     })
+}
+
+/// Room for over 10,000 streams and their prompts, within a quarter of the machine's memory. Strangers can
+/// count on no more than at any other port.
+fn api_budget() -> MemoryBudget {
+    let memory = sysinfo::System::new().map_or(0, |mut system| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    });
+    let wanted = port_capacity().saturating_mul(2 * CONNECTION_BYTES).min(4 << 30);
+    let bytes = wanted.min(memory as usize / 4).max(PUBLIC_ROOM_BYTES);
+    MemoryBudget::for_connections(port_capacity(), bytes, PUBLIC_ROOM_BYTES / 2)
 }
 
 /// From this call on, the signal no longer kills the process.

@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Holds 10,000 streams open at once at one gateway, and reads each to its receipt.
+
+    cargo build --release
+    testing/bench/streams.py
+
+It prints one JSON object. It fails unless all the streams were between their first token and their last at one
+moment, and every one ended whole. The gateway has its default settings. A toy model would finish a stream before
+the next had begun, so the servers share one core until all have. TOLLGATE names another binary.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import resource
+import subprocess
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from overload import Market, claims, processor_s, running_market
+
+
+class Streams:
+    """Clients that each read one stream."""
+
+    def __init__(self, market: Market, tokens: int) -> None:
+        self.market = market
+        self.tokens = tokens
+        self.begun = 0
+        self.open = 0
+        self.most_open = 0
+        self.ends: Counter[str] = Counter()
+
+    async def read(self, number: int) -> None:
+        address = urlsplit(self.market["gateway"])
+        request = {"model": self.market["model"], "prompt": str(number), "max_tokens": self.tokens}
+        body = json.dumps(request | {"stream": True, "ignore_eos": True, "temperature": 0})
+        head = f"authorization: Bearer {self.market['api_key']}\r\nx-stainless-retry-count: 0\r\nconnection: close"
+        reader, writer = await asyncio.open_connection(address.hostname, address.port)
+        writer.write(f"POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {len(body)}\r\n\r\n{body}".encode())
+        status = (await reader.readline()).decode().strip()
+        self.begun += 1
+        self.open += 1
+        self.most_open = max(self.most_open, self.open)
+        rest = await reader.read()
+        self.open -= 1
+        writer.close()
+        is_whole = b'"receipt"' in rest and b"data: [DONE]" in rest
+        self.ends["whole" if is_whole else f"{status} {rest[-60:].decode(errors='replace')}"] += 1
+
+    async def read_all(self, count: int, per_s: int) -> None:
+        cores = sorted(os.sched_getaffinity(0))
+        pin_lanes(self.market, cores[-1:])
+        async with asyncio.TaskGroup() as readers:
+            for number in range(count):
+                readers.create_task(self.read(number))
+                if number % 10 == 0:
+                    await asyncio.sleep(10 / per_s)
+            await asyncio.to_thread(self.wait_until_begun, count)
+            pin_lanes(self.market, cores)
+
+    def wait_until_begun(self, count: int) -> None:
+        deadline = time.monotonic() + 180
+        while self.begun < count and time.monotonic() < deadline:
+            time.sleep(0.1)
+
+
+def pin_lanes(market: Market, cores: list[int]) -> None:
+    """Moves the threads on which servers run the model."""
+    for server in (node for node in market["nodes"] if node["role"] == "server"):
+        listed = subprocess.check_output(["ps", "-L", "-o", "tid=,comm=", str(server["pid"])], text=True)
+        for thread, name, *_ in map(str.split, listed.splitlines()):
+            if name == "lane":
+                os.sched_setaffinity(int(thread), cores)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--streams", type=int, default=10_000)
+    parser.add_argument("--rate", type=int, default=2000, help="how many are opened a second")
+    parser.add_argument("--tokens", type=int, default=400)
+    parser.add_argument("--servers", type=int, default=56, help="each thread of one holds 256 runs")
+    args = parser.parse_args()
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    with running_market(args.servers) as market:
+        gateway = next(node for node in market["nodes"] if node["role"] == "gateway")
+        streams = Streams(market, args.tokens)
+        began_at = time.monotonic()
+        asyncio.run(streams.read_all(args.streams, args.rate))
+        peak_kib = Path(f"/proc/{gateway['pid']}/status").read_text().split("VmHWM:")[1].split()[0]
+        result = {
+            "most_open": streams.most_open,
+            "ends": dict(streams.ends.most_common(5)),
+            "claimed": claims(market),
+            "seconds": round(time.monotonic() - began_at, 1),
+            "gateway_cpu_s": processor_s(gateway),
+            "gateway_peak_mib": int(peak_kib) // 1024,
+        }
+    print(json.dumps(result))
+    return 0 if streams.most_open == streams.ends["whole"] == result["claimed"] == args.streams else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
