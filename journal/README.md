@@ -140,6 +140,9 @@ and [rejoining](rejoining.md).
 | [storm-fourth-pass](storm-fourth-pass.md) | Why no change to the leader's pipeline helps, and what 0.4 would take |
 | [short-moves](short-moves.md) | The parties' share of a storm, and why cutting it gained little |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
+| [three-signatures](three-signatures.md) | Five ways to put three signatures on a receipt, with their round trips |
+| [one-trip](one-trip.md) | A run that starts before the judge is read, what bounds it, and what each change gained |
+| [gateway-log](gateway-log.md) | A log in place of a file for each purchase; 10,000 streams; a stream that was paid twice |
 | [reads-and-the-pipeline](reads-and-the-pipeline.md) | A claim hop by hop, reads that cost no messages, and a pipeline of 8 ms |
 | [etcd](etcd.md) | A goal that was missed, and why |
 

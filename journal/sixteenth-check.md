@@ -36,7 +36,7 @@ Five users with small balances each kept six chats open on `tiny`, most with no 
 | With no fault at all, 4 of 214 paid answers ended in `diverged` | A run passed its last credit before the shorter order came, and those tokens were streamed. It then failed, and the next order was shorter than the stream | Tokens past that limit are held back until they are claimed |
 
 The first has a cost: with no `max_tokens`, a key that is reused with other stop strings gets its short answer, marked `length`, and not a 422. Recording why each order was shortened would avoid that, but not at another gateway.
-Two cases remain. A stream with no key may have been abandoned, so its retry can still buy anew. And a run that passes its last credit takes those of its user's other calls: in the calm run 2 streams ended in `unserved`, and were not charged. That needs a server to get 128 tokens ahead of its gateway.
+Two cases remained. A stream with no key may have been abandoned, so its retry could still buy anew, which is [fixed since](gateway-log.md#a-stream-that-ends-at-the-last-credit). And a run that passes its last credit takes those of its user's other calls: in the calm run 2 streams ended in `unserved`, and were not charged. That needs a server to get 128 tokens ahead of its gateway.
 
 ## A test that had changed
 

@@ -210,7 +210,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seconds", type=float, default=30, help="how long the overload lasts")
     parser.add_argument("--factor", type=float, default=2, help="how many times the best goodput is offered")
-    parser.add_argument("--users", type=int, default=4000, help="each keeps its connections; the port holds 2,730")
+    parser.add_argument("--users", type=int, default=4000, help="each keeps its connections")
     parser.add_argument("--servers", type=int, default=3)
     args = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
