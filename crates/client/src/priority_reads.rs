@@ -185,13 +185,15 @@ impl ReadScheduler {
         if let Ok(done) = timeout(patience, &mut work).await {
             return done;
         }
-        self.late.send_modify(|late| {
+        self.late.send_if_modified(|late| {
             if late.is_none() {
                 // Nothing has bounded the queue since they were last of use.
                 self.looks.beside_late_work.reset();
                 self.others.beside_late_work.reset();
             }
             *late.of(urgency) += 1;
+            // Nobody waits for more to be late.
+            false
         });
         let _late = Late(self, urgency);
         work.await
@@ -229,7 +231,12 @@ struct Late<'a>(&'a ReadScheduler, Urgency);
 
 impl Drop for Late<'_> {
     fn drop(&mut self) {
-        self.0.late.send_modify(|late| *late.of(self.1) -= 1);
+        // Thousands may be waiting, so they are woken only by what they wait for.
+        self.0.late.send_if_modified(|late| {
+            let was_behind = late.owed >= BACKLOG;
+            *late.of(self.1) -= 1;
+            late.is_none() || was_behind && late.owed < BACKLOG
+        });
     }
 }
 
