@@ -48,6 +48,7 @@ pub struct Buying<'a, R> {
     is_in_doubt: bool,
     /// Whether the last server that was tried went on long after it was asked to stop.
     has_run_on: bool,
+    is_noted_as_abandoned: bool,
     /// The length limit of its orders. It is under the task's only if the user cannot afford that.
     limit: u32,
     /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
@@ -90,6 +91,7 @@ impl<'a, R: Route> Buying<'a, R> {
             last_expiry,
             is_in_doubt: false,
             has_run_on: false,
+            is_noted_as_abandoned: false,
             limit: purchase.max_tokens,
             funded: None,
             place: None,
@@ -122,7 +124,7 @@ impl<'a, R: Route> Buying<'a, R> {
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
         if may_be_claimed && (has_audited_order || self.evidence.count() > 0) {
-            self.save().await;
+            self.save(true).await;
             let Self { evidence, file, hold, last_expiry, .. } = self;
             tokio::spawn(async move {
                 evidence.await_late_claim(last_expiry).await;
@@ -151,12 +153,19 @@ impl<'a, R: Route> Buying<'a, R> {
         found?.ok_or(failure)
     }
 
-    async fn save(&mut self) {
+    /// An order `is_shared` if other gateways must see it: one that is audited, or that outlasts its purchase.
+    async fn save(&mut self, is_shared: bool) {
         if let Some(file) = &mut self.file {
+            let saving = async {
+                match is_shared {
+                    true => file.save(self.last_expiry, &self.evidence.excerpts).await,
+                    false => file.log(self.last_expiry, &self.evidence.excerpts).await,
+                }
+            };
             // The claim must be checked within its window, however long the disk takes.
             tokio::select! {
                 biased;
-                () = file.save(self.last_expiry, &self.evidence.excerpts) => {}
+                () = saving => {}
                 () = self.evidence.keep_watch(self.last_expiry) => {}
             }
         }
@@ -277,7 +286,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                let wanted = self.wanted(&output, receipt.price).await?;
+                let wanted = self.wanted(&output).await?;
                 self.stream(wanted);
                 return Ok(Bought {
                     server,
@@ -302,20 +311,14 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// The part of a claimed `output` that is for the user, if it is an answer to this request.
-    async fn wanted<'o>(
-        &self,
-        output: &'o [Token],
-        price: Credits,
-    ) -> Result<&'o [Token], Failure> {
+    async fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
         let mut wanted = early_end.wanted(&self.task, output);
-        // An earlier try may have run out of credits, whatever the balance is now. If it may have been abandoned
-        // instead, only a user who could not pay for it again has all that its balance buys.
+        // An earlier try may have run out of credits, whatever the balance is now.
         if wanted.is_none()
             && early_end.fits_balance
             && (early_end.is_abandoned.is_none()
-                || output.len() >= self.lowest_limit() as usize
-                || self.balance().await? < price)
+                || output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize)
         {
             wanted = Some(output);
         }
@@ -383,7 +386,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if OutputKey::of(self.task.salt).root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        let wanted = self.wanted(&output, view.receipt.price).await?;
+        let wanted = self.wanted(&output).await?;
         self.stream(wanted);
         let signing = self.buyer.client.certify(&view.receipt, view.server);
         let signed = timeout(SIGNATURES_PATIENCE, signing).await.ok().flatten();
@@ -411,14 +414,10 @@ impl<'a, R: Route> Buying<'a, R> {
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
         if self.hold.is_some() || !self.streamed.is_empty() {
-            self.save().await;
-        } else if let (Some(file), Some(_)) = (&mut self.file, &self.purchase.stream) {
-            file.prepare(order.expires_at);
+            self.save(self.hold.is_some()).await;
         }
-        let placed = self.purchase.user.place(client.cluster(), order.clone());
-        let Purchase { user, early_end, logprobs, .. } = self.purchase;
-        let stop_strings = early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect();
-        let placed = PlacedOrder { logprobs: *logprobs, stop_strings, ..placed };
+        let Purchase { user, early_end, .. } = self.purchase;
+        let placed = self.place_order(order.clone());
         let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
         let mut deliveries = seller.sell(placed, self.purchase.input());
@@ -436,6 +435,7 @@ impl<'a, R: Route> Buying<'a, R> {
                 shortening.poll_limit(output, self.streamed.len(), self.funded, Instant::now());
             if let Some(shorter) = limit.or(last_funded).and_then(|limit| order.shortened_to(limit))
             {
+                self.note_if_abandoned().await;
                 tokio::spawn(seller.shorten(user.sign(client.cluster(), shorter)));
             }
             self.has_run_on = shortening.has_run_on(&received.output);
@@ -494,6 +494,14 @@ impl<'a, R: Route> Buying<'a, R> {
         }
     }
 
+    async fn note_if_abandoned(&mut self) {
+        let early_end = &self.purchase.early_end;
+        if early_end.fits_balance && early_end.is_abandoned() && !self.is_noted_as_abandoned {
+            self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
+            self.is_noted_as_abandoned = true;
+        }
+    }
+
     /// No token may reach the user while a restart would lose the proof of it. All the excerpts that have come
     /// share one flush, so that a slow disk does not put a server behind. Gives any other message that has come.
     async fn save_with_those_waiting(
@@ -509,7 +517,7 @@ impl<'a, R: Route> Buying<'a, R> {
                 Some(Some(Delivery::Logprobs(lists)))
                     if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
                 other => {
-                    self.save().await;
+                    self.save(self.hold.is_some()).await;
                     return other;
                 }
             }
@@ -528,6 +536,17 @@ impl<'a, R: Route> Buying<'a, R> {
             shortened_by: 0,
         };
         full.shortened_to(self.lowest_limit()).unwrap_or(full)
+    }
+
+    fn place_order(&self, order: Order) -> PlacedOrder {
+        let Purchase { user, early_end, logprobs, stream, .. } = self.purchase;
+        PlacedOrder {
+            logprobs: *logprobs,
+            stop_strings: early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect(),
+            is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
+            is_streamed: stream.is_some(),
+            ..user.place(self.buyer.client.cluster(), order)
+        }
     }
 
     fn lowest_limit(&self) -> u32 {
