@@ -27,13 +27,18 @@ const THIRD_WORD: Duration = Duration::from_secs(2);
 /// and two to spare.
 const THIRD_WORD_TRIPS: u32 = 6;
 
+/// Only its kind is logged, since it may hold prompts.
+fn log_stray(reply: &Reply) {
+    tracing::error!(kind = ?std::mem::discriminant(reply), "the judge replied to another query");
+}
+
 /// Asks until the reply is of the query's kind, which a replica's always is.
 macro_rules! ask {
     ($client:expr, $query:expr => $kind:ident) => {
         loop {
             match $client.query($query).await {
                 Reply::$kind(reply) => break reply,
-                other => tracing::error!(?other, "the judge replied to another query"),
+                other => log_stray(&other),
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -268,7 +273,7 @@ impl Client {
             match self.query(Query::Transcripts(scope.clone())).await {
                 Reply::Transcripts(page) => return Ok(page),
                 Reply::Refused(refusal) => return Err(refusal),
-                other => tracing::error!(?other, "the judge replied to another query"),
+                other => log_stray(&other),
             }
             sleep(RETRY_PAUSE).await;
         }

@@ -82,8 +82,9 @@ function quotes(answer, { prompt, output }, rightCard, right) {
 const RIGHT_TITLE = "The right output";
 
 function offerToRunAgain() {
-  const words = "The explorer can run the order again. That shows it your prompt, which it does not keep.";
-  return card(RIGHT_TITLE, null, h("p.aside", words), h("button", { name: "rerun" }, "Run it again"));
+  const words = "To run the order again, the explorer must see your prompt. It does not keep it.";
+  const button = h("button.note", { name: "rerun" }, "Run it again");
+  return card(RIGHT_TITLE, null, h("p.aside", words), button);
 }
 
 /**

@@ -8,8 +8,8 @@ use tollgate_fuzz::auditing::pass;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, Batch, Credits, Economics, Equivocation, GameParams, LogTime, Offer,
-    Refusal, SignedTokens, Total, Transaction, encode,
+    Admission, AnswerNo, AssertionNo, Batch, Credits, Economics, Equivocation, GameParams, LogTime,
+    Offer, Refusal, SignedTokens, Total, Transaction, encode,
 };
 
 const PARTIES: u8 = 6;
@@ -83,6 +83,13 @@ fn seeds() -> Vec<Vec<u8>> {
         (RIVAL, Transaction::ChallengeAgain { answer: AnswerNo(0), refunds: true, serial: 1 }),
         (SERVER, Transaction::Process { number: 1, is_running: true }),
         (OPERATOR, Transaction::Issue { to: STRANGER.key(), total: Credits(5) }),
+        (
+            OPERATOR,
+            Transaction::Admit {
+                to: RIVAL.key(),
+                admission: Admission { version: 1, is_admitted: false },
+            },
+        ),
         (OPERATOR, Transaction::Register(Box::new(TOY.manifest.clone()))),
         (OPERATOR, Transaction::Amend { version: 2, terms: Box::new(Economics::default()) }),
     ];

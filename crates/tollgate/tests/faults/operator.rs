@@ -1,9 +1,11 @@
 //! The operator's commands, as an operator would use them.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
+use tollgate_client::Client;
 use tollgate_devnet::{Node, Ports, Role, Supervisor};
 use tollgate_protocol::GameParams;
 use tollgate_wire::{Cluster, Founding, new_identity, write_key};
@@ -12,6 +14,38 @@ use crate::judges::{ALL, Disk, Judges, PROGRAM, get, name, operate};
 use crate::losses::ELECTIONS;
 use crate::traffic::Traffic;
 use crate::{TIMEOUT, until};
+
+/// Starts the replicas that `init` has made in `dir`, and waits until they serve.
+fn found(dir: &Path) -> Supervisor {
+    let mut supervisor = Supervisor::new(dir.join("logs")).unwrap();
+    let cluster_path = Founding::cluster_path(dir);
+    let cluster = Cluster::read(&cluster_path).unwrap();
+    for (replica, at) in cluster.replicas.iter().enumerate() {
+        let (argv, data) = (vec![PROGRAM.into(), "judge".into()], dir.join(name(replica)));
+        let http = format!("http://{}", at.http);
+        let node =
+            Node { name: name(replica), role: Role::Judge, pid: 0, argv, data: data.clone(), http };
+        let secrets = Founding::replica_path(dir, replica as u64);
+        let node = node.flag("cluster", cluster_path.display()).flag("secrets", secrets.display());
+        supervisor.start(node.flag("data", data.display())).unwrap();
+    }
+    operate(dir, &["wait"]).unwrap();
+    supervisor.wait_ready(TIMEOUT).unwrap();
+    supervisor
+}
+
+#[tokio::test]
+async fn a_market_is_public_only_if_it_was_founded_so() {
+    for flag in [None, Some("--public")] {
+        let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+        let hosts = ALL.map(|_| ports.take_run(3).unwrap().to_string());
+        let init = ["init"].into_iter().chain(flag).chain(hosts.iter().map(String::as_str));
+        operate(dir.path(), &Vec::from_iter(init)).unwrap();
+        let _replicas = found(dir.path());
+        let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir.path())).unwrap());
+        assert_eq!(client.access(new_identity().key()).await.reads_all(), flag.is_some());
+    }
+}
 
 #[test]
 fn a_founded_cluster_comes_up_and_takes_the_operators_transactions_only_with_the_operators_key() {
@@ -24,22 +58,10 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_transactions_only_with_the
     assert!(operate(dir, &init).unwrap_err().contains("already"));
     assert!(operate(dir, &["status"]).unwrap_err().contains("not serving"));
 
-    let mut supervisor = Supervisor::new(dir.join("logs")).unwrap();
-    let cluster_path = Founding::cluster_path(dir);
-    let cluster = Cluster::read(&cluster_path).unwrap();
+    let cluster = Cluster::read(&Founding::cluster_path(dir)).unwrap();
     assert_eq!(cluster.genesis.settings.retention_ms, 90_000);
     assert_eq!(cluster.genesis.terms.seat_ration, 0);
-    for (replica, at) in cluster.replicas.iter().enumerate() {
-        let (argv, data) = (vec![PROGRAM.into(), "judge".into()], dir.join(name(replica)));
-        let http = format!("http://{}", at.http);
-        let node =
-            Node { name: name(replica), role: Role::Judge, pid: 0, argv, data: data.clone(), http };
-        let secrets = Founding::replica_path(dir, replica as u64);
-        let node = node.flag("cluster", cluster_path.display()).flag("secrets", secrets.display());
-        supervisor.start(node.flag("data", data.display())).unwrap();
-    }
-    operate(dir, &["wait"]).unwrap();
-    supervisor.wait_ready(TIMEOUT).unwrap();
+    let _replicas = found(dir);
     assert!(operate(dir, &["status"]).unwrap()["leader"].is_u64());
 
     let party = new_identity();
