@@ -13,7 +13,7 @@ use http::Uri;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{ClusterId, Delivery, Offer, Order, PartyKey, PlacedOrder, Signed, Token};
-use tollgate_wire::market::{Connections, OrderTaker, Reach, Sellers, TakenOrder};
+use tollgate_wire::market::{Connections, Dialler, OrderTaker, Reach, Sellers, TakenOrder};
 
 use crate::holdings::BUSY;
 use crate::server::Server;
@@ -83,12 +83,15 @@ impl Reception {
     ) -> anyhow::Result<()> {
         let Offer { endpoint, model, tariff, .. } = offer;
         let seller = Connections::new(Reach::anywhere()).at(key, endpoint);
-        let mut outcome = "nothing answers there with its key";
+        let url: Uri = endpoint.parse()?;
+        let mut outcome = "nothing answers there";
         let probing = async {
             loop {
                 let (order, prompt) = PlacedOrder::probe(cluster, self.nonce, key, *model, *tariff);
-                if seller.sell(order, prompt).next().await.is_some() {
-                    outcome = "another server with its key answers there";
+                if seller.sell(order, prompt).next().await.is_some()
+                    || Dialler::new(Reach::anywhere()).meets_another_key(key, url.clone()).await
+                {
+                    outcome = "another server answers there";
                 }
                 sleep(BETWEEN_PROBES).await;
             }

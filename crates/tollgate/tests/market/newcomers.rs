@@ -244,10 +244,10 @@ fn a_server_that_no_gateway_could_reach_is_refused_by_name_and_lists_no_offer() 
 
     let flags = format!(
         "--cluster cluster.toml --key me.key --data me --model tiny --name me --stake 1 \
-        --listen {listen} --http 127.0.0.1:0 --endpoint https://{listen}"
+        --listen {listen} --http 127.0.0.1:0 --endpoint grpc://{listen}"
     );
     let refusal = run(dir, &format!("server {flags}")).unwrap_err();
-    assert!(refusal.contains("--endpoint") && refusal.contains("not dial https"), "{refusal}");
+    assert!(refusal.contains("--endpoint") && refusal.contains("http://HOST:PORT"), "{refusal}");
     for (address, cause) in [(&nobody.to_string(), "nothing answers"), (rival, "another server")] {
         let settings = settings(&format!("http://{address}"));
         let refusal = Service::start(dir, &mut ports, "server", &settings).refusal();
@@ -258,7 +258,7 @@ fn a_server_that_no_gateway_could_reach_is_refused_by_name_and_lists_no_offer() 
     let unchecked = settings(&format!("http://{nobody}")) + "\nskip-endpoint-check = true";
     Service::start(dir, &mut ports, "server", &unchecked).wait_until("ready");
     let mut server =
-        Service::start(dir, &mut ports, "server", &settings(&format!("http://{listen}")));
+        Service::start(dir, &mut ports, "server", &settings(&format!("https://{listen}")));
     server.wait_until("ready");
     buy(dir);
 }

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsConnector, rustls};
 use tollgate_protocol::{Delivery, Order, PartyKey, PlacedOrder, Signed, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
@@ -87,6 +89,26 @@ impl Dialler {
         Ok(TokioIo::new(socket))
     }
 
+    async fn dial_tls(
+        self: Arc<Self>,
+        uri: Uri,
+        tls: TlsConnector,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        // The name is only for proxies. A host that TLS cannot spell is left out, as an address is.
+        let name = ServerName::try_from(host(&uri).to_owned());
+        let name = name.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        tls.connect(name, self.dial(uri).await?.into_inner()).await
+    }
+
+    /// Whether a handshake at `uri` is signed by a key other than that of `server`.
+    pub async fn meets_another_key(self: Arc<Self>, server: PartyKey, uri: Uri) -> bool {
+        let Ok(Err(error)) = timeout(2 * TIMEOUT, self.dial_tls(uri, connector(server))).await
+        else {
+            return false;
+        };
+        matches!(error.downcast(), Ok(rustls::Error::InvalidCertificate(_)))
+    }
+
     async fn resolve(&self, uri: &Uri) -> io::Result<Vec<SocketAddr>> {
         let host = host(uri).to_owned();
         let port =
@@ -114,17 +136,11 @@ impl Remote {
     fn new(server: PartyKey, endpoint: &str, dialler: Arc<Dialler>) -> Self {
         let is_http = |uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https"));
         let Some(uri) = endpoint.parse().ok().filter(is_http) else { return Self(None) };
-        // The name is only for proxies. A host that TLS cannot spell is left out, as an address is.
-        let name = ServerName::try_from(host(&uri).to_owned());
-        let name = name.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
         let tls = connector(server);
         // The connector ignores this address. With `https` in it, tonic would add TLS of its own.
         let endpoint = Endpoint::from_static("http://server").origin(uri.clone());
-        let connect = move |_| {
-            let (tls, name) = (tls.clone(), name.clone());
-            let dialling = dialler.clone().dial(uri.clone());
-            async move { tls.connect(name, dialling.await?.into_inner()).await.map(TokioIo::new) }
-        };
+        let connect =
+            move |_| dialler.clone().dial_tls(uri.clone(), tls.clone()).map_ok(TokioIo::new);
         let channel = endpoint
             // A round trip for TCP, and one for TLS.
             .connect_timeout(2 * TIMEOUT)
