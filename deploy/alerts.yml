@@ -205,6 +205,7 @@ groups:
           summary: "A check on {{ $labels.instance }} cost over 1 ms by the work meter, or read the disk"
           action: Look for an answer with hundreds of thousands of challengers. If there is none, report a bug.
 
+      # Only a replica that runs with --time-checks has these readings.
       - alert: ChecksSlow
         expr: >
           increase(tollgate_judge_checks_slow_total[1h]) >= 5

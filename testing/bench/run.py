@@ -144,6 +144,7 @@ def shorten(workload):
 
 TRIALS = {
     "storm": Load("storm"),
+    "storm-untimed": Load("storm", ("--untimed",), suits_baseline=False),
     "floor": Load("storm", ("--floor",), suits_baseline=False),
     "storm-faults": Load("storm-faults"),
     "siege": Load("siege"),

@@ -81,6 +81,12 @@ impl Node {
         self
     }
 
+    /// Adds a flag that takes no value, if it `is_on`.
+    pub fn switch(mut self, name: &str, is_on: bool) -> Self {
+        self.argv.extend(is_on.then(|| format!("--{name}")));
+        self
+    }
+
     /// Gives another value to a flag that its command has.
     pub fn change_flag(&mut self, name: &str, value: impl fmt::Display) {
         let flag = format!("--{name}");

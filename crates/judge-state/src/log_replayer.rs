@@ -25,7 +25,7 @@ use crate::{Position, Threads};
 impl LocalHost {
     /// Real files in `data`, and real threads. Those stop when the second value is dropped.
     pub fn open(data: &Path) -> io::Result<(Self, impl Send + use<>)> {
-        let threads = Threads::start()?;
+        let threads = Threads::start(false)?;
         claim_directory(data)?;
         let state = Arc::new(FileState::open(&data.join("state"))?);
         let log = Arc::new(FileLog::open(&data.join("log"))?);

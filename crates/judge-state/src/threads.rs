@@ -33,15 +33,17 @@ pub struct Queues {
     rules: Sender<Job>,
     disk: Sender<Job>,
     log: Sender<Job>,
+    times_checks: bool,
 }
 
 impl Threads {
-    /// Starts the threads of every pool.
-    pub fn start() -> io::Result<Self> {
+    /// Starts the threads of every pool. Those that [time checks](Cpu::times_checks) also keep a
+    /// reserve of touched pages, so that a first touch is not billed to a check.
+    pub fn start(times_checks: bool) -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let (senders, waiting): (Vec<_>, Vec<_>) = (0..5).map(|_| unbounded()).unzip();
         let [signatures, entries, rules, disk, log] = senders.try_into().expect("there are five");
-        let queues = Queues { signatures, entries, rules, disk, log };
+        let queues = Queues { signatures, entries, rules, disk, log, times_checks };
         let pools = [
             ("signatures", cores(), Some(Reserve::SMALL)),
             ("entries", cores(), Some(Reserve::SMALL)),
@@ -68,7 +70,7 @@ impl Threads {
 }
 
 fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) {
-    if let Some(reserve) = reserve {
+    if let Some(reserve) = reserve.filter(|_| cpu.times_checks) {
         reserve.keep();
     }
     let mut idle_since = Instant::now();
@@ -112,6 +114,10 @@ impl Cpu for Queues {
         let _ = queue.send(job);
     }
 
+    fn times_checks(&self) -> bool {
+        self.times_checks
+    }
+
     fn prepare_for_checks(&self) {
         Reserve::refill();
     }
@@ -136,5 +142,15 @@ impl Cpu for Queues {
     fn thread_time(&self) -> Duration {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+#[test]
+fn threads_time_their_checks_only_if_they_were_started_to() {
+    for times_checks in [false, true] {
+        let threads = Threads::start(times_checks).unwrap();
+        let meters = std::sync::Arc::default();
+        crate::timing::Stopwatch::start(&threads.cpu(), &meters, "a test").lap();
+        assert_eq!(meters.checks.summary().count, u64::from(times_checks));
     }
 }

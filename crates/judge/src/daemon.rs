@@ -31,6 +31,8 @@ pub struct Setup {
     pub data: PathBuf,
     /// See [`Config::log_retention_bytes`].
     pub log_retention_bytes: u64,
+    /// Whether to time each check, beside a control loop. The work meter runs either way.
+    pub time_checks: bool,
 }
 
 /// A replica's three sockets.
@@ -197,13 +199,13 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { directory, secrets, data, log_retention_bytes } = setup;
+    let Setup { directory, secrets, data, log_retention_bytes, time_checks } = setup;
     let cluster = directory.cluster();
     if cluster.genesis.replicas.get(secrets.replica as usize) != Some(&secrets.identity().key()) {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
     prepare_memory();
-    let threads = Threads::start().map_err(misconfigured)?;
+    let threads = Threads::start(time_checks).map_err(misconfigured)?;
     // They share the cores with the rules and the signatures. More threads would only wake each other.
     let workers = cores().div_ceil(2);
     let (consensus, parties) =

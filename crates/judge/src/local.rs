@@ -131,6 +131,7 @@ impl LocalJudge {
             secrets: self.secrets(id).clone(),
             data: self.data(id),
             log_retention_bytes: self.log_retention_bytes,
+            time_checks: true,
         };
         let listeners = self.listeners[id as usize].try_clone();
         let listeners = listeners.map_err(|error| Stopped::Misconfigured(error.to_string()))?;

@@ -36,7 +36,7 @@ impl Solo {
         cluster: &Cluster,
         secrets: &ReplicaSecrets,
     ) -> io::Result<Self> {
-        let threads = Threads::start()?;
+        let threads = Threads::start(true)?;
         let book = AddressBook::new(cluster, secrets).map_err(io::Error::other)?;
         claim_directory(data)?;
         let host = Host {

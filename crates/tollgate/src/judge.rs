@@ -29,6 +29,13 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = (Config::LOG_RETENTION_BYTES >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
     log_retention_mib: u32,
+
+    // Shows what the work meter cannot: page faults, the allocator, and stalls. It is off by default
+    // because the clock, the control loop and the reserve of pages take processor time from a busy
+    // replica. Turn it on to test the 1 ms on a new machine or build. See journal/storm-judge.md.
+    /// Also time every check, beside a control loop, to test the 1 ms on this machine
+    #[arg(long)]
+    time_checks: bool,
 }
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
@@ -45,7 +52,13 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let listeners = Listeners::bind(addresses, args.bind)?;
     tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
     let log_retention_bytes = u64::from(args.log_retention_mib) << 20;
-    let setup = Setup { directory, secrets, data: args.data, log_retention_bytes };
+    let setup = Setup {
+        directory,
+        secrets,
+        data: args.data,
+        log_retention_bytes,
+        time_checks: args.time_checks,
+    };
     let daemon = Daemon::start(setup, listeners)?;
     tokio::select! {
         why = daemon.stopped() => return Err(why.into()),

@@ -55,6 +55,11 @@ pub struct Args {
     /// Delay every link to a replica by this much, there and back, as if each had a site of its own
     #[arg(long, value_name = "DURATION", default_value = "0ms", conflicts_with = "cluster")]
     round_trip: humantime::Duration,
+    // Gives the times of replicas as they are shipped. It is off by default, since the run then holds
+    // the 1 ms only to the work meter. Turn it on to measure speed. See journal/storm-judge.md.
+    /// Run the replicas as they are shipped, without --time-checks; the work meter still holds
+    #[arg(long, conflicts_with = "cluster")]
+    untimed: bool,
     // Shows what an explorer costs a storm. In three pairs it moved verdict p99 by -48, +18 and
     // +60 ms, which is within the spread. No reason is recorded for its being off by default. Turn
     // it on to watch a run, or to measure that again. See journal/explorer.md.
@@ -194,7 +199,13 @@ impl Args {
             ..GameParams::default()
         };
         let cores = Cores::reserve(self.judge_cores);
-        Ok(Venue::Here { dir, cores, settings, round_trip: self.round_trip.into() })
+        Ok(Venue::Here {
+            dir,
+            cores,
+            settings,
+            round_trip: self.round_trip.into(),
+            time_checks: !self.untimed,
+        })
     }
 }
 

@@ -35,6 +35,11 @@ pub trait Cpu: Send + Sync + 'static {
         self.spawn(pool, Box::new(|| job()()));
     }
 
+    /// Whether each check is [timed](crate::timing) by its thread's clock, beside a control loop.
+    fn times_checks(&self) -> bool {
+        true
+    }
+
     /// Touches memory that the calling thread's next checks may need, as is done before each job.
     /// The work does not depend on what they are.
     fn prepare_for_checks(&self) {}

@@ -6,6 +6,7 @@
 //!    also bills for interrupts, and for a host that stops the processor. So the same thread times a
 //!    [`control`] loop too, which shows how often the machine does that to code that is not slow.
 //!
+//! The first two are always taken, and the third only [on request](Cpu::times_checks).
 //! A replica only reports. No reading is left out or taken again.
 
 pub mod control;
@@ -107,7 +108,10 @@ pub struct Stopwatch<'a> {
     /// What is being checked, for the log.
     pub subject: &'static str,
     meters: &'a Arc<Metrics>,
-    laps: Laps<'a>,
+    cpu: &'a dyn Cpu,
+    /// None if only the whole series is timed, from when the thread's clock read `started`.
+    laps: Option<Laps<'a>>,
+    started: Duration,
     work: Meter,
     /// This thread's totals when the check began.
     disk_reads: DiskReads,
@@ -118,10 +122,13 @@ pub struct Stopwatch<'a> {
 impl<'a> Stopwatch<'a> {
     /// Starts to time checks on this thread, under the name `subject`.
     pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Metrics>, subject: &'static str) -> Self {
+        let laps = cpu.times_checks().then(|| Laps::start(cpu));
         Self {
             subject,
             meters,
-            laps: Laps::start(cpu),
+            cpu,
+            started: if laps.is_some() { Duration::ZERO } else { cpu.thread_time() },
+            laps,
             work: Meter::start(),
             disk_reads: DISK_READS.get(),
             dearest_ns: 0,
@@ -131,7 +138,17 @@ impl<'a> Stopwatch<'a> {
 
     /// A check has ended.
     pub fn lap(&mut self) {
-        let reading = self.laps.lap(self.subject);
+        if let Some(laps) = &mut self.laps {
+            let reading = laps.lap(self.subject);
+            self.record(reading);
+        }
+        self.dearest_ns = self.dearest_ns.max(self.work.lap());
+        if let count @ 1.. = self.take_disk_reads().count {
+            self.meters.disk_reads_in_checks.add(count);
+        }
+    }
+
+    fn record(&mut self, reading: Duration) {
         self.meters.checks.record(reading);
         if let Some(check @ (index, place)) = CHECK.get() {
             CHECK.set(Some((index, place + 1)));
@@ -142,15 +159,14 @@ impl<'a> Stopwatch<'a> {
             }
         }
         self.total += reading;
-        self.dearest_ns = self.dearest_ns.max(self.work.lap());
-        if let count @ 1.. = self.take_disk_reads().count {
-            self.meters.disk_reads_in_checks.add(count);
-        }
     }
 
-    /// The sum of its readings.
+    /// The processor time of its checks.
     pub fn total(&self) -> Duration {
-        self.total
+        match self.laps {
+            Some(_) => self.total,
+            None => self.cpu.thread_time().saturating_sub(self.started),
+        }
     }
 
     fn take_disk_reads(&mut self) -> DiskReads {
@@ -166,7 +182,8 @@ impl Observer for Stopwatch<'_> {
     fn loaded(&mut self) {
         if let DiskReads { count: count @ 1.., time } = self.take_disk_reads() {
             self.meters.rows_loaded.add(count);
-            self.meters.longest_load_us.raise(self.laps.leave_out(time).as_micros() as u64);
+            let held_up = self.laps.as_mut().map_or(time, |laps| laps.leave_out(time));
+            self.meters.longest_load_us.raise(held_up.as_micros() as u64);
         }
     }
 
@@ -178,7 +195,9 @@ impl Observer for Stopwatch<'_> {
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
         self.meters.metered_check_us.raise(self.dearest_ns.div_ceil(1000));
-        self.meters.checks.add_time(self.total);
-        control::owe(self.meters, self.total);
+        self.meters.checks.add_time(self.total());
+        if self.laps.is_some() {
+            control::owe(self.meters, self.total);
+        }
     }
 }

@@ -150,3 +150,30 @@ async fn a_slow_check_in_the_log_is_named_by_its_entry_and_its_place() {
     batch(&[2000]).await;
     assert_eq!(*meters.slow_checks.lock(), [(7, 3), (7, 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn checks_that_are_not_timed_are_still_metered_and_held_to_reading_no_disk() {
+    struct Untimed(Clock);
+    impl Cpu for Untimed {
+        fn spawn(&self, _: Pool, _: Job) {}
+
+        fn times_checks(&self) -> bool {
+            false
+        }
+
+        fn thread_time(&self) -> Duration {
+            self.0.thread_time()
+        }
+    }
+    let cpu = Untimed(Clock::default());
+    let meters = Arc::<Metrics>::default();
+    let mut stopwatch = Stopwatch::start(&cpu, &meters, "a test");
+    charge(Unit::Signature, 3);
+    cpu.0.read_disk(2000, 0);
+    stopwatch.lap();
+    assert_eq!(stopwatch.total(), 2000 * US, "checkpoints go by this");
+    drop(stopwatch);
+    control::run(&cpu, || panic!("the control loop is owed nothing"));
+    assert!(meters.metered_check_us.get() > 1000);
+    assert_eq!((meters.disk_reads_in_checks.get(), meters.checks.summary().count), (1, 0));
+}

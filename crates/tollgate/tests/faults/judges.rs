@@ -71,7 +71,7 @@ impl Judges {
                 .unwrap();
         let mut supervisor = Supervisor::new(dir.path().join("logs")).unwrap();
         for (replica, node) in layout.judges().into_iter().enumerate() {
-            supervisor.start(adapt(replica, node)).unwrap();
+            supervisor.start(adapt(replica, node.switch("time-checks", true))).unwrap();
         }
         layout.wait_for_judge(&mut supervisor, crate::TIMEOUT).unwrap();
         let judges = Self { supervisor, layout, ports, _dir: dir };

@@ -154,10 +154,10 @@ impl Run {
         let tokenizer = Some(Catalog::from_env().tokenizer(name)?.digest());
         let manifest = Manifest { tokenizer, ..tollgate_player::manifest(&model, &name.title()) };
         let (cluster, operator, listen, site) = match venue {
-            Venue::Here { dir, cores, settings, round_trip } => {
+            Venue::Here { dir, cores, settings, round_trip, time_checks } => {
                 let settings = plan.workload.clocks(settings);
                 let cuttable = faults::exposed(&plan, split, Harm::Cut);
-                let site = Site::open(&dir, settings, cores, cuttable, round_trip)?;
+                let site = Site::open(&dir, settings, cores, cuttable, round_trip, time_checks)?;
                 let (cluster, operator) = (site.layout.cluster().clone(), site.layout.operator()?);
                 (cluster, operator, (Ipv4Addr::LOCALHOST, 0).into(), Some(site))
             }

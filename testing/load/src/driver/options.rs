@@ -33,6 +33,8 @@ pub enum Venue {
         dir: PathBuf,
         /// Between a replica and each of its peers and parties.
         round_trip: Duration,
+        /// Whether the replicas time each check, beside a control loop.
+        time_checks: bool,
         /// Which processes run where.
         cores: Cores,
         /// The judge's, but for the clocks that the workload sets.

@@ -189,6 +189,9 @@ impl fmt::Display for Readings {
 impl fmt::Display for TimingReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "dearest check      {} us by the work meter", self.metered_check_us)?;
+        if self.check_us.count == 0 {
+            return writeln!(f, "checks, us         not timed: no replica ran with --time-checks");
+        }
         for (name, readings) in [("checks, us", self.check_us), ("control, us", self.control_us)] {
             let Readings { p50, p9999, max, .. } = readings;
             writeln!(f, "{name:18} p50 {p50}, p99.99 {p9999}, max {max}; {readings}")?;

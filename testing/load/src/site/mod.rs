@@ -73,6 +73,7 @@ impl Site {
         cores: Cores,
         cuttable: BTreeSet<Host>,
         round_trip: Duration,
+        time_checks: bool,
     ) -> Result<Self> {
         let is_used = Founding::cluster_path(dir).exists();
         ensure!(!is_used, "{} holds a cluster already; name an empty --dir", dir.display());
@@ -97,6 +98,7 @@ impl Site {
             let view = site.layout.dir().join(format!("{}.toml", node.name));
             site.view(Host::Replica(replica as ReplicaId))?.write(&view)?;
             node.change_flag("cluster", view.display());
+            let node = node.switch("time-checks", time_checks);
             site.cores.lend(replica, || site.supervisor.start(node))?;
         }
         let mirror = site.layout.mirror(site.mirror);
