@@ -146,12 +146,13 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     /// Serves the next item.
     pub fn pop(&mut self) -> Option<T> {
-        self.pop_deferring(|_| false)
+        self.pop_skipping(|_, _| false)
     }
 
-    /// Serves the next item, but from a deferred class only one that is expedited.
-    pub fn pop_deferring(&mut self, is_deferred: impl Fn(usize) -> bool) -> Option<T> {
-        let is_skipped = |at, class: &Class<K, T>| is_deferred(at) && !class.has_expedited();
+    /// Serves the next item from the classes that are not skipped. `skips` is given each class's number,
+    /// and whether its next item is expedited.
+    pub fn pop_skipping(&mut self, skips: impl Fn(usize, bool) -> bool) -> Option<T> {
+        let is_skipped = |at, class: &Class<K, T>| skips(at, class.has_expedited());
         for (at, class) in self.classes.iter_mut().enumerate() {
             // Like an idle class it saves up nothing, or it would starve the others later.
             if is_skipped(at, class) {

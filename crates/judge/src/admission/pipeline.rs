@@ -4,11 +4,15 @@
 //!
 //! The bound is in time, at the speed that the rules are seen to have. A tick waits for the last, so
 //! a pipeline that took a second to drain would let log time gain one step a second.
+//!
+//! Each [lane](Lane) has a little room of its own beyond that. So a claim does not wait for a pipeline that
+//! is full of moves, nor a move for one that is full of claims.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::queue::Lane;
 use crate::consensus::raft::Delays;
 
 /// An entry is closed once it has this much [weight](super::checked::Checked::weight): 2 ms of the rules' time
@@ -22,7 +26,11 @@ const BEST_WEIGHT_PER_US: u64 = 200;
 const SPARE_ENTRIES: u64 = 4;
 /// The longest that those may take the rules. In a storm every claim waits about this long.
 const SPARE_TIME: Duration = Duration::from_millis(8);
-const LONGEST_TRIP: Duration = Duration::from_millis(100);
+/// The most by which a commit is taken to outlast the round trip to a quorum. Beyond that, a disk is failing.
+const LONGEST_FLUSH: Duration = Duration::from_millis(100);
+/// Commits are slower under load, and the rules would run dry. The room follows them only this far,
+/// since it would otherwise grow with the very queue that it causes.
+const MOST_SLOWDOWN: Duration = Duration::from_millis(8);
 /// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
 const LEAST_ROOM: u64 = 160 << 10;
 /// What an entry takes the rules whatever it holds.
@@ -30,10 +38,36 @@ const EMPTY_WEIGHT: u64 = 20 << 10;
 /// The speed is averaged over about this many entries.
 const SMOOTHING: u64 = 16;
 
+/// The weight that each lane has in an entry, or in several.
+#[derive(Clone, Copy, Default)]
+pub struct Load([u64; 2]);
+
+impl Load {
+    pub fn add(&mut self, lane: Lane, weight: u64) {
+        self.0[lane as usize] += weight;
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self([0, 1].map(|lane| self.0[lane] + other.0[lane]))
+    }
+
+    pub fn total(self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// Whether `lane` may add to this load, in a pipeline that has so much `room`.
+    pub fn admits(self, lane: Lane, room: u64) -> bool {
+        self.total() < room || self.0[lane as usize] < room / SPARE_ENTRIES
+    }
+}
+
 /// Of one leader term. It starts narrow.
 #[derive(Default)]
 pub struct Pipeline {
+    /// The round trip to a quorum, by pings.
+    pub distance: Duration,
     quickest_trip: Option<Duration>,
+    recent_trip: Duration,
     last_applied_at: Option<Instant>,
     recent_weight: u64,
     recent_us: u64,
@@ -42,14 +76,14 @@ pub struct Pipeline {
 impl Pipeline {
     /// How long a commit takes when nothing is in its way.
     pub fn trip(&self) -> Duration {
-        self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP)
+        self.quickest_trip.unwrap_or_default().clamp(self.distance, self.distance + LONGEST_FLUSH)
     }
 
     pub fn room(&self) -> u64 {
         if self.last_applied_at.is_none() {
             return LEAST_ROOM;
         }
-        let trip = self.trip();
+        let trip = self.recent_trip.clamp(self.trip(), self.trip() + MOST_SLOWDOWN);
         let most = SPARE_ENTRIES * ENTRY_WEIGHT + BEST_WEIGHT_PER_US * trip.as_micros() as u64;
         let time_us = (trip + SPARE_TIME).as_micros() as u64;
         let timely = (self.recent_weight * time_us).checked_div(self.recent_us);
@@ -69,10 +103,53 @@ impl Pipeline {
         Delays { trip, committed_at, applied_at }: Delays,
     ) {
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |quickest| quickest.min(trip)));
+        self.recent_trip = (self.recent_trip * (SMOOTHING as u32 - 1) + trip) / SMOOTHING as u32;
         let free_at = self.last_applied_at.replace(applied_at).unwrap_or(committed_at);
         let took = applied_at - free_at.max(committed_at);
         let fade = |recent: u64| recent - recent / SMOOTHING;
         self.recent_weight = fade(self.recent_weight) + weight + EMPTY_WEIGHT;
         self.recent_us = fade(self.recent_us) + took.as_micros() as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const WEIGHT_PER_MS: u64 = 100 << 10;
+
+    /// How many milliseconds of the rules' time fit, after one commit of `quickest_ms` and many of `trip_ms`.
+    fn room_ms(distance_ms: u32, quickest_ms: u32, trip_ms: u32) -> u64 {
+        let mut pipeline = Pipeline { distance: distance_ms * MS, ..Pipeline::default() };
+        let mut committed_at = Instant::now();
+        for trip in [quickest_ms * MS].into_iter().chain([trip_ms * MS; 400]) {
+            let delays = Delays { trip, committed_at, applied_at: committed_at + MS };
+            pipeline.handle_applied(WEIGHT_PER_MS - EMPTY_WEIGHT, delays);
+            committed_at += MS;
+        }
+        (pipeline.room() + WEIGHT_PER_MS / 2) / WEIGHT_PER_MS
+    }
+
+    #[test]
+    fn the_room_follows_the_distance_and_busy_commits_but_not_a_queue_or_a_failing_disk() {
+        let near = room_ms(0, 1, 1);
+        assert_eq!(room_ms(150, 151, 151), near + 150);
+        assert_eq!(room_ms(150, 1, 151), near + 150, "the near replicas have been lost");
+        assert_eq!(room_ms(0, 1, 5), near + 4);
+        assert_eq!(room_ms(0, 1, 5000), near + MOST_SLOWDOWN.as_millis() as u64);
+        assert!(room_ms(0, 5000, 5000) < near + 150);
+    }
+
+    #[test]
+    fn a_lane_that_has_filled_the_pipeline_leaves_the_other_a_quarter_of_it() {
+        for (full, other) in [(Lane::Timed, Lane::Untimed), (Lane::Untimed, Lane::Timed)] {
+            let mut load = Load::default();
+            load.add(full, 1000);
+            load.add(other, 249);
+            assert!(!load.admits(full, 1000) && load.admits(other, 1000));
+            load.add(other, 1);
+            assert!(!load.admits(other, 1000));
+        }
     }
 }

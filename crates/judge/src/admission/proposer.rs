@@ -16,8 +16,8 @@ use tollgate_rules::Entry;
 use super::checked::{Applied, ApplyResult, Checked};
 use super::draws::Draws;
 use super::guarantee::{Guarantees, Hold};
-use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
-use super::queue::{BatchQueue, Flow};
+use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Load, Pipeline};
+use super::queue::{BatchQueue, Flow, Lane};
 use crate::ReplicaId;
 use crate::clock_driver::ClockDriver;
 use crate::consensus::raft::{Commands, Completion, Leadership, Raft, Responder, Types};
@@ -66,6 +66,7 @@ struct Alarm {
 
 pub struct Waiting {
     command: Vec<u8>,
+    lane: Lane,
     weight: u64,
     result_to: oneshot::Sender<Applied>,
     _hold: Option<Hold>,
@@ -107,7 +108,11 @@ impl Proposer {
         let Checked { flow, full_cost, command, .. } = batch;
         let (result_to, result) = oneshot::channel();
         let _hold = hold.or_else(|| self.hold(flow, full_cost));
-        let place = self.0.queue.push(flow, weight, Waiting { command, weight, result_to, _hold });
+        let place = self.0.queue.push(
+            flow,
+            weight,
+            Waiting { command, lane: flow.lane(), weight, result_to, _hold },
+        );
         let queued = self.0.queue.cost();
         let alarm = *self.0.alarm.lock();
         // In other cases the proposer will wake by itself, and waking it costs more than a claim
@@ -155,7 +160,7 @@ impl Proposer {
                 false => proposer.stand_down(),
             };
             *proposer.shared.alarm.lock() =
-                Alarm { at: again_at, weight: proposer.pipeline.entry_weight() };
+                Alarm { at: again_at, weight: proposer.weight_to_hurry() };
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
@@ -198,7 +203,7 @@ struct Proposal {
     completion: oneshot::Receiver<Completed>,
     /// Where to send the result of each batch. The batches are the entry's first commands.
     results_to: Vec<oneshot::Sender<Applied>>,
-    weight: u64,
+    load: Load,
     /// The log time that its tick leads to, if it has one.
     ticks_to: Option<LogTime>,
     deferred_ticks: u64,
@@ -220,10 +225,12 @@ impl ProposerTask {
         if let Some(at) = self.refused_at.filter(|at| at.elapsed() < POLL) {
             return at + POLL;
         }
-        while self.weight_in_flight() < self.pipeline.room() {
+        while [Lane::Timed, Lane::Untimed]
+            .into_iter()
+            .any(|lane| self.load().admits(lane, self.pipeline.room()))
+        {
             let spaced_at = self.proposed_at + SPACING * self.in_flight.len().min(2) as u32;
-            if Instant::now() < spaced_at && self.shared.queue.cost() < self.pipeline.entry_weight()
-            {
+            if Instant::now() < spaced_at && self.shared.queue.cost() < self.weight_to_hurry() {
                 return spaced_at;
             }
             if !self.propose_entry(term).await {
@@ -233,8 +240,16 @@ impl ProposerTask {
         Instant::now() + POLL
     }
 
-    fn weight_in_flight(&self) -> u64 {
-        self.in_flight.iter().map(|proposal| proposal.weight).sum()
+    /// What is in flight.
+    fn load(&self) -> Load {
+        self.in_flight.iter().map(|proposal| proposal.load).fold(Load::default(), Load::plus)
+    }
+
+    /// The queued weight at which an entry goes without its spacing. While the pipeline is full, most of
+    /// the queue cannot go anyway.
+    fn weight_to_hurry(&self) -> u64 {
+        let has_room = self.load().total() < self.pipeline.room();
+        if has_room { self.pipeline.entry_weight() } else { u64::MAX }
     }
 
     /// Whether the next tick should have been proposed by now. Moves and challenges beyond the
@@ -272,11 +287,14 @@ impl ProposerTask {
             self.shared.queue.expedite(flow);
         }
         let is_late = self.is_clock_late();
-        let (mut batches, mut weight) = (vec![], 0);
-        while weight < self.pipeline.entry_weight()
-            && let Some(batch) = self.shared.queue.pop_for(is_late)
+        let (in_flight, room) = (self.load(), self.pipeline.room());
+        let mut batches = vec![];
+        let mut load = Load::default();
+        while load.total() < self.pipeline.entry_weight()
+            && let Some(batch) =
+                self.shared.queue.pop_for(is_late, |lane| in_flight.admits(lane, room))
         {
-            weight += batch.weight;
+            load.add(batch.lane, batch.weight);
             batches.push(batch);
         }
         let mut commands =
@@ -289,7 +307,8 @@ impl ProposerTask {
         }
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
-        let step_ms = self.clock.poll_tick(oldest, self.monitor.distance());
+        self.pipeline.distance = self.monitor.distance();
+        let step_ms = self.clock.poll_tick(oldest, self.pipeline.distance);
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
             && !self.in_flight.iter().any(|proposal| proposal.deferred_ticks > 0);
         let deferred_ticks =
@@ -318,7 +337,7 @@ impl ProposerTask {
         self.in_flight.push_back(Proposal {
             completion,
             results_to,
-            weight,
+            load,
             ticks_to,
             deferred_ticks,
             has_draw,
@@ -341,7 +360,7 @@ impl ProposerTask {
             if let Some(delays) = delays {
                 let answering = proposal.results_to.len() as u64 * BATCH_WEIGHT;
                 let deferred = proposal.deferred_ticks * DEFERRED_WEIGHT;
-                self.pipeline.handle_applied(proposal.weight - answering + deferred, delays);
+                self.pipeline.handle_applied(proposal.load.total() - answering + deferred, delays);
             }
             let entry = crate::consensus::raft::position(applied.log_id);
             for (result_to, effects) in proposal.results_to.into_iter().zip(applied.data) {

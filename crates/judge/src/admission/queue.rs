@@ -35,7 +35,26 @@ pub enum Flow {
     Buyer(PartyKey),
 }
 
+/// The two kinds of traffic that must not hold each other up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// What has a deadline: moves, challenges and buyers' proofs.
+    Timed,
+    /// Claims, and all the rest.
+    Untimed,
+}
+
+impl Lane {
+    fn of(class: usize) -> Self {
+        if is_timed(class) { Self::Timed } else { Self::Untimed }
+    }
+}
+
 impl Flow {
+    pub fn lane(self) -> Lane {
+        Lane::of(self.class())
+    }
+
     /// Whether it has a guaranteed rate.
     pub fn is_timed(self) -> bool {
         is_timed(self.class())
@@ -91,16 +110,19 @@ impl<T> BatchQueue<T> {
 
     /// The item whose turn it is.
     pub fn pop(&self) -> Option<T> {
-        self.pop_for(false)
+        self.pop_for(false, |_| true)
     }
 
-    /// The same. Moves and challenges that are not expedited are passed over while any expedited ones
-    /// wait, and whenever the clock `is_late`.
-    pub fn pop_for(&self, is_late: bool) -> Option<T> {
+    /// The same, from the lanes that are open. Moves and challenges that are not expedited are passed
+    /// over while any expedited ones wait, and whenever the clock `is_late`.
+    pub fn pop_for(&self, is_late: bool, is_open: impl Fn(Lane) -> bool) -> Option<T> {
         let State { queue, rescued } = &mut *self.0.lock();
         let is_urgent = is_late || queue.has_expedited();
-        let rescued = rescued.take().and_then(|ticket| queue.serve(ticket));
-        Some(rescued.or_else(|| queue.pop_deferring(|class| is_urgent && is_timed(class)))?.1)
+        let skips = |class, is_expedited: bool| {
+            !is_open(Lane::of(class)) || (is_urgent && is_timed(class) && !is_expedited)
+        };
+        let rescued = rescued.take_if(|_| is_open(Lane::Timed)).and_then(|it| queue.serve(it));
+        Some(rescued.or_else(|| queue.pop_skipping(skips))?.1)
     }
 
     /// Drops all that is waiting.
@@ -255,8 +277,21 @@ mod tests {
         let (moves, claims) = (party(0, Moves), party(0, Claims));
         let queue = BatchQueue::default();
         let _places = [fill(&queue, moves, LONE, 1000), fill(&queue, claims, LONE, 1000)];
-        assert!((0..500).all(|_| queue.pop_for(true) == Some(claims)));
+        assert!((0..500).all(|_| queue.pop_for(true, |_| true) == Some(claims)));
         assert!(serve(&queue, 11).contains(&claims));
+    }
+
+    #[test]
+    fn a_closed_lane_gives_nothing_even_if_it_is_expedited_and_the_other_passes_it() {
+        let (moves, claims) = (party(0, Moves), party(0, Claims));
+        let queue = BatchQueue::default();
+        let _places = [fill(&queue, moves, LONE, 1), fill(&queue, claims, FULL, 1)];
+        queue.expedite(moves);
+        let pop = |open| queue.pop_for(false, |lane| lane == open);
+        assert_eq!(
+            [Lane::Untimed, Lane::Untimed, Lane::Timed].map(pop),
+            [Some(claims), None, Some(moves)]
+        );
     }
 
     #[test]
