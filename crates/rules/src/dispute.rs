@@ -108,8 +108,29 @@ impl Dispute {
         Ok(player.or_else(|| self.backups.find(account(id)).filter(|backup| backup.id == id)))
     }
 
+    /// The lead, if every other challenger that the answer has ever had is still a backup.
+    pub fn sole_lead(&self) -> Option<PlayerId> {
+        self.tree.contest()?.lead.filter(|_| self.challenges == 1 + self.backups.len())
+    }
+
+    /// Whether a first challenge by anyone but the lead can only be refused or make a backup, and finds
+    /// no deferred work due. It then needs none of the dispute's lists.
+    pub fn only_gains_a_backup(&self, party: AccountNo, now: LogTime, terms_version: u64) -> bool {
+        let has_room = |(deposit, _)| {
+            let challenge = Challenge { deposit, rank: self.challenges, ..Challenge::default() };
+            self.backups.has_room_for(0, challenge)
+        };
+        self.sole_lead().is_some_and(|lead| account(lead) != party)
+            && self.answer.audit.is_none()
+            && self.alarm.is_some_and(|alarm| now < alarm)
+            && self.current_deposit(terms_version).is_some_and(has_room)
+    }
+
     /// A party's latest game as a challenger.
     pub fn last_challenge(&self, party: AccountNo) -> Result<Option<Player>, Refusal> {
+        if self.sole_lead().is_some_and(|lead| account(lead) != party) {
+            return Ok(self.backups.find(party));
+        }
         let last = self.players.last_up_to(player_key(challenger_id(party, LAST_SERIAL)).into())?;
         let last = last.filter(|it| account(it.id) == party && it.id.side == Side::Challenger);
         Ok(last.copied().or_else(|| self.backups.find(party)))

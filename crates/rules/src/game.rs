@@ -46,8 +46,10 @@ impl<S: Store> Rules<S> {
                 observer.checked();
             }
             self.prefetch_challenges(outcomes.len(), &mut ahead);
+            let challenge = |state: &mut State, it: &mut _| state.challenge(it, signer, refunds, 0);
             let outcome =
-                self.play(answer, observer, |state, it| state.challenge(it, signer, refunds, 0));
+                signer.and_then(|party| self.add_backup(answer, party, observer, challenge));
+            let outcome = outcome.unwrap_or_else(|| self.play(answer, observer, challenge));
             outcomes.push(outcome);
         }
         Effect::Each(outcomes)

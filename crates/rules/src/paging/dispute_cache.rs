@@ -15,6 +15,7 @@ use super::records::answer_key;
 use super::{Observer, Paged, Pager};
 use crate::answer::Answer;
 use crate::dispute::Dispute;
+use crate::numbers::AccountNo;
 use crate::rows::{
     MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
 };
@@ -43,6 +44,8 @@ struct Held {
     saved_in: Option<Table>,
     /// What it counts for in the dispute cache's weight.
     counted: Cell<Weight>,
+    /// Its dispute's [`row_bytes`](Dispute::row_bytes), as of its last change.
+    row_bytes: usize,
 }
 
 impl Dispute {
@@ -89,7 +92,13 @@ impl Paged for Dispute {
 
 impl Held {
     fn new(dispute: Dispute, saved_in: Option<Table>) -> Self {
-        Self { dispute, is_unsaved: false, saved_in, counted: Cell::default() }
+        Self {
+            row_bytes: dispute.row_bytes(),
+            dispute,
+            is_unsaved: false,
+            saved_in,
+            counted: Cell::default(),
+        }
     }
 
     /// Brings its part of `total` up to date.
@@ -137,6 +146,23 @@ impl DisputeCache {
         Some(&held.dispute)
     }
 
+    /// The same, but it asks only for what a new backup needs.
+    pub(super) fn prefetch_head(&self, no: AnswerNo) -> Option<&Dispute> {
+        fn ask<T>(field: &T) {
+            prefetch(std::slice::from_ref(field));
+        }
+        let held @ Held { dispute, .. } = self.held.get(no)?;
+        ask(&held.counted);
+        ask(&held.is_unsaved);
+        ask(&dispute.tree);
+        ask(&dispute.backups);
+        ask(&dispute.deposits);
+        ask(&dispute.alarm);
+        ask(&dispute.challenges);
+        ask(&dispute.answer);
+        Some(dispute)
+    }
+
     /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.
     pub fn read<T>(
         &self,
@@ -146,7 +172,7 @@ impl DisputeCache {
     ) -> Option<T> {
         charge_cached_row(0);
         let read = |held: &Held| {
-            charge_cached_row(held.dispute.row_bytes());
+            charge_cached_row(held.row_bytes);
             read(&held.dispute)
         };
         let Some(held) = self.held.get(no) else {
@@ -178,10 +204,11 @@ impl DisputeCache {
         let dispute = &mut held.dispute;
         let was_live = dispute.is_live();
         if was_live || dispute.answer.settled == Status::Pending {
-            charge_cached_row(dispute.row_bytes());
+            charge_cached_row(held.row_bytes);
         }
         let changed = change(pager, state, dispute);
         let is_live = dispute.is_live();
+        held.row_bytes = dispute.row_bytes();
         if changed.is_ok() && !dispute.is_empty() && !std::mem::replace(&mut held.is_unsaved, true)
         {
             self.unsaved.insert(no);
@@ -197,6 +224,31 @@ impl DisputeCache {
             _ => {}
         }
         changed
+    }
+
+    /// See [`Rules::add_backup`](crate::Rules::add_backup). Most of a storm's checks come this way, and
+    /// their time is in waiting for memory. So it touches only what [`prefetch_head`](Self::prefetch_head) does.
+    pub(super) fn add_backup<T>(
+        &mut self,
+        state: &mut State,
+        no: AnswerNo,
+        party: AccountNo,
+        challenge: impl FnOnce(&mut State, &mut Dispute) -> T,
+    ) -> Option<T> {
+        let held = self.held.get_mut(no).filter(|held| held.is_unsaved)?;
+        if !held.dispute.only_gains_a_backup(party, state.head.now, state.head.terms_version) {
+            return None;
+        }
+        charge_cached_row(size_of::<Answer>());
+        charge_cached_row(held.row_bytes);
+        let before = held.dispute.backups.bytes();
+        let outcome = challenge(state, &mut held.dispute);
+        let bytes = held.dispute.backups.bytes() - before;
+        held.row_bytes += bytes;
+        for weight in [&held.counted, &self.weight] {
+            weight.update(|weight| weight + Weight { held_bytes: bytes, unsaved_bytes: bytes });
+        }
+        Some(outcome)
     }
 
     /// Saves disputes until no more than `left_bytes` are unsaved.

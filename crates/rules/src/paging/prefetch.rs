@@ -52,7 +52,11 @@ impl<S: Store> Rules<S> {
 
     /// Each pass follows the pointers that the pass before has asked for.
     fn prefetch_disputes(&self, checks: impl Iterator<Item = (AnswerNo, Reach)>) {
-        let held = checks.filter_map(|(no, reach)| Some((self.dispute_cache.prefetch(no)?, reach)));
+        let ask = |no, reach| match reach {
+            Reach::Backups => self.dispute_cache.prefetch_head(no),
+            Reach::Newest | Reach::Everything => self.dispute_cache.prefetch(no),
+        };
+        let held = checks.filter_map(|(no, reach)| Some((ask(no, reach)?, reach)));
         let held = SmallVec::<[_; PREFETCHED_CHECKS]>::from_iter(held);
         for &(dispute, reach) in &held {
             match reach {
@@ -60,10 +64,10 @@ impl<S: Store> Rules<S> {
                 Reach::Newest | Reach::Everything => {
                     prefetch(dispute.assertions.last_resident());
                     prefetch(dispute.stances.last_resident());
+                    prefetch(dispute.players.last_resident());
+                    dispute.dissections.prefetch_list();
                 }
             }
-            prefetch(dispute.players.last_resident());
-            dispute.dissections.prefetch_list();
         }
         for &(dispute, reach) in &held {
             match reach {
