@@ -1,5 +1,6 @@
 //! The move that both sides of a game make: a pick and a dissection.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,9 +44,29 @@ pub struct Move {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Dissection {
     /// In full.
-    Stated(Arc<[Fingerprint]>),
+    Stated(
+        #[borsh(serialize_with = "write_all", deserialize_with = "read_all")] Arc<[Fingerprint]>,
+    ),
     /// The same as some that have been stated on this answer.
     Named(DissectionHash),
+}
+
+/// Writes what Borsh would, in one piece. Fingerprints are most of the bytes of a storm.
+fn write_all(fingerprints: &Arc<[Fingerprint]>, writer: &mut impl io::Write) -> io::Result<()> {
+    (fingerprints.len() as u32).serialize(writer)?;
+    writer.write_all(bytemuck::cast_slice(fingerprints))
+}
+
+/// Reads them in one piece, unless they are more than any move has. The count may be a lie.
+fn read_all(reader: &mut impl io::Read) -> io::Result<Arc<[Fingerprint]>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    let mut buffer = [Fingerprint([0; 16]); 128];
+    let Some(fingerprints) = buffer.get_mut(..count) else {
+        let each = (0..count).map(|_| Fingerprint::deserialize_reader(reader));
+        return each.collect::<io::Result<Vec<_>>>().map(Arc::from);
+    };
+    reader.read_exact(bytemuck::cast_slice_mut(fingerprints))?;
+    Ok(Arc::from(&*fingerprints))
 }
 
 /// Names the fingerprints of a dissection. A cheater chooses both of the dissections that it would
@@ -69,6 +90,7 @@ pub struct AssertionView {
     /// What that segment covers.
     pub interval: Interval,
     /// Its fingerprints at the cuts of that. A challenge and a single step have none.
+    #[borsh(serialize_with = "write_all")]
     pub dissection: Arc<[Fingerprint]>,
 }
 
