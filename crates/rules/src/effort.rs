@@ -42,7 +42,13 @@ impl Effort {
             Interval::Nodes { .. } => manifest.floor.work(side, lengths, 0),
             Interval::Steps { end, .. } => manifest.floor.work(side, lengths, end.0),
         };
-        let payload_bytes = if at.is_step() { MAX_PROOF_BYTES } else { dissection_bytes(settings) };
+        let payload_bytes = if at.is_step() {
+            MAX_PROOF_BYTES
+        } else if may_hand_over && matches!(at.span.interval, Interval::Nodes { .. }) {
+            dissection_bytes(settings)
+        } else {
+            most_cuts(bisection, at) * size_of::<Fingerprint>()
+        };
         Self { computing, delivery: settings.delivery(FRAMING_BYTES + payload_bytes) }
     }
 
@@ -78,4 +84,16 @@ impl Effort {
 /// The most that the fingerprints of one move take.
 fn dissection_bytes(settings: &GameParams) -> usize {
     usize::from(settings.arity - 1) * size_of::<Fingerprint>()
+}
+
+/// The most fingerprints in a reply to `at`, whose segments are not single nodes.
+fn most_cuts(bisection: Bisection, at: &Assertion) -> usize {
+    let cuts = |interval| bisection.segments(interval) - 1;
+    let whole = at.span.interval;
+    if at.dissection().is_none() {
+        return cuts(whole).into();
+    }
+    // Segments have at most two lengths. The first has the shorter, and the last the longer.
+    let ends = [0, cuts(whole)].map(|index| bisection.segment(whole, index).map_or(0, cuts));
+    ends[0].max(ends[1]).into()
 }

@@ -1,6 +1,9 @@
 //! Each term of a deadline. Every term has a size of its own here, so none can stand in for another.
 
-use tollgate_protocol::{AnswerNo, Event, FloorSpeed, GameParams, Interval, Manifest, Turn, Work};
+use tollgate_protocol::{
+    AnswerNo, Dissection, Event, FloorSpeed, GameParams, Interval, Manifest, Move, Transaction,
+    Turn, Work,
+};
 use tollgate_rules::MemoryStore;
 use tollgate_vm::MAX_PROOF_BYTES;
 
@@ -46,7 +49,13 @@ pub fn given_ms(room: &Harness, party: Party, answer: AnswerNo) -> u64 {
 
 #[test]
 fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_allowance() {
-    let mut room = room_at(FLOOR);
+    [SLOW.arity, 9, 64].into_iter().for_each(check_every_deadline_of_a_game);
+}
+
+fn check_every_deadline_of_a_game(arity: u8) {
+    let manifest = Manifest { floor: FLOOR, context: CONTEXT, ..TOY.manifest.clone() };
+    let settings = GameParams { arity, ..SLOW };
+    let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 200);
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
     room.wait(777);
@@ -65,8 +74,16 @@ fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_
             Interval::Steps { end, .. } => STEP_MS * u64::from(end.0),
         };
         let computing_ms = stepping_ms + if party == SERVER { SERVER_MS } else { CHALLENGER_MS };
-        let payload_bytes =
-            if pending_move.turn == Turn::Prove { MAX_PROOF_BYTES } else { DISSECTION_BYTES };
+        let bytes_of_pick = |segment| match run.pick(room.bisection(), &pending_move, segment) {
+            Transaction::Move(Move { dissection: Dissection::Stated(it), .. }) => size_of_val(&*it),
+            other => panic!("{other:?} states no dissection"),
+        };
+        let payload_bytes = match (&pending_move.turn, pending_move.interval) {
+            // The judge does not look at each node that might be picked.
+            (_, Interval::Nodes { .. }) if stepping_ms > 0 => usize::from(arity - 1) * 16,
+            (Turn::Reply(cuts), _) => (0..=cuts.len() as u8).map(bytes_of_pick).max().unwrap(),
+            _ => MAX_PROOF_BYTES,
+        };
         let expected = work(computing_ms, payload_bytes);
         assert_eq!(room.account(party).owed_work, expected, "{pending_move:?}");
         assert_eq!(
