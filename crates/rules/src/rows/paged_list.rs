@@ -584,9 +584,8 @@ impl<T: Item> Page<T> {
         // Assertions are numbered without holes, and a move asks for the same game several times.
         let guesses = [(key - self.from) as usize, self.searched.get() as usize];
         let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
-        // Halving would wait for memory at each step. Counting asks for all of it at once.
-        let count = || items.iter().filter(|item| item.key() < key).count();
-        let place = guesses.into_iter().find(has_key).unwrap_or_else(count);
+        let halve = || items.partition_point(|item| item.key() < key);
+        let place = guesses.into_iter().find(has_key).unwrap_or_else(halve);
         self.searched.set(place as u32);
         if has_key(&place) { Ok(place) } else { Err(place) }
     }
