@@ -137,6 +137,7 @@ and [rejoining](rejoining.md).
 | [storm-bounds](storm-bounds.md) | What bounded the storm then, and the choice of arity |
 | [storm-second-pass](storm-second-pass.md) | From 1.65 s to about one |
 | [storm-third-pass](storm-third-pass.md) | Why followers did not make it quick, and where its time goes |
+| [storm-judge](storm-judge.md) | What timing on request, cheap backups and two lanes each gain the storm, and what still binds |
 | [storm-fourth-pass](storm-fourth-pass.md) | Why no change to the leader's pipeline helps, and what 0.4 would take |
 | [short-moves](short-moves.md) | The parties' share of a storm, and why cutting it gained little |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |

@@ -131,7 +131,7 @@ class Market:
     def equip_judge(self, node, replica):
         node.replica = replica
         node.argv = ["judge", "--cluster", self.cluster_file(node), "--secrets", self.dir / f"keys/replica-{replica}.key",
-                     "--data", node.data, *self.judge_flags]
+                     "--data", node.data, "--time-checks", *self.judge_flags]
 
     def found(self, terms, judge_flags=(), names=False, hangs=False, limits=False, cache_mib=CACHE_MIB):
         """With `names`, the cluster file has host names, which each node resolves by itself. With `hangs`, the replicas' disks can hang.
