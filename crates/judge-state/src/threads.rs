@@ -28,11 +28,15 @@ pub struct Threads {
 
 /// One for each [`Pool`], in order.
 #[derive(Clone)]
-pub struct Queues(Vec<Sender<Job>>);
+pub struct Queues {
+    senders: Vec<Sender<Job>>,
+    times_checks: bool,
+}
 
 impl Threads {
-    /// Starts the threads of every pool.
-    pub fn start() -> io::Result<Self> {
+    /// Starts the threads of every pool. Those that [time checks](Cpu::times_checks) also keep a
+    /// reserve of touched pages, so that a first touch is not billed to a check.
+    pub fn start(times_checks: bool) -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let pools = [
             ("signatures", cores(), Some(Reserve::SMALL)),
@@ -47,7 +51,7 @@ impl Threads {
             ("segments", 5, None),
         ];
         let (senders, waiting): (Vec<_>, Vec<_>) = pools.iter().map(|_| unbounded()).unzip();
-        let queues = Queues(senders);
+        let queues = Queues { senders, times_checks };
         let mut threads = vec![];
         for ((name, size, reserve), jobs) in pools.into_iter().zip(&waiting) {
             for _ in 0..size {
@@ -66,7 +70,7 @@ impl Threads {
 }
 
 fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) {
-    if let Some(reserve) = reserve {
+    if let Some(reserve) = reserve.filter(|_| cpu.times_checks) {
         reserve.keep();
     }
     let mut idle_since = Instant::now();
@@ -100,7 +104,11 @@ impl Drop for Threads {
 impl Cpu for Queues {
     fn spawn(&self, pool: Pool, job: Job) {
         // Once the threads have stopped the job is dropped, which tells whoever waits for it.
-        let _ = self.0[pool as usize].send(job);
+        let _ = self.senders[pool as usize].send(job);
+    }
+
+    fn times_checks(&self) -> bool {
+        self.times_checks
     }
 
     fn prepare_for_checks(&self) {
@@ -127,5 +135,15 @@ impl Cpu for Queues {
     fn thread_time(&self) -> Duration {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+#[test]
+fn threads_time_their_checks_only_if_they_were_started_to() {
+    for times_checks in [false, true] {
+        let threads = Threads::start(times_checks).unwrap();
+        let meters = std::sync::Arc::default();
+        crate::timing::Stopwatch::start(&threads.cpu(), &meters, "a test").lap();
+        assert_eq!(meters.checks.summary().count, u64::from(times_checks));
     }
 }
