@@ -30,7 +30,7 @@ With two replicas silent, a faulty leader can therefore still get such a claim i
 ## Refill and repair
 
 One sweep mends a snapshot's gap, a skipped payload and a flipped bit. It lists what the store lacks, and fetches 4 million tokens at a time. After each step it rests for as long as its write took.
-Its checks and reads have threads of their own, so no entry waits for them. A scrub reads 4 MiB a second, and a reader that meets damage is served from a peer meanwhile.
+It checks one message at a time, which leaves a thread for new claims. A scrub reads 4 MiB a second, and a reader that meets damage is served from a peer meanwhile.
 
 A new disk votes and appends at once. It keeps the mark `Blank` until a sweep has found nothing missing, so it is no witness in a roll call, and `operator wait` and `/readyz` wait for it.
 A payload that all four peers say they lack does not hold that up, or one loss would keep every new disk blank for a week. It is counted as lost.
@@ -52,11 +52,12 @@ Disk is the only cost that matters at a week's window. Recoding cold segments wo
 |---|---|---|
 | Laggards took the commit index from the leader's append. A new leader calls nothing committed until it has committed an entry itself, which needed those laggards. With two replicas down the judge stood still for good | The simulator: `salvages`, seed 96 at that commit. My own test had kept the same leader | `expired_tokens_leave_the_disks_and_laggards_catch_up_without_them_from_the_last_holder` |
 | A follower skipped a committed payload when its fetch had merely failed. In that run it was then the only survivor | The same run | None of its own |
+| A replica told `operator wait` that it was whole before it had flushed the mark. After the next replacement and a power cut three disks were blank, and the judge asked for a salvage | The simulator: `tokens`, seed 61 at that commit | `a_refilling_replica_helps_to_commit_but_is_not_whole_until_it_has_every_payload` |
 | A fetch that was cut off looked like "I lack it" | Reading | `a_peer_that_is_cut_off_during_a_fetch_is_not_taken_to_lack_the_payload` |
 | A leader whose only copy of an uncommitted payload is damaged can commit nothing more, and nothing deposed it | Reading | `a_leader_whose_only_copy_of_an_uncommitted_payload_is_damaged_gives_way` |
 | An older one: a disk that a salvage had given up told parties its own, later log time, just before it stopped | The simulator: `salvages`, seed 2 at that commit | `a_replica_tells_no_log_time_from_a_disk_that_its_peers_have_not_confirmed` |
 
-Each of those four tests was seen to fail without its fix. Every simulated run now ends by reading each answer's tokens from all five replicas.
+Each of those tests was seen to fail without its fix. Every simulated run now ends by reading each answer's tokens from all five replicas.
 The kind `tokens` also loses disks in turn, stalls their refills and flips bits. It caught the planted `entry-before-its-payload` in its 17th run, and `whole-before-its-refill` in its 21st.
 
 A salvage from a disk that was still being refilled keeps claims whose tokens are gone. That takes three lost disks, so the simulator's disaster waits until its survivor is whole.

@@ -361,7 +361,7 @@ impl Replica {
         Status {
             role,
             waiting_because,
-            is_refilling: !self.payloads.repair.is_whole(),
+            is_refilling: !self.rejoin.is_whole(),
             term,
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),

@@ -67,6 +67,8 @@ pub(crate) struct Rejoin {
     calling: Mutex<()>,
     /// Whether [`Self::date`] has been tried before a barrier.
     is_dated: AtomicBool,
+    /// Whether the disk is known to have the mark [`Disk::Whole`] durably.
+    is_marked_whole: AtomicBool,
     /// When each peer last showed that it runs another release. Only the advice depends on it.
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
 }
@@ -98,6 +100,7 @@ impl Rejoin {
             obstacle,
             calling: Mutex::new(()),
             is_dated: false.into(),
+            is_marked_whole: false.into(),
             other_releases: <_>::default(),
         }
     }
@@ -136,6 +139,11 @@ impl Rejoin {
     /// have told a party.
     pub fn is_serving(&self) -> bool {
         self.obstacle.borrow().is_none() && !self.roster.is_superseded()
+    }
+
+    /// Whether its disk has every live payload, and would count as whole after a power cut.
+    pub fn is_whole(&self) -> bool {
+        self.is_marked_whole.load(Ordering::Relaxed) && self.repair.is_whole()
     }
 
     pub async fn report(&self) -> io::Result<Report> {
@@ -307,6 +315,7 @@ impl Rejoin {
             self.join(history, true).await?;
             tracing::info!("refilled");
         }
+        self.is_marked_whole.store(true, Ordering::Relaxed);
         Ok(())
     }
 

@@ -253,7 +253,13 @@ async fn a_refilling_replica_helps_to_commit_but_is_not_whole_until_it_has_every
     assert!(node.replica.status().is_refilling);
     assert_eq!(bench.disk_mark(new).await, Disk::Blank);
 
+    // Nor is it whole until the mark that says so would survive a power cut.
+    node.log.stall();
     node.cpu.resume();
+    sleep(MOMENT).await;
+    assert!(node.reading("payloads_refilled") > 0 && node.replica.status().is_refilling);
+
+    node.log.resume();
     node.assert_holds(&sales).await;
     assert_eq!(bench.disk_mark(new).await, Disk::Whole);
 }
