@@ -32,6 +32,14 @@ impl Writer {
         Self { name, len: 0, max_len, owners: HashMap::new(), chunks: HashMap::new() }
     }
 
+    /// Takes over the memory of a `full` segment's tables. Growing them again would hold up a flush.
+    pub fn reuse_tables_of(&mut self, full: Self) {
+        self.owners = full.owners;
+        self.chunks = full.chunks;
+        self.owners.clear();
+        self.chunks.clear();
+    }
+
     pub fn is_full(&self) -> bool {
         self.len >= self.max_len
             || self.chunks.len() >= MAX_CHUNKS

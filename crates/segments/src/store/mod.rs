@@ -211,8 +211,11 @@ impl Store {
         let mut done = 0;
         while done < payloads.len() {
             // A writer that fails is dropped, since its tables name bytes that were not written.
-            let with_room = open.take().filter(|writer| !writer.is_full());
-            let mut writer = with_room.map_or_else(|| self.new_segment(kind), Ok)?;
+            let mut writer = open.take().map_or_else(|| self.new_segment(kind), Ok)?;
+            if writer.is_full() {
+                let full = std::mem::replace(&mut writer, self.new_segment(kind)?);
+                writer.reuse_tables_of(full);
+            }
             let locations = writer.append(&*self.files, payloads[done..].iter().copied())?;
             let mut state = self.state.lock();
             state.note_written(writer.name, locations.last().expect("it takes at least one").end());
