@@ -158,7 +158,7 @@ kept 56 entries in flight, and full batches crowded lone claims out of the signa
 
 **Pruned tokens never left the disk.** They were deleted row by row, and the store's compaction never brought a tombstone to its row,
 so a replica would have filled its disk at the full rate for ever. Tests had only asked whether the tokens could still be read. They
-now go a file at a time. Tests: judge `pruned_tokens_leave_every_export_at_once`, rules `paying_and_pruning_an_undisputed_answer`.
+now go a file at a time. Tests: segments `late_answers_pin_only_their_own_bytes_and_a_quiet_store_empties`, rules `paying_and_pruning_an_undisputed_answer`.
 
 **The store spun through every compaction, and pinned memory for every file.** Both were settings of ours that `fjall` takes badly.
 No test but the benchmark, since they cost only time and memory.

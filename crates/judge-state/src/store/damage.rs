@@ -13,7 +13,7 @@ use fjall::AbstractTree;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
+use tollgate_rules::{FIRST_GAMES, Table};
 
 use super::FileState;
 use super::footprint::files_under;
@@ -97,8 +97,7 @@ impl Specimen {
             }
         }
         let first = Bytes::copy_from_slice(&(nth.min(6) * 11).to_be_bytes());
-        changes[0]
-            .extend([FIRST_TOKENS, FIRST_GAMES].map(|it| (Key::new(it), Some(first.clone()))));
+        changes[0].insert(Key::new(FIRST_GAMES), Some(first.clone()));
 
         let mut all = self.history.last().unwrap().clone();
         for (table, rows) in (0..).zip(&changes) {
@@ -110,7 +109,7 @@ impl Specimen {
                 };
             }
         }
-        let is_pruned = |table| table == Table::Tokens || Table::GAMES.contains(&table);
+        let is_pruned = |table| Table::GAMES.contains(&table);
         all.retain(|(table, key), _| !is_pruned(Table::ALL[*table as usize]) || *key >= first);
         self.history.push(all);
         changes

@@ -12,7 +12,7 @@ use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::encode;
-use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
+use tollgate_rules::{FIRST_GAMES, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::host::Row;
@@ -89,7 +89,6 @@ pub fn explain(error: fjall::Error) -> io::Error {
 /// and neither a digest nor a hash may.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Kept {
-    pub first_tokens: u64,
     pub first_games: u64,
 }
 
@@ -99,10 +98,8 @@ impl Kept {
     /// Takes note of a row of [`Table::Singles`].
     pub fn note(&mut self, name: &[u8], value: Option<&[u8]>) {
         let first = value.and_then(|value| value.try_into().ok()).map_or(0, u64::from_be_bytes);
-        match name {
-            FIRST_TOKENS => self.first_tokens = first,
-            FIRST_GAMES => self.first_games = first,
-            _ => {}
+        if name == FIRST_GAMES {
+            self.first_games = first;
         }
     }
 
@@ -117,8 +114,7 @@ impl Kept {
 
     /// The lowest key of `table`, if it is one that is pruned.
     pub fn first(self, table: Table) -> Option<[u8; 8]> {
-        let games = Table::GAMES.contains(&table).then_some(self.first_games);
-        games.or((table == Table::Tokens).then_some(self.first_tokens)).map(u64::to_be_bytes)
+        Table::GAMES.contains(&table).then_some(self.first_games.to_be_bytes())
     }
 
     pub fn keys(self, table: Table) -> Keys {

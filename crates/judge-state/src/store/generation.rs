@@ -15,7 +15,7 @@ use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
 use lsm_tree::Guard;
 use parking_lot::Mutex;
-use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
+use tollgate_rules::{FIRST_GAMES, Table};
 
 use super::digest::{Digest, Digests, FILLER, Kept, Keys, combine, damaged, explain, loses_rows};
 use super::directory::flush_directory;
@@ -34,8 +34,6 @@ pub const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
 const RECENT_WRITES: &str = "recent writes";
 const ANCHOR: &str = "anchor";
-/// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
-const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
 /// The one that is being written, and one whose tables are on their way into files.
 const USUAL_JOURNALS: usize = 2;
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -55,9 +53,7 @@ pub struct Generation {
     pub purchases: KeyFilter,
     /// Keeps an export from starting in the middle of a checkpoint.
     writing: Mutex<()>,
-    /// What [`FIRST_TOKENS`] was when files were last deleted.
-    forgotten: AtomicU64,
-    /// The same for [`FIRST_GAMES`].
+    /// What [`FIRST_GAMES`] was when files were last deleted.
     forgotten_games: AtomicU64,
     /// Last, so that the database has closed before its files go.
     directory: Directory,
@@ -73,14 +69,13 @@ impl Generation {
             Table::ALL.map(|table| keyspace(&format!("table-{}", table as TableNo), table));
         let tables = tables.into_iter().collect::<io::Result<_>>()?;
         let position = keyspace(POSITION, Table::Singles)?;
-        let (writing, forgotten, forgotten_games) = Default::default();
+        let (writing, forgotten_games) = Default::default();
         Ok(Self {
             tables,
             position,
             database,
             purchases: KeyFilter::new(),
             writing,
-            forgotten,
             forgotten_games,
             directory,
         })
@@ -168,10 +163,9 @@ impl Generation {
         }
     }
 
-    /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
+    /// Has the kernel load the rows that checks read. Proofs are large, and mostly for queries.
     pub fn warm(&self) {
-        let is_read =
-            |table: &Table| !matches!(table, Table::Tokens | Table::KeptTokens | Table::Proofs);
+        let is_read = |table: &Table| *table != Table::Proofs;
         warm(
             self.tables[Table::Purchases as usize].path(),
             Table::ALL.into_iter().filter(is_read).map(|table| self.tables[table as usize].path()),
@@ -264,17 +258,13 @@ impl Generation {
         };
         // Damage to that file must not cost a row that is in use.
         let then = self.undo().kept_at(anchor.position.index);
-        Ok(Kept {
-            first_tokens: then.first_tokens.min(now.first_tokens),
-            first_games: then.first_games.min(now.first_games),
-        })
+        Ok(Kept { first_games: then.first_games.min(now.first_games) })
     }
 
     /// Deletes the files that hold only rows which were pruned by the time of the anchor.
     pub fn forget_pruned(&self) -> io::Result<()> {
         let kept = self.kept_at_anchor()?;
-        self.forget_games(kept.first_games).map_err(explain)?;
-        self.forget_tokens(kept.first_tokens).map_err(explain)
+        self.forget_games(kept.first_games).map_err(explain)
     }
 
     fn rows(
@@ -390,28 +380,13 @@ impl Generation {
 
     fn kept(&self) -> fjall::Result<Kept> {
         let mut kept = Kept::default();
-        for name in [FIRST_TOKENS, FIRST_GAMES] {
-            kept.note(name, self.tables[Table::Singles as usize].get(name)?.as_deref());
-        }
+        kept.note(FIRST_GAMES, self.tables[Table::Singles as usize].get(FIRST_GAMES)?.as_deref());
         Ok(kept)
     }
 
-    /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
-    /// by it how much of its journal has been flushed.
-    fn forget_tokens(&self, first: u64) -> fjall::Result<()> {
-        let tokens = &self.tables[Table::Tokens as usize];
-        if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
-            && let Some(last) = tokens.last_key_value()
-        {
-            self.forgotten.store(first, Ordering::Relaxed);
-            tokens.tree.drop_range(..last.key()?.min(first.to_be_bytes().into()))?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the files that hold only pruned games. Answers are not settled in order, so the newest
-    /// file may be among them. A file with the [`FILLER`] then takes its place. After a kill in
-    /// between, the next checkpoint does all this again.
+    /// Deletes the files that hold only pruned games. The newest may be among them, and `fjall` tells by
+    /// that how much of its journal has been flushed. So a file with the [`FILLER`] takes its place. After a
+    /// kill in between, the next checkpoint does all this again.
     fn forget_games(&self, first: u64) -> fjall::Result<()> {
         if self.forgotten_games.swap(first, Ordering::Relaxed) < first {
             let flush = |table: &Keyspace| table.rotate_memtable().and_then(|_| self.make_room());

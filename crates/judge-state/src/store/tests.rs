@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, Store, Table};
+use tollgate_rules::{FIRST_GAMES, MemoryStore, Store, Table};
 
 use super::{FileLog, FileState, watermark};
 use crate::Position;
@@ -273,30 +273,6 @@ fn an_export_does_not_see_later_checkpoints() {
 }
 
 #[test]
-fn pruned_tokens_leave_every_export_at_once_and_the_disk_a_file_at_a_time() {
-    let directory = TempDir::new().unwrap();
-    let state = Arc::new(FileState::open(directory.path()).unwrap());
-    let key = |place: u64| Bytes::copy_from_slice(&(place << 20).to_be_bytes());
-    // A snapshot closes a file after 32 MiB, and so makes two rows into one.
-    let (table, value) = (Table::Tokens as u8, Bytes::from(vec![0; 16 << 20]));
-    let mut staged = state.stage().unwrap();
-    for place in 0..6 {
-        staged.extend(vec![Row { table, key: key(place), value: value.clone() }]).unwrap();
-    }
-    staged.install(at(1)).unwrap();
-    let prune = |first| {
-        let mut buffer = Buffer::new(state.clone(), Halt::default());
-        buffer.put(Table::Singles, FIRST_TOKENS, key(first));
-        state.checkpoint(&buffer.freeze(), at(first)).unwrap();
-        let exported = contents(&state).1.into_iter().filter(|row| row.table == table);
-        let stored = (0..6).filter(|&place| state.get(table, &key(place)).unwrap().is_some());
-        (Vec::from_iter(exported.map(|row| row.key)), Vec::from_iter(stored))
-    };
-    assert_eq!(prune(3), (vec![key(3), key(4), key(5)], vec![2, 3, 4, 5]));
-    assert_eq!(prune(6), (vec![], vec![4, 5]));
-}
-
-#[test]
 fn pruned_games_leave_every_export_and_the_disk_even_from_the_newest_file() {
     let directory = TempDir::new().unwrap();
     let key = |answer: u64| Bytes::copy_from_slice(&answer.to_be_bytes());
@@ -321,9 +297,8 @@ fn rows_that_were_made_on_the_side_lose_what_an_export_of_them_would() {
     let state = Arc::new(FileState::open(directory.path()).unwrap());
     let key = |answer: u64| Bytes::copy_from_slice(&answer.to_be_bytes());
     let mut buffer = Buffer::new(state.clone(), Halt::default());
-    buffer.put(Table::Singles, FIRST_TOKENS, key(2));
     buffer.put(Table::Singles, FIRST_GAMES, key(3));
-    for table in [Table::Answers, Table::Tokens, Table::Stories] {
+    for table in [Table::Answers, Table::Stories] {
         (0..5).for_each(|answer| buffer.put(table, &key(answer), "row".into()));
     }
     let changes = buffer.freeze();
@@ -334,7 +309,7 @@ fn rows_that_were_made_on_the_side_lose_what_an_export_of_them_would() {
         })
     });
     let kept = Vec::from_iter(state.without_pruned(Box::new(all)).map(Result::unwrap));
-    assert_eq!((kept.len(), kept), (12, contents(&state).1));
+    assert_eq!((kept.len(), kept), (8, contents(&state).1));
 }
 
 #[test]
@@ -346,11 +321,10 @@ fn the_rows_at_the_anchor_outlast_later_writes_deletions_prunings_and_restarts()
         let mut buffer = Buffer::new(state.clone(), Halt::default());
         buffer.put(Table::Accounts, &key(0), key(step));
         buffer.delete(Table::Disputes, &key(step - 1));
-        for table in [Table::Answers, Table::Tokens, Table::Disputes, Table::Stories] {
+        for table in [Table::Answers, Table::Disputes, Table::Stories] {
             buffer.put(table, &key(step), key(step));
         }
         buffer.put(Table::Proofs, &key(step - 1), "pruned as it is written".into());
-        buffer.put(Table::Singles, FIRST_TOKENS, key(step));
         buffer.put(Table::Singles, FIRST_GAMES, key(step));
         state.checkpoint(&buffer.freeze(), at(step)).unwrap();
         (Anchor { position: at(step), digest: state.digest().unwrap() }, contents(state).1)

@@ -13,12 +13,11 @@ pub const MAX_KEY_BYTES: usize = 48;
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
 
-/// The row of [`Table::Singles`] that holds the lowest key of [`Table::Tokens`] that will ever be read
-/// again. A store may forget the rows below it a file at a time, where deleting them one by one
-/// would only add to its files.
+/// The row of [`Table::Singles`] that holds the first answer whose tokens have yet to be pruned or spared.
 pub const FIRST_TOKENS: &[u8] = b"first tokens";
 
-/// The same for the [tables of games](Table::GAMES), whose keys all begin with an answer's number. The
+/// The row that holds the lowest key of the [tables of games](Table::GAMES) that will ever be read again. A
+/// store may forget the rows below it a file at a time. Those keys all begin with an answer's number. The
 /// rules may still write a row below it, if a dispute that has been pruned was waiting to be saved.
 pub const FIRST_GAMES: &[u8] = b"first games";
 
