@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::runtime::{Builder, Runtime};
+use tollgate_judge_state::store::warm_during;
 use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
@@ -229,7 +230,8 @@ fn run(
     refuse_unfinished_restore(&data).map_err(unusable)?;
     claim_directory(&data).map_err(unusable)?;
     let host = Host {
-        state: Arc::new(FileState::open(&state).map_err(unusable)?),
+        // Opening the log reads all of it, but must wait until the state has been accepted.
+        state: Arc::new(warm_during(&log, || FileState::open(&state)).map_err(unusable)?),
         log: Arc::new(FileLog::open(&log).map_err(unusable)?),
         payloads: Arc::new(payload_files(&data).map_err(unusable)?),
         network: Arc::new(GrpcNetwork::new(book.clone(), Some(secrets.replica))),

@@ -25,3 +25,4 @@ pub use self::directory::{
 pub use self::footprint::{describe_footprint, disk_bytes, report_footprint};
 pub use self::log::FileLog;
 pub use self::state::FileState;
+pub use self::warming::warm_during;
