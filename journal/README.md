@@ -140,6 +140,7 @@ and [rejoining](rejoining.md).
 | [storm-judge](storm-judge.md) | What timing on request, cheap backups and two lanes each gain the storm, and what still binds |
 | [storm-fourth-pass](storm-fourth-pass.md) | Why no change to the leader's pipeline helps, and what 0.4 would take |
 | [short-moves](short-moves.md) | The parties' share of a storm, and why cutting it gained little |
+| [cheap-moves](cheap-moves.md) | What a move costs once both sides dissect, backups in an overload, and a feed from a distant leader |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
 | [three-signatures](three-signatures.md) | Five ways to put three signatures on a receipt, with their round trips |
 | [one-trip](one-trip.md) | A run that starts before the judge is read, what bounds it, and what each change gained |
