@@ -87,6 +87,9 @@ impl Bench {
         assert!(has_report, "{said}{summary}");
         let violations: Vec<String> =
             serde_json::from_value(self.report()["violations"].take()).unwrap();
+        for readings in ["check_us", "control_us"] {
+            assert_ne!(self.report()["judge"][readings]["count"], 0, "checks must be timed");
+        }
         let slow = |name: &str| self.report()["judge"][name]["slow"].as_u64().unwrap();
         let are_few = slow("check_us") < 100 + 16 * slow("control_us");
         let may_be_the_host = |it: &String| {
