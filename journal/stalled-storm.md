@@ -31,7 +31,7 @@ So the allowance and four windows, with their margins, come to over 80 s, with o
 
 ## What could close the gap
 
-None of these is built. The gains are calculated.
+Only the first is built. The gains are calculated.
 
 | | Gains, s | Cost |
 |---|--:|---|
@@ -41,7 +41,10 @@ None of these is built. The gains are calculated.
 | Guarantee a party ten times the rate of moves | 18 | Moves must first be that much cheaper for the judge |
 | Let one round span a phase's end, so that five rounds do at arity 64 | 13 | A move that must run a node's VM for many nodes at once |
 
-Only the last two together reach 80 s. The first of them follows from making the judge faster.
+Only the last two together reach 80 s. The first of them needs a faster judge.
+
+**The guaranteed rate stays at 800 moves a second.** A leader of two cores [takes about 45,000](storm-judge.md#what-still-binds), which is the guarantees of some 55 parties. At ten times the rate, six stakes would slow the clock.
+It would also gain less than the table says: a staller declares the least speed that the horizon allows, so computing would take the place of delivery in its schedule.
 
 ## Two fault workloads, by turns
 

@@ -28,9 +28,6 @@ const SPARE_ENTRIES: u64 = 4;
 const SPARE_TIME: Duration = Duration::from_millis(8);
 /// The most by which a commit is taken to outlast the round trip to a quorum. Beyond that, a disk is failing.
 const LONGEST_FLUSH: Duration = Duration::from_millis(100);
-/// Commits are slower under load, and the rules would run dry. The room follows them only this far,
-/// since it would otherwise grow with the very queue that it causes.
-const MOST_SLOWDOWN: Duration = Duration::from_millis(8);
 /// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
 const LEAST_ROOM: u64 = 160 << 10;
 /// What an entry takes the rules whatever it holds.
@@ -67,7 +64,6 @@ pub struct Pipeline {
     /// The round trip to a quorum, by pings.
     pub distance: Duration,
     quickest_trip: Option<Duration>,
-    recent_trip: Duration,
     last_applied_at: Option<Instant>,
     recent_weight: u64,
     recent_us: u64,
@@ -83,7 +79,7 @@ impl Pipeline {
         if self.last_applied_at.is_none() {
             return LEAST_ROOM;
         }
-        let trip = self.recent_trip.clamp(self.trip(), self.trip() + MOST_SLOWDOWN);
+        let trip = self.trip();
         let most = SPARE_ENTRIES * ENTRY_WEIGHT + BEST_WEIGHT_PER_US * trip.as_micros() as u64;
         let time_us = (trip + SPARE_TIME).as_micros() as u64;
         let timely = (self.recent_weight * time_us).checked_div(self.recent_us);
@@ -103,7 +99,6 @@ impl Pipeline {
         Delays { trip, committed_at, applied_at }: Delays,
     ) {
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |quickest| quickest.min(trip)));
-        self.recent_trip = (self.recent_trip * (SMOOTHING as u32 - 1) + trip) / SMOOTHING as u32;
         let free_at = self.last_applied_at.replace(applied_at).unwrap_or(committed_at);
         let took = applied_at - free_at.max(committed_at);
         let fade = |recent: u64| recent - recent / SMOOTHING;
@@ -132,12 +127,11 @@ mod tests {
     }
 
     #[test]
-    fn the_room_follows_the_distance_and_busy_commits_but_not_a_queue_or_a_failing_disk() {
+    fn the_room_follows_the_distance_but_not_a_queue_or_a_failing_disk() {
         let near = room_ms(0, 1, 1);
         assert_eq!(room_ms(150, 151, 151), near + 150);
         assert_eq!(room_ms(150, 1, 151), near + 150, "the near replicas have been lost");
-        assert_eq!(room_ms(0, 1, 5), near + 4);
-        assert_eq!(room_ms(0, 1, 5000), near + MOST_SLOWDOWN.as_millis() as u64);
+        assert_eq!(room_ms(0, 1, 5000), near);
         assert!(room_ms(0, 5000, 5000) < near + 150);
     }
 
