@@ -4,9 +4,10 @@
     cargo build --release
     testing/bench/streams.py
 
-It prints one JSON object. It fails unless all the streams were between their first token and their last at one
+It prints one JSON object. It fails unless so many streams were between their first token and their last at one
 moment, and every one ended whole. The gateway has its default settings. A toy model would finish a stream before
-the next had begun, so the servers share one core until all have. TOLLGATE names another binary.
+the next had begun, so the servers share the scraps of one busy core until all have.
+TOLLGATE names another binary.
 """
 
 import argparse
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -50,38 +52,43 @@ class Streams:
         self.open -= 1
         writer.close()
         is_whole = b'"receipt"' in rest and b"data: [DONE]" in rest
-        self.ends["whole" if is_whole else f"{status} {rest[-60:].decode(errors='replace')}"] += 1
+        message = rest.rpartition(b'"message":')[2][:60].decode(errors="replace")
+        self.ends["whole" if is_whole else f"{status} {message}"] += 1
 
-    async def read_all(self, count: int, per_s: int) -> None:
+    async def read_all(self, count: int, opening: int) -> None:
         cores = sorted(os.sched_getaffinity(0))
-        pin_lanes(self.market, cores[-1:])
+        pin_lanes(self.market, cores[-1:], os.SCHED_IDLE)
+        busy = subprocess.Popen(["taskset", "-c", str(cores[-1]), "timeout", "300", "sha1sum", "/dev/zero"])
         async with asyncio.TaskGroup() as readers:
             for number in range(count):
                 readers.create_task(self.read(number))
-                if number % 10 == 0:
-                    await asyncio.sleep(10 / per_s)
+                while number - self.begun >= opening:
+                    await asyncio.sleep(0.01)
             await asyncio.to_thread(self.wait_until_begun, count)
-            pin_lanes(self.market, cores)
+            busy.terminate()
+            pin_lanes(self.market, cores, os.SCHED_OTHER)
 
     def wait_until_begun(self, count: int) -> None:
-        deadline = time.monotonic() + 180
+        deadline = time.monotonic() + 30
         while self.begun < count and time.monotonic() < deadline:
             time.sleep(0.1)
 
 
-def pin_lanes(market: Market, cores: list[int]) -> None:
+def pin_lanes(market: Market, cores: list[int], policy: int) -> None:
     """Moves the threads on which servers run the model."""
     for server in (node for node in market["nodes"] if node["role"] == "server"):
-        listed = subprocess.check_output(["ps", "-L", "-o", "tid=,comm=", str(server["pid"])], text=True)
-        for thread, name, *_ in map(str.split, listed.splitlines()):
-            if name == "lane":
-                os.sched_setaffinity(int(thread), cores)
+        for thread in Path(f"/proc/{server['pid']}/task").iterdir():
+            # Other threads come and go.
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if (thread / "comm").read_text() == "lane\n":
+                    os.sched_setaffinity(int(thread.name), cores)
+                    os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--streams", type=int, default=10_000)
-    parser.add_argument("--rate", type=int, default=2000, help="how many are opened a second")
+    parser.add_argument("--streams", type=int, default=11_000, help="a few end before the last begins")
+    parser.add_argument("--opening", type=int, default=900, help="how many may await their first token")
     parser.add_argument("--tokens", type=int, default=400)
     parser.add_argument("--servers", type=int, default=56, help="each thread of one holds 256 runs")
     args = parser.parse_args()
@@ -92,7 +99,7 @@ def main() -> int:
         gateway = next(node for node in market["nodes"] if node["role"] == "gateway")
         streams = Streams(market, args.tokens)
         began_at = time.monotonic()
-        asyncio.run(streams.read_all(args.streams, args.rate))
+        asyncio.run(streams.read_all(args.streams, args.opening))
         peak_kib = Path(f"/proc/{gateway['pid']}/status").read_text().split("VmHWM:")[1].split()[0]
         result = {
             "most_open": streams.most_open,
@@ -103,7 +110,7 @@ def main() -> int:
             "gateway_peak_mib": int(peak_kib) // 1024,
         }
     print(json.dumps(result))
-    return 0 if streams.most_open == streams.ends["whole"] == result["claimed"] == args.streams else 1
+    return 0 if streams.most_open >= 10_000 and streams.ends["whole"] == result["claimed"] == args.streams else 1
 
 
 if __name__ == "__main__":
