@@ -33,6 +33,9 @@ On a read-only disk, a dead gateway's purchases are taken up only by its success
 With more places alone, an overloaded gateway would queue for half a minute before it refused anyone. So the 1,024 places now last only until the order goes out, and a larger pool counts the wait for the server.
 The port's room follows the limit on files, within a quarter of the machine's memory.
 
+**10,000 streams have not been shown.** `testing/bench/streams.py` has run only on six crowded cores, where the gateway got a fifth of one. Opened at a fixed rate, streams filled the intake and were refused.
+Opened as fast as they began, over 2,000 were held with none refused.
+
 ## A stream that ends at the last credit
 
 Its claim is short, and so is that of a stream whose reader left. A retry must take the first and pass over the second. It guessed by the balance, so after a top-up it paid again.

@@ -45,3 +45,6 @@ Release builds by turns on 32 quiet cores of an AMD EPYC. The workload is `marke
 A third round is left out, since the host kept the processors waiting for 42 s of it. The kept design then had 46 ms, and three variants 48 to 62.
 
 **Both goals are missed.** They were a quarter of the median purchase, and half of the receipts' p99. I had expected the judge's two timers to be worth 3 or 4 ms. Without them it only makes more entries, and is busier.
+
+With replicas 150 ms apart I ran `regions` cut to 20 servers, 3,000 users and two tokens, with no faults, in the test profile on six crowded cores. With three signatures alone the median purchase took 1,705 ms, of which the receipt was 542.
+With this change it took 1,085 (receipt 785) and 720 (receipt 602). **That misses four round trips**, which are 600 ms. The receipt's own 3.5 leave room only on a quiet machine, where it has not been run.
