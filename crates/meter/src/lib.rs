@@ -35,8 +35,14 @@ pub enum Unit {
     HashedByte,
     /// A hash, beside its bytes.
     Hash,
-    /// A signature that is verified, beside its digest.
+    /// A signature that is verified alone, beside its digest.
     Signature,
+    /// Decoding the key and the signature, for a batch.
+    SignatureDecoding,
+    /// The sum that verifies a batch of signatures, beside its terms.
+    SignatureSum,
+    /// One signature in that sum.
+    SignatureTerm,
 }
 
 impl Unit {
@@ -50,6 +56,9 @@ impl Unit {
             Self::HashedByte => 16,
             Self::Hash => 600,
             Self::Signature => 850_000,
+            Self::SignatureDecoding => 180_000,
+            Self::SignatureSum => 400_000,
+            Self::SignatureTerm => 160_000,
         }
     }
 }

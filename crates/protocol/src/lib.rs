@@ -45,6 +45,7 @@ mod tariff;
 mod transaction;
 mod transcript;
 mod units;
+mod verifier;
 
 pub use access::{Access, Admission, MOST_READERS, ReadRequest};
 pub use answers::Answers;
@@ -93,6 +94,7 @@ pub use tollgate_vm::{MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, To
 pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};
 pub use transcript::{KeptClaim, Transcript};
 pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};
+pub use verifier::{SignedDigest, Verifier};
 
 /// The one encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

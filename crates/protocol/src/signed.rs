@@ -1,15 +1,13 @@
 //! Signatures, each bound to one purpose and one cluster.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
-use tollgate_meter::{Unit, charge, charge_hashes};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use tollgate_meter::charge_hashes;
 
-use crate::{ClusterId, PartyKey, Refusal};
+use crate::{ClusterId, PartyKey, Refusal, SignedDigest};
 
 /// Something that parties sign.
 pub trait Signable: BorshSerialize {
@@ -37,7 +35,13 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        verify(self.signer, &self.body.digest(cluster, self.signer), &self.signature)
+        self.signed_digest(cluster).verify()
+    }
+
+    /// The signature and what it covers, for a [`Verifier`](crate::Verifier) to check among others.
+    pub fn signed_digest(&self, cluster: ClusterId) -> SignedDigest {
+        let message = self.body.digest(cluster, self.signer).to_vec();
+        SignedDigest { signer: self.signer, message, signature: self.signature }
     }
 }
 
@@ -46,21 +50,7 @@ pub(crate) fn verify(
     message: &[u8],
     signature: &[u8; 64],
 ) -> Result<(), Refusal> {
-    charge(Unit::Signature, 1);
-    let signature = Signature::from_bytes(signature);
-    let key = VerifyingKey::from_bytes(&signer.0);
-    let is_valid = key.is_ok_and(|key| is_strictly_valid(&key, message, &signature));
-    if is_valid { Ok(()) } else { Err(Refusal::BadSignature) }
-}
-
-/// What `verify_strict` says, without the square root that it takes to see whether R has small
-/// order. `verify` accepts R only in its canonical encoding, and so eight comparisons will do.
-fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) -> bool {
-    static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
-        LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().to_bytes()));
-    !key.is_weak()
-        && !SMALL_ORDER.contains(signature.r_bytes())
-        && key.verify(message, signature).is_ok()
+    SignedDigest { signer, message: message.into(), signature: *signature }.verify()
 }
 
 pub(crate) fn digest(
@@ -185,43 +175,5 @@ impl PartyKey {
     /// Its first eight bytes, by which replicas tell each other who is present.
     pub fn short_id(self) -> u64 {
         u64::from_le_bytes(std::array::from_fn(|at| self.0[at]))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use curve25519_dalek::{EdwardsPoint, Scalar};
-    use sha2::{Digest, Sha512};
-
-    use super::*;
-
-    /// Signs as Ed25519 does, but with whatever points of small order in the key and in R.
-    fn forge(
-        secrets: [u8; 2],
-        torsion: [EdwardsPoint; 2],
-        message: &[u8],
-    ) -> (VerifyingKey, Signature) {
-        let [a, r] = secrets.map(Scalar::from);
-        let key = VerifyingKey::from(EdwardsPoint::mul_base(&a) + torsion[0]);
-        let nonce = (EdwardsPoint::mul_base(&r) + torsion[1]).compress().to_bytes();
-        let hash = Sha512::digest([&nonce[..], key.as_bytes(), message].concat());
-        let s = r + Scalar::from_bytes_mod_order_wide(&hash.into()) * a;
-        (key, Signature::from_components(nonce, s.to_bytes()))
-    }
-
-    #[test]
-    fn points_of_small_order_are_refused_exactly_as_the_strict_check_refuses_them() {
-        for secrets in [[0, 0], [0, 7], [5, 0], [5, 7]] {
-            let mut tempting = 0;
-            for torsion in EIGHT_TORSION.map(|a| EIGHT_TORSION.map(|r| [a, r])).as_flattened() {
-                for message in [[0], [1], [2], [3]] {
-                    let (key, signature) = forge(secrets, *torsion, &message);
-                    let strictly = key.verify_strict(&message, &signature).is_ok();
-                    assert_eq!(is_strictly_valid(&key, &message, &signature), strictly);
-                    tempting += usize::from(key.verify(&message, &signature).is_ok());
-                }
-            }
-            assert!(tempting > 8, "the lax check must accept some, or this shows nothing");
-        }
     }
 }

@@ -6,8 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::signed::{digest, hash, verify};
-use crate::{Batch, ClusterId, Identity, PartyKey, Refusal};
+use crate::signed::{digest, hash};
+use crate::{Batch, ClusterId, Identity, PartyKey, Refusal, SignedDigest};
 
 const SECRET_BYTES: usize = 16;
 /// What follows the transactions.
@@ -54,8 +54,14 @@ impl Identity {
 impl SignedBatch {
     /// Checks that `signer` signed `body` for `cluster`, to be sent with this `secret`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        let digest = digest(PURPOSE, cluster, self.signer, &self.body);
-        verify(self.signer, &message(digest, hash_of(self.secret)), &self.signature)
+        self.signed_digest(cluster).verify()
+    }
+
+    /// The signature and what it covers.
+    pub fn signed_digest(&self, cluster: ClusterId) -> SignedDigest {
+        let message =
+            message(digest(PURPOSE, cluster, self.signer, &self.body), hash_of(self.secret));
+        SignedDigest { signer: self.signer, message, signature: self.signature }
     }
 
     /// Leaves out the secret.
@@ -73,8 +79,13 @@ impl LoggedBatch {
 
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        let digest = digest(PURPOSE, cluster, self.signer, &self.body);
-        verify(self.signer, &message(digest, self.secret_hash), &self.signature)
+        self.signed_digest(cluster).verify()
+    }
+
+    /// The signature and what it covers.
+    pub fn signed_digest(&self, cluster: ClusterId) -> SignedDigest {
+        let message = message(digest(PURPOSE, cluster, self.signer, &self.body), self.secret_hash);
+        SignedDigest { signer: self.signer, message, signature: self.signature }
     }
 }
 

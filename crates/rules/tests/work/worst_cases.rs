@@ -112,6 +112,20 @@ impl WorstCases<'_> {
                 inspector.checked();
             });
         }
+        // The last is for another cluster, so its neighbours are checked singly too.
+        let sign = |place: usize| {
+            let batch = Batch { transactions: vec![Transaction::challenge(answer)] };
+            let signer = tollgate_protocol::Identity::from_secret([place as u8; 32]);
+            let mut cluster = CLUSTER;
+            cluster.0[0] ^= u8::from(place == 17);
+            signer.sign_batch(cluster, batch).signed_digest(CLUSTER)
+        };
+        let signatures = Vec::from_iter((0..18).map(sign));
+        let verifier = tollgate_protocol::Verifier::remembering(8, 8);
+        (self.meter)("signatures in a sum", &mut |inspector| {
+            let verdicts = verifier.verify_in_steps(&signatures, || inspector.checked());
+            assert_eq!(verdicts.iter().position(|is_valid| !is_valid), Some(17));
+        });
     }
 
     /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,
