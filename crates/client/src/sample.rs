@@ -7,26 +7,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::{AnswerNo, ClaimNote, Manifest, Page, Query, Reply, Scope, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote, Image, Page, Query, Reply, Scope, Transcript};
 use tollgate_wire::ReplicaId;
 
 use crate::Client;
 use crate::query::ADMISSION_POLL;
 
 impl Client {
-    /// The transcripts of the claims with these `notes` on the model of `manifest`, in their order. Those that
+    /// The transcripts of the claims with these `notes` on the model of `image`, in their order. Those that
     /// have been pruned are left out. If any is withheld, it waits until the connection's key has been admitted.
     ///
     /// What one replica leaves out or gets wrong is asked of another. That one has a response window, since
     /// the party may be able to reach only the first.
-    pub async fn noted_transcripts(
-        &self,
-        notes: &[ClaimNote],
-        manifest: &Manifest,
-    ) -> Vec<Transcript> {
+    pub async fn noted_transcripts(&self, notes: &[ClaimNote], image: &Image) -> Vec<Transcript> {
         let patience = Duration::from_millis(self.genesis().settings.response_window_ms);
-        let mut sample =
-            Sample { client: self, manifest, found: BTreeMap::new(), is_refused: false };
+        let mut sample = Sample { client: self, image, found: BTreeMap::new(), is_refused: false };
         let mut rest = notes;
         while !rest.is_empty() {
             let before = rest;
@@ -51,7 +46,7 @@ impl Client {
 
 struct Sample<'a> {
     client: &'a Client,
-    manifest: &'a Manifest,
+    image: &'a Image,
     found: BTreeMap<AnswerNo, Transcript>,
     /// Whether the last query was refused.
     is_refused: bool,
@@ -82,7 +77,7 @@ impl Sample<'_> {
         let wanted = BTreeMap::from_iter(covered.iter().map(|note| (note.answer, note)));
         for transcript in items {
             if let Some(&&note) = wanted.get(&transcript.answer)
-                && transcript.summary(&self.manifest.image).is_some_and(|it| it.note() == note)
+                && transcript.summary(self.image).is_some_and(|it| it.note() == note)
             {
                 self.found.insert(note.answer, transcript);
             } else {

@@ -11,7 +11,8 @@ use futures::stream::BoxStream;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tollgate_protocol::{
-    Effect, Event, Genesis, Head, PartyKey, Refusal, Snapshot, Topics, Transaction,
+    Effect, Event, Genesis, Head, PartyKey, Refusal, Snapshot, Topics, Transaction, Verifier,
+    all_valid,
 };
 use tollgate_rules::{Entry, Rules};
 use tollgate_wire::{Cursor, EventBatch, Record};
@@ -43,13 +44,15 @@ impl CheckedEntry {
     /// An honest replica puts no entry in the log that is refused here.
     pub fn new(genesis: &Genesis, record: Record) -> Result<Self, Refusal> {
         let mut commands = vec![];
+        let mut signatures = vec![];
         for command in Command::all_in(&record.commands) {
             let command = command?;
             if let Command::Rules(entry) = &command {
-                entry.check(genesis.cluster)?;
+                entry.check_form(genesis.cluster, &mut signatures, &mut ())?;
             }
             commands.push(command);
         }
+        all_valid(&Verifier::default().verify(&signatures))?;
         let position = Position { term: record.term, index: record.index };
         Ok(Self { entry: LogEntry { position, commands: record.commands }, commands })
     }

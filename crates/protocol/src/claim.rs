@@ -75,11 +75,11 @@ impl Claim {
         self.order.body.is_shortened && self.output_len == self.order.body.max_tokens
     }
 
-    pub(crate) fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
+    pub(crate) fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {
         if self.order.body.server != signer {
             return Err(Refusal::malformed("the order is addressed to another server"));
         }
-        self.order.verify(cluster)
+        Ok(())
     }
 }
 

@@ -90,11 +90,11 @@ pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
 pub use tariff::Tariff;
 pub use tollgate_merkle::Root;
-pub use tollgate_vm::{MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};
+pub use tollgate_vm::{Image, MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};
 pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};
 pub use transcript::{KeptClaim, Transcript};
 pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};
-pub use verifier::{SignedDigest, Verifier};
+pub use verifier::{SignedDigest, Verifier, all_valid};
 
 /// The one encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Credits, Economics,
-    Equivocation, LogTime, Manifest, Move, PartyKey, PassProof, Permit, Refusal, Root, Speed,
-    Tariff,
+    Equivocation, LogTime, Manifest, Move, PartyKey, PassProof, Permit, Refusal, Root,
+    SignedDigest, Speed, Tariff,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -403,12 +403,30 @@ impl Transaction {
     /// All the checks that need no state. Every replica makes them before it stores the
     /// transaction; the rules take them as made.
     pub fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
+        self.check_form(signer)?;
+        self.inner_signature(cluster).map_or(Ok(()), |signature| signature.verify())
+    }
+
+    /// The signature of another party's that it holds, if it has [one](Self::signatures).
+    pub fn inner_signature(&self, cluster: ClusterId) -> Option<SignedDigest> {
+        if let Self::Claim(claim) = self {
+            Some(claim.order.signed_digest(cluster))
+        } else if let Self::Contradict(evidence) = self {
+            Some(evidence.excerpt.signed_digest(cluster))
+        } else {
+            assert_eq!(self.signatures(), 0, "no signature may go unverified");
+            None
+        }
+    }
+
+    /// The same [checks](Self::check), but for that of its [inner signature](Self::inner_signature).
+    pub fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {
         match self {
-            Self::Claim(claim) => claim.check(cluster, signer),
+            Self::Claim(claim) => claim.check_form(signer),
             Self::Contradict(evidence) if !evidence.excerpt.body.is_well_formed() => {
                 Err(Refusal::malformed("an excerpt holds from 1 to 256 tokens"))
             }
-            Self::Contradict(evidence) => evidence.excerpt.verify(cluster),
+            Self::Contradict(_) => Ok(()),
             Self::Offer { offer: Some(offer), .. }
                 if offer.name.len() > 64 || offer.endpoint.len() > 256 =>
             {

@@ -72,7 +72,7 @@ mod verdict;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerNo, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey, Refusal,
-    Status, TrafficClass, Transaction,
+    SignedDigest, Status, TrafficClass, Transaction, Verifier, all_valid,
 };
 
 pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound};
@@ -115,21 +115,26 @@ pub enum Entry {
 impl Entry {
     /// Makes every check that needs no state. An honest replica puts nothing in the log that fails it.
     pub fn check(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        self.check_observed(cluster, &mut ())
+        let mut signatures = vec![];
+        self.check_form(cluster, &mut signatures, &mut ())?;
+        all_valid(&Verifier::default().verify(&signatures))
     }
 
-    /// As [`check`](Self::check), and tells `observer` where each check ends.
-    pub fn check_observed(
+    /// Makes those checks but for the signatures, which it adds to `signatures` for the caller to verify.
+    /// It tells `observer` where each check ends.
+    pub fn check_form(
         &self,
         cluster: ClusterId,
+        signatures: &mut Vec<SignedDigest>,
         observer: &mut impl Observer,
     ) -> Result<(), Refusal> {
         let Self::Transactions { batch, skipped } = self else { return Ok(()) };
         batch.body.check_size()?;
-        batch.verify(cluster)?;
+        signatures.push(batch.signed_digest(cluster));
         observer.checked();
         for transaction in batch.body.without(skipped).flatten() {
-            transaction.check(cluster, batch.signer)?;
+            transaction.check_form(batch.signer)?;
+            signatures.extend(transaction.inner_signature(cluster));
             // Moves have nothing to check here, and reading a clock would be all their cost.
             let is_challenge = matches!(
                 transaction,

@@ -181,8 +181,8 @@ impl Checker {
         let client = self.client.clone();
         let player_runtime = self.player_runtime.clone();
         async move {
-            let manifest = &player_runtime.setup().manifest;
-            let found = client.noted_transcripts(&fetch.notes, manifest).await;
+            let image = &player_runtime.setup().manifest.image;
+            let found = client.noted_transcripts(&fetch.notes, image).await;
             (fetch, found)
         }
     }

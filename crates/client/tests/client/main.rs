@@ -7,4 +7,5 @@ mod hedging;
 mod patience;
 mod priority_reads;
 mod resting;
+mod sample;
 mod stage;

@@ -64,6 +64,8 @@ pub struct Script {
     pub claim: Option<Transcript>,
     /// They reply that there is no such claim.
     pub denying: Vec<ReplicaId>,
+    /// A replica's reply to a query for transcripts, by the first answer that it names.
+    pub transcripts: Option<Arc<dyn Fn(ReplicaId, AnswerNo) -> Reply + Send + Sync>>,
     settings: GameParams,
     ticks: u64,
 }
@@ -284,6 +286,9 @@ impl Judge for Replica {
             Ok(match query {
                 Query::Answer { .. } if script.denying.contains(&replica.id) => Reply::Answer(None),
                 Query::Answer { .. } => Reply::Answer(script.claim.map(view)),
+                Query::Transcripts(Scope::Only(named)) if let Some(reply) = &script.transcripts => {
+                    reply(replica.id, named[0])
+                }
                 Query::Overview => Reply::Overview(overview(&script)),
                 _ => Reply::Models(vec![]),
             })

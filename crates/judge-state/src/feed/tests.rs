@@ -1,7 +1,7 @@
 use futures::{FutureExt, StreamExt};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, Credits, Fingerprint, Interval,
-    NodeIndex, PartyKey, SequenceNo, Side, StepIndex,
+    AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, ClaimSummary, Credits, Fingerprint,
+    Interval, Lengths, NodeIndex, PartyKey, PassLock, Root, SequenceNo, Side, Status, StepIndex,
 };
 
 use super::*;
@@ -210,4 +210,32 @@ async fn a_watcher_that_follows_only_games_is_woken_by_a_late_server() {
     let late = vec![Event::ServerLate { answer: AnswerNo(0), server, contest: AssertionNo(0) }];
     feed.publish(Cursor::at(1), LogTime(1), late.clone(), &[]);
     assert_eq!(own.next().now_or_never().flatten().unwrap().events, late);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_is_sent_one_shared_event_for_an_entrys_claims_and_no_final_answers() {
+    let (id, server, root) = (AnswerId([0; 32]), PartyKey([0; 32]), Root::default());
+    let summaries = [7, 8, 9].map(|answer| ClaimSummary {
+        answer: AnswerNo(answer),
+        id,
+        server,
+        model: root,
+        lengths: Lengths::plain(6000, 500),
+        start_root: root,
+        output_root: root,
+        root,
+        pass_lock: PassLock::NONE,
+        window_closes_at: LogTime(9),
+    });
+    let notes = Event::Noted(summaries.iter().map(ClaimSummary::note).collect());
+    let mut events = Vec::from(summaries.map(|it| Event::Claimed(it.into())));
+    events.insert(1, Event::Settled { answer: AnswerNo(0), id, server, status: Status::Final });
+
+    let feed = Feed::new(Cursor::at(0), LogTime(0), GameParams::default());
+    let topics = Topics { claim_notes: true, overturnings: true, ..Topics::default() };
+    let mut own = Box::pin(feed.follow(None, topics));
+    assert!(own.next().await.unwrap().gap);
+    assert!(own.next().now_or_never().is_none());
+    feed.publish(Cursor::at(1), LogTime(1), events, &[]);
+    assert_eq!(own.next().now_or_never().flatten().unwrap().events, [notes]);
 }

@@ -27,7 +27,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
     AnswerNo, Effect, Event, Genesis, Head, KeptClaim, LogTime, Page, PartyKey, Query, ReceiptTree,
-    Refusal, Reply, Total, Transaction, encoded_len,
+    Refusal, Reply, SignedDigest, Total, Transaction, Verifier, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
@@ -56,6 +56,10 @@ use crate::metrics::Metrics;
 use crate::timing::{self, Stopwatch};
 use crate::{Position, ReplicaId};
 
+/// A follower meets a party's batch again in the leader's entry. These last a third of a second at full load.
+const REMEMBERED_SIGNATURES: usize = 1 << 14;
+/// Every server and the busier buyers, in 11 MiB.
+const REMEMBERED_KEYS: usize = 1 << 15;
 /// How much log a replica keeps by default: ten seconds of a storm, or nearly three minutes of a
 /// busy market.
 pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
@@ -119,6 +123,7 @@ pub struct Machine {
     readers: Mutex<Vec<oneshot::Sender<(Head, Export)>>>,
     /// What admission may read of the state without locking the rules.
     pub hints: Hints,
+    verifier: Verifier,
     /// The events of recent entries.
     pub feed: Feed,
     /// What the judge was founded with.
@@ -181,6 +186,7 @@ impl Machine {
             rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
             hints,
+            verifier: Verifier::remembering(REMEMBERED_SIGNATURES, REMEMBERED_KEYS),
             chain: Mutex::new(chain),
             heads: watch::Sender::new(heads),
             hashes: watch::Sender::default(),
@@ -266,9 +272,23 @@ impl Machine {
     }
 
     /// Makes the checks that need no state, of a command that another replica says has passed them.
-    pub fn check_again(&self, command: &Entry) -> Result<(), Refusal> {
+    /// It only adds the command's signatures to `signatures`, which the caller must [verify](Self::verify).
+    pub fn check_again(
+        &self,
+        command: &Entry,
+        signatures: &mut Vec<SignedDigest>,
+    ) -> Result<(), Refusal> {
         let mut stopwatch = self.stopwatch("another replica's check");
-        command.check_observed(self.genesis.cluster, &mut stopwatch)
+        command.check_form(self.genesis.cluster, signatures, &mut stopwatch)
+    }
+
+    /// Says of each signature whether it is valid. One that this replica has lately verified costs only a hash.
+    pub fn verify(&self, signatures: &[SignedDigest]) -> Vec<bool> {
+        if signatures.is_empty() {
+            return vec![];
+        }
+        let mut stopwatch = self.stopwatch("a batch of signatures");
+        self.verifier.verify_in_steps(signatures, || stopwatch.lap())
     }
 
     /// Locks the rules. Only the rules' thread may hold them for long.

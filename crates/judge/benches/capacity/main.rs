@@ -2,7 +2,8 @@
 //! and parties that compute nothing.
 //!
 //! ```text
-//! cargo bench -p tollgate-judge -- claims [COUNT]   throughput
+//! cargo bench -p tollgate-judge -- claims [COUNT]   throughput, of short and of long claims
+//! cargo bench -p tollgate-judge -- claims-and-etcd [COUNT] the same, then etcd with rows as long
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- pending [COUNT] [TOKENS] the same on one replica's store alone
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
@@ -22,6 +23,7 @@
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
 mod backlog;
+mod claims;
 mod crowd;
 mod etcd;
 mod excess;
@@ -39,7 +41,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::task::JoinSet;
@@ -74,7 +75,8 @@ fn main() {
         let mut replicas = elsewhere.map_or_else(Replicas::start, Replicas::attach);
         let market = Market::open(&replicas).await;
         match scenario {
-            "claims" => claims(&replicas, &market, size(500_000)).await,
+            "claims" => claims::run(replicas, &market, size(300_000), false).await,
+            "claims-and-etcd" => claims::run(replicas, &market, size(300_000), true).await,
             "backlog" => backlog::run(&mut replicas, &market, size(14_000_000)).await,
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
@@ -168,18 +170,6 @@ impl std::fmt::Display for Times {
         let [p50, p99, max] = [50, 99, 100].map(|percent| self.percentile(percent));
         write!(f, "{} with p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", self.0.len())
     }
-}
-
-async fn claims(replicas: &Replicas, market: &Arc<Market>, count: u64) {
-    let ((), times) = market.beside(2300, tokio::time::sleep(Duration::from_secs(3))).await;
-    println!("receipts at 2,300 a second: {times}");
-
-    let (before, started) = (replicas.cpu(), Instant::now());
-    let sales = stream::iter(0..count).map(|_| tokio::spawn(market.clone().sell()));
-    let times = sales.buffer_unordered(2000).map(Result::unwrap).collect().await;
-    let rate = count as f64 / started.elapsed().as_secs_f64();
-    println!("{rate:.0} claims a second, 2,000 at a time; receipts: {}", Times::new(times));
-    replicas.print(&before).await;
 }
 
 async fn failover(replicas: &mut Replicas, market: &Arc<Market>, times: u64) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Batch, Effect, Refusal, Root};
+use tollgate_protocol::{Batch, Effect, Refusal, Root, SignedDigest};
 use tollgate_rules::Entry;
 use tollgate_segments::Id;
 
@@ -37,7 +37,13 @@ impl Checked {
 
     /// Repeats the follower's checks at the leader. Only the flow is trusted, and it decides
     /// nothing but the order. Returns the ids of the payloads that the batch needs.
-    pub fn check_again(&self, machine: &Machine) -> Result<Vec<Id>, Refusal> {
+    ///
+    /// It adds the batch's signatures to `signatures`, which the caller must verify.
+    pub fn check_again(
+        &self,
+        machine: &Machine,
+        signatures: &mut Vec<SignedDigest>,
+    ) -> Result<Vec<Id>, Refusal> {
         let mut commands = Command::all_in(&self.command);
         match (commands.next().transpose()?, commands.next()) {
             (
@@ -48,7 +54,7 @@ impl Checked {
                 ),
                 None,
             ) => {
-                machine.check_again(command)?;
+                machine.check_again(command, signatures)?;
                 let is_as_said = batch.was_sent_with(self.secret)
                     && self.full_cost == batch.body.full_cost()
                     && self.transactions == Self::count(&batch.body, skipped);

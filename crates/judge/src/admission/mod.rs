@@ -35,6 +35,7 @@ mod proposer;
 mod queue;
 mod quota;
 mod session;
+mod signatures;
 mod stages;
 
 pub(crate) use self::forward::MOST_FORWARDED;

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    Batch, Outcome, Refusal, SignedBatch, TrafficClass, Transaction, encoded_len,
+    Batch, Outcome, Refusal, SignedBatch, SignedDigest, TrafficClass, Transaction, all_valid,
+    encoded_len,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::PayloadList;
@@ -108,8 +109,15 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
 
 /// Marks the transactions that are refused. They go to the log with the others, since one signature
 /// covers all.
-pub fn check(machine: &Machine, batch: Received, flow: Flow) -> Result<Prechecked, Refusal> {
-    let mut refusals = refusals_of(machine, &batch.signed)?;
+///
+/// `verdicts` are those of the signatures that have been [gathered](gather_signatures).
+pub fn check(
+    machine: &Machine,
+    batch: Received,
+    flow: Flow,
+    verdicts: &[bool],
+) -> Result<Prechecked, Refusal> {
+    let mut refusals = refusals_of(machine, &batch.signed, verdicts)?;
     let payloads = check_payloads(machine, &batch, &mut refusals);
     let batch = batch.signed;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
@@ -164,19 +172,37 @@ fn encode_exactly(command: &Command) -> Vec<u8> {
     bytes
 }
 
-/// Checks the signature, and then each transaction.
-fn refusals_of(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>, Refusal> {
-    let Machine { hints, genesis, .. } = machine;
-    let mut stopwatch = machine.stopwatch("the signature of a batch");
-    let verified = batch.verify(genesis.cluster);
-    stopwatch.lap();
-    verified?;
-    stopwatch.subject = "an act before the log";
+/// Adds the batch's own signature to `signatures`, and then those of its transactions.
+pub fn gather_signatures(
+    machine: &Machine,
+    batch: &SignedBatch,
+    signatures: &mut Vec<SignedDigest>,
+) {
+    let cluster = machine.genesis.cluster;
+    let mut stopwatch = machine.stopwatch("the digest for a signature");
+    let inner = batch.body.transactions.iter().filter_map(|it| it.inner_signature(cluster));
+    for signature in std::iter::once(batch.signed_digest(cluster)).chain(inner) {
+        signatures.push(signature);
+        stopwatch.lap();
+    }
+}
+
+fn refusals_of(
+    machine: &Machine,
+    batch: &SignedBatch,
+    mut verdicts: &[bool],
+) -> Result<Vec<(usize, Refusal)>, Refusal> {
+    let mut take_verdicts =
+        |count| all_valid(verdicts.split_off(..count).expect("each signature has one"));
+    take_verdicts(1)?;
+    let mut stopwatch = machine.stopwatch("an act before the log");
     let mut refusals = vec![];
     for (index, transaction) in batch.body.transactions.iter().enumerate() {
-        let refusal = hints
+        let verified = take_verdicts(transaction.signatures() as usize);
+        let refusal = machine
+            .hints
             .moot(transaction)
-            .or_else(|| transaction.check(genesis.cluster, batch.signer).err());
+            .or_else(|| transaction.check_form(batch.signer).and(verified).err());
         refusals.extend(refusal.map(|refusal| (index, refusal)));
         // Moves have nothing to check here, so timing each would cost more than the check.
         let is_trivial = matches!(

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::Either;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
-use tollgate_protocol::{Outcome, PartyKey, Query, Refusal, Reply};
+use tollgate_protocol::{Outcome, PartyKey, Query, Refusal, Reply, all_valid};
 use tollgate_wire::Response;
 
 use super::certify::{add_paths, certify};
@@ -19,14 +19,15 @@ use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
 use super::precheck::{self, Prechecked, Received};
 use super::proposer::Proposer;
-use super::queue::{BatchQueue, Flow};
+use super::queue::Flow;
 use super::quota::{Charge, Payer, Quotas, Sizes};
+use super::signatures::Signatures;
 use crate::clock_driver::{ClockDriver, WaitingBatch};
 use crate::consensus::peer::{Peers, refuse};
 use crate::consensus::raft::{Leadership, Raft};
 use crate::consensus::receipts::Receipts;
 use crate::halt::Halt;
-use crate::host::{Cpu, Host, Job, Pool};
+use crate::host::Host;
 use crate::leadership::Monitor;
 use crate::metrics::Reading;
 use crate::payloads::{Payloads, Verified};
@@ -40,13 +41,12 @@ pub(crate) struct Admission {
     pub(super) machine: Arc<Machine>,
     id: ReplicaId,
     pub receipts: Arc<Receipts>,
-    cpu: Arc<dyn Cpu>,
     halt: Halt,
     pub rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
     pub clock: Arc<ClockDriver>,
-    signatures: BatchQueue<Job>,
+    signatures: Signatures,
     quotas: Quotas,
     payloads: Arc<Payloads>,
     origins: AtomicU64,
@@ -64,15 +64,14 @@ impl Admission {
     ) -> Self {
         let machine = payloads.machine().clone();
         let forwarder = Forwarder::default();
-        let signatures = BatchQueue::default();
-        let proposer = Proposer::new(machine.clone(), signatures.clone(), host.draw_secret);
+        let signatures = Signatures::new(machine.clone(), host.cpu.clone());
+        let proposer = Proposer::new(machine.clone(), signatures.queue.clone(), host.draw_secret);
         Self {
             proposer,
             latencies: Latencies::default(),
             machine,
             id: config.id,
             receipts,
-            cpu: host.cpu.clone(),
             halt,
             rejoin,
             leadership,
@@ -111,7 +110,7 @@ impl Admission {
 
     pub fn readings(&self) -> [Reading; 2] {
         queue_readings(&[
-            self.signatures.depth_and_age(),
+            self.signatures.queue.depth_and_age(),
             self.forwarder.queue().depth_and_age(),
             self.proposer.queue().depth_and_age(),
         ])
@@ -235,10 +234,18 @@ impl Admission {
         term: u64,
     ) -> Option<Result<Prechecked, Refusal>> {
         let admission = self.clone();
-        let check = move || {
-            (!admission.is_stale(term)).then(|| precheck::check(&admission.machine, batch, flow))
+        let gather = move |signatures: &mut _| {
+            (!admission.is_stale(term)).then(|| {
+                precheck::gather_signatures(&admission.machine, &batch.signed, signatures);
+                (admission, batch)
+            })
         };
-        self.sign_or_verify(flow, cost, check).await?
+        let check = move |gathered: Option<(Arc<Self>, _)>, verdicts: &[bool]| {
+            gathered.map(|(admission, batch)| {
+                precheck::check(&admission.machine, batch, flow, verdicts)
+            })
+        };
+        self.signatures.verify(flow, cost, gather, check).await?
     }
 
     /// Who pays for a batch from a stranger's connection. None if the replica is stopping.
@@ -277,15 +284,19 @@ impl Admission {
         // The cost has not been checked yet. It only decides the batch's place in the queue.
         let (flow, cost) = (batch.flow, batch.full_cost.min(u32::MAX.into()));
         let (hold, admission) = (self.proposer.hold(flow, cost), self.clone());
+        let machine = self.machine.clone();
+        let gather = move |signatures: &mut _| (batch.check_again(&machine, signatures), batch);
         // The hold moves into the job, so a follower that stops reading answers cannot pause log
         // time.
-        let admit = move || {
-            batch.check_again(&admission.machine).map(|ids| match ids.is_empty() {
+        let admit = move |(ids, batch), verdicts: &[bool]| {
+            all_valid(verdicts).and(ids).map(|ids: Vec<_>| match ids.is_empty() {
                 true => Either::Left(admission.proposer.admit(batch, hold)),
                 false => Either::Right((batch, ids)),
             })
         };
-        let Some(checked) = self.sign_or_verify(flow, cost, admit).await else { return Ok(None) };
+        let Some(checked) = self.signatures.verify(flow, cost, gather, admit).await else {
+            return Ok(None);
+        };
         let (batch, ids) = match checked.map_err(|why| refuse(follower, why))? {
             Either::Left(admitted) => return Ok(add_paths(&self.receipts, admitted.await)),
             Either::Right(with_claims) => with_claims,
@@ -297,25 +308,6 @@ impl Admission {
             ),
             None => None,
         })
-    }
-
-    /// Runs `work` on a signature thread, in its turn. None if the replica is stopping.
-    async fn sign_or_verify<T: Send + 'static>(
-        &self,
-        flow: Flow,
-        cost: u64,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        let (done, result) = oneshot::channel();
-        let queue = self.signatures.clone();
-        let _place = queue.push(flow, cost, Box::new(move || drop(done.send(work()))));
-        // The pool serves in order of arrival. So it is given one turn for each job, and a thread
-        // that takes a turn runs whichever job is next by then.
-        self.cpu.spawn(
-            Pool::Signatures,
-            Box::new(move || queue.pop().into_iter().for_each(|job| job())),
-        );
-        result.await.ok()
     }
 
     pub(super) fn term(&self) -> u64 {

@@ -39,7 +39,7 @@ impl SignedDigest {
     pub fn verify(&self) -> Result<(), Refusal> {
         charge(Unit::Signature, 1);
         let equation = point(self.signer.0).and_then(|key| Equation::of(self, key));
-        if equation.is_some_and(|it| it.holds()) { Ok(()) } else { Err(Refusal::BadSignature) }
+        all_valid(&[equation.is_some_and(|it| it.holds())])
     }
 
     fn hash(&self) -> [u8; 32] {
@@ -142,6 +142,11 @@ impl Verifier {
             }
         }
     }
+}
+
+/// Refuses something that has these `verdicts` on its signatures, unless every one is valid.
+pub fn all_valid(verdicts: &[bool]) -> Result<(), Refusal> {
+    if verdicts.contains(&false) { Err(Refusal::BadSignature) } else { Ok(()) }
 }
 
 /// `8 (nonce + challenge * key - response * B) = 0`.

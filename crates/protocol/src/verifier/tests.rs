@@ -33,7 +33,7 @@ fn honest(numbers: std::ops::Range<u64>) -> Vec<SignedDigest> {
 fn verdict(signed: &SignedDigest) -> bool {
     let is_valid = signed.verify().is_ok();
     for place in 0..Verifier::BATCH {
-        let mut batch = honest(0..(place as u64 + 1) / 2 * 2);
+        let mut batch = honest(0..(place as u64).next_multiple_of(2));
         batch.insert(place, signed.clone());
         let expected = Vec::from_iter((0..batch.len()).map(|at| at != place || is_valid));
         let verifier = Verifier::remembering(64, 64);

@@ -28,6 +28,7 @@ mod made_up;
 mod memory;
 mod metering;
 mod money;
+mod notes;
 mod obligations;
 mod offers;
 mod operator;

@@ -128,3 +128,18 @@ fn a_feed_that_skips_a_claim_is_caught() {
     let skipped = json!({ "events": { "event": "claimed", "answer": 10 } });
     History::real().without(skipped).breaks("feed");
 }
+
+#[test]
+fn notes_that_skip_a_claim_or_give_it_another_id_are_caught() {
+    let note = |answer: u64| {
+        let id = field(json!({ "kind": "read", "receipt": { "answer": answer } }), "/receipt/id");
+        (answer, u64::from_str_radix(&id.as_str().unwrap()[..16], 16).unwrap())
+    };
+    let told = |notes: [(u64, u64); 2]| {
+        let events = json!([{ "event": "noted", "answer": notes[0].0, "notes": notes }]);
+        repeat(kind("bulletin"), json!({ "topics": ["claim_notes"], "events": events }))
+    };
+    assert!(["feed", "receipts-agree"].iter().all(|check| told([note(9), note(10)]).keeps(check)));
+    told([note(9), note(11)]).breaks("feed");
+    told([note(9), (10, note(11).1)]).breaks("receipts-agree");
+}

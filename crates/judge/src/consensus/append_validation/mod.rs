@@ -18,7 +18,7 @@ use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::Refusal;
+use tollgate_protocol::{Refusal, all_valid};
 use tollgate_rules::Entry;
 use tollgate_segments::Id;
 
@@ -182,6 +182,7 @@ fn check_order(append: &Append) -> Result<(), Refusal> {
 /// Checks every signature.
 fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Refusal> {
     let (mut ticks, mut claims) = (vec![], vec![]);
+    let mut signatures = vec![];
     for (entry, commands) in append.entries.iter().zip(contents(&append)) {
         let mut ticked_ms = 0;
         for command in Command::all_in(commands) {
@@ -189,7 +190,7 @@ fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Re
             claims.extend(command.payload_ids().into_iter().map(|id| (entry.log_id.index, id)));
             match command {
                 Command::Rules(transactions @ Entry::Transactions { .. }) => {
-                    machine.check_again(&transactions)?
+                    machine.check_again(&transactions, &mut signatures)?
                 }
                 Command::Rules(Entry::Tick { step_ms }) => {
                     ticked_ms += step_ms.min(machine.genesis.settings.max_tick_ms);
@@ -202,5 +203,6 @@ fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Re
         }
         ticks.extend((ticked_ms > 0).then_some((entry.log_id.index, ticked_ms)));
     }
+    all_valid(&machine.verify(&signatures))?;
     Ok(CheckedAppend { append, ticks, claims })
 }

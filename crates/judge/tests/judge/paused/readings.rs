@@ -37,7 +37,11 @@ async fn a_check_before_the_log_is_timed_and_metered() {
     *follower.cpu.step.lock() = SLOW;
     let metered_us = follower.reading("metered_check_us");
     follower.submit(bench.server.identity(), forged, 1).next().await;
-    assert_eq!(follower.reading("checks_slow"), 2, "the batch's signature, and the claim");
+    assert_eq!(
+        follower.reading("checks_slow"),
+        5,
+        "two digests, the decoding and the sum of the signatures, and the claim"
+    );
     assert!((metered_us + 1..=1000).contains(&follower.reading("metered_check_us")));
 }
 

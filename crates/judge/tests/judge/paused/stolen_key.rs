@@ -9,7 +9,7 @@ use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession
 use tollgate_judge::{Position, Request, Stopped};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CertifiedReceipt, Credits, Effect, LoggedBatch, Query, Receipt,
-    ReceiptRoot, Reply, SignedBatch, Topics,
+    ReceiptRoot, Refusal, Reply, SignedBatch, Topics,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::{Cursor, EventBatch, Heartbeat, LogPart, LogRequest, Pace};
@@ -113,6 +113,23 @@ async fn a_leader_logs_nothing_from_a_follower_but_one_batch_that_it_has_checked
     assert!(leader.now().since(before) < 5000);
     assert!(leader.answers(Caller::Replica(thief.id), forward_whole(&sound)).await);
     bench.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_orders_among_sound_ones_are_refused_alone_and_fail_a_followers_check() {
+    let bench = Bench::new().await;
+    let is_forged = |nonce| [0, 7, 8, 19].contains(&nonce);
+    let file = async |nonce| {
+        let mut filing = bench.test_market.claim(bench.server.key(), nonce);
+        filing.claim.order.body.tariff.output_token.0 += u64::from(is_forged(nonce));
+        let refusal = bench.server.claim(&filing).await.err();
+        assert_eq!(refusal, is_forged(nonce).then_some(Refusal::BadSignature), "claim {nonce}");
+    };
+    futures::future::join_all((0..20).map(file)).await;
+    for batch in forgeries(&bench) {
+        let entry = Entry::Transactions { batch: batch.for_the_log(), skipped: vec![] };
+        assert_eq!(entry.check(genesis().cluster), Err(Refusal::BadSignature));
+    }
 }
 
 /// Nobody could check such an answer, so a server in league with the thief would be paid for nothing.
