@@ -289,15 +289,16 @@ impl Admission {
         // The hold moves into the job, so a follower that stops reading answers cannot pause log
         // time.
         let admit = move |(ids, batch), verdicts: &[bool]| {
-            all_valid(verdicts).and(ids).map(|ids: Vec<_>| match ids.is_empty() {
+            let ids: Vec<_> = all_valid(verdicts).and(ids)?;
+            Ok::<_, Refusal>(match ids.is_empty() {
                 true => Either::Left(admission.proposer.admit(batch, hold)),
-                false => Either::Right((batch, ids)),
+                false => Either::Right((batch, ids, admission.payloads.check_riders(riders)?)),
             })
         };
         let Some(checked) = self.signatures.verify(flow, cost, gather, admit).await else {
             return Ok(None);
         };
-        let (batch, ids) = match checked.map_err(|why| refuse(follower, why))? {
+        let (batch, ids, riders) = match checked.map_err(|why| refuse(follower, why))? {
             Either::Left(admitted) => return Ok(add_paths(&self.receipts, admitted.await)),
             Either::Right(with_claims) => with_claims,
         };

@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{KeptClaim, Transcript};
+use tollgate_protocol::{KeptClaim, Refusal, Transcript};
 use tollgate_segments::Id;
 
 use super::commit_check::CommitCheck;
@@ -25,7 +25,7 @@ use super::repair::Repair;
 use super::riders::Riders;
 use super::transcripts;
 use super::verified::Verified;
-use crate::consensus::peer::{Peers, others, refuse};
+use crate::consensus::peer::{Peers, others};
 use crate::halt::Halt;
 use crate::proto::{self, Extent, Fetch, Push, response};
 use crate::state::{Lease, Machine};
@@ -124,23 +124,30 @@ impl Payloads {
         vec![]
     }
 
-    /// Flushes the payloads `ids` of a batch that `follower` has forwarded with these `riders`. None if
+    /// Checks the `riders` of a forwarded batch. They are short, so the thread that has verified its signatures does it.
+    pub fn check_riders(&self, riders: Vec<proto::Payload>) -> Result<Vec<Verified>, Refusal> {
+        if riders.iter().map(|it| it.packed.len()).sum::<usize>() > MAX_RIDER_BYTES {
+            return Err(Refusal::malformed("a batch's riders are too long"));
+        }
+        // Even those that are stored are checked, since these very bytes go on to the followers.
+        let check = |mut rider: proto::Payload| {
+            // It would keep a whole receive buffer alive.
+            rider.packed = rider.packed.to_vec().into();
+            Verified::from_peer(self.machine(), rider)
+        };
+        riders.into_iter().map(check).collect()
+    }
+
+    /// Flushes the payloads `ids` of a batch that `follower` has forwarded with these `payloads` as riders. None if
     /// one cannot be had.
     pub async fn take_forwarded(
         &self,
         follower: ReplicaId,
         mut ids: Vec<Id>,
-        mut riders: Vec<proto::Payload>,
+        payloads: Vec<Verified>,
     ) -> io::Result<Option<Held>> {
-        if riders.iter().map(|it| it.packed.len()).sum::<usize>() > MAX_RIDER_BYTES {
-            return Err(refuse(follower, "a batch's riders are too long"));
-        }
         let mut held = Held::default();
-        if !riders.is_empty() {
-            // Each would keep a whole receive buffer alive.
-            riders.iter_mut().for_each(|it| it.packed = it.packed.to_vec().into());
-            // Even those that are stored are checked, since these very bytes go on to the followers.
-            let payloads = self.disk.verify(follower, riders).await?;
+        if !payloads.is_empty() {
             held.riders = payloads.iter().map(Verified::to_proto).collect();
             self.disk.start_write(payloads).await.await?;
         }
