@@ -12,6 +12,7 @@
 //! cargo bench -p tollgate-judge -- followed [ANSWERS] the same with 49 followers to each, all open at once
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! cargo bench -p tollgate-judge -- crowd [SERVERS]  a client for each: idle, selling, and in faults
+//! cargo bench -p tollgate-judge -- sampling [WATCHERS] real traffic, with and without watchers that fetch 1%
 //! cargo bench -p tollgate-judge -- excess [PARTIES] more clients than there are seats, and then fewer
 //! cargo bench -p tollgate-judge -- hogs [PARTIES]   log time and receipts while they ask without pause
 //! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
@@ -32,6 +33,7 @@ mod moves;
 mod pending;
 mod refusals;
 mod replicas;
+mod sampling;
 mod storm;
 #[path = "../../tests/judge/test_market.rs"]
 mod test_market;
@@ -81,6 +83,7 @@ fn main() {
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
             "crowd" => crowd::run(&mut replicas, &market, size(4000) as u32).await,
+            "sampling" => sampling::run(&replicas, &market, size(200) as u32).await,
             "excess" => excess::too_many(&replicas, &market, size(20_000) as u32).await,
             "hogs" => excess::hogs(&replicas, &market, size(200) as u32).await,
             "moves" => moves::run(replicas, &market, size(8000)).await,

@@ -127,6 +127,12 @@ impl Replicas {
         self.json(id, "/v1/status").await
     }
 
+    /// All that the replicas have sent, to parties and to each other.
+    pub async fn sent_bytes(&self) -> u64 {
+        let statuses = join_all((0..REPLICAS).map(|id| self.status(id))).await;
+        statuses.into_iter().map(|status| status.unwrap()["sent_bytes"].as_u64().unwrap()).sum()
+    }
+
     /// The highest that any replica's gauge of this name reads.
     pub async fn highest(&self, gauge: &str) -> f64 {
         let read = |metrics: Option<String>| {
