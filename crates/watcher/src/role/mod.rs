@@ -105,10 +105,10 @@ pub struct Args {
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
 
-    // Spares the judge this watcher's feed of claims. With 200 feeds at 1,000 purchases a second,
-    // the replicas used 3.21 cores in place of 3.57, but the oldest claim was 3.1 s old in place of
-    // 0.09 s. It is off by default because it needs a mirror that relays. Turn it on when many
-    // watchers load the judge, and windows last a minute or more. See journal/mirrors.md.
+    // Spares the judge this watcher's notes, under 40 bytes a claim. Its sample's tokens still come from
+    // the judge, and claims arrive about 3 s later. It is off by default for that delay, and because it needs
+    // a mirror that relays. Turn it on when thousands of watchers each check a tiny share, and windows last
+    // a minute or more. See journal/claim-notes.md.
     /// A mirror to take the claims from, as http://HOST:PORT. The judge confirms them, and takes the
     /// mirror's place if that lies or lags [default: take them from the judge]
     #[arg(long, value_name = "URL")]
