@@ -93,6 +93,8 @@ and [rejoining](rejoining.md).
 | [one-decision-on-leadership](one-decision-on-leadership.md) | One pure decision on whether the leader is fit, and the slow leader that it had let stay |
 | [too-many-parties](too-many-parties.md) | Who waits when there are more parties than fit, or more busy ones than a thread can serve |
 | [feed](feed.md) | Telling parties what happened |
+| [claim-notes](claim-notes.md) | A feed of under 40 bytes a claim, and watchers that fetch their sample |
+| [signatures](signatures.md) | Cofactored batches of six, each signature once, and the claims that the judge takes a second |
 | [audiences](audiences.md) | Sending a game's rounds only to those who play it, unless it is slow |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
 | [pruning](pruning.md) | Forgetting settled games by moving a mark |
