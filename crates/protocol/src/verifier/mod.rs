@@ -137,7 +137,8 @@ impl Verifier {
                 self.keys.insert(unknown.signed.signer.0, equation.key);
             }
             if !do_all_hold {
-                charge(Unit::Signature, 1);
+                charge(Unit::SignatureSum, 1);
+                charge(Unit::SignatureTerm, 1);
                 end_step();
             }
         }
