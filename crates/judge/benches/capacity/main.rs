@@ -21,6 +21,8 @@
 //! After the count, `backlog` can be given the directory that `tollgate operator init` wrote for an
 //! empty judge on other machines. It then says when a replica is to be killed, and waits for that.
 //!
+//! Replicas run as they are shipped. Set `TIME_CHECKS=1` to have them time each check, which costs a fifth.
+//!
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
 mod backlog;

@@ -26,8 +26,13 @@ pub fn be_replica(id: u64, directory: &Path) {
     let secrets = ReplicaSecrets::read(&Founding::replica_path(directory, id)).unwrap();
     let listeners = Listeners::bind(&cluster.replicas[id as usize], None).unwrap();
     let (data, log_retention_bytes) = (directory.join(id.to_string()), Config::LOG_RETENTION_BYTES);
-    let setup =
-        Setup { directory: cluster.into(), secrets, data, log_retention_bytes, time_checks: true };
+    let setup = Setup {
+        directory: cluster.into(),
+        secrets,
+        data,
+        log_retention_bytes,
+        time_checks: std::env::var_os("TIME_CHECKS").is_some(),
+    };
     let _daemon = Daemon::start(setup, listeners).unwrap();
     let _ = std::io::stdin().read(&mut [0]);
 }
