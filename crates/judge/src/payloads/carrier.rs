@@ -32,9 +32,7 @@ use crate::state::{Lease, Machine};
 use crate::{Host, Position, ReplicaId};
 
 /// A batch's payloads ride if they come to no more than this.
-static RIDER_LIMIT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("TOLLGATE_RIDER_BYTES").map_or(8 << 10, |it| it.parse().unwrap())
-});
+const MAX_RIDER_BYTES: usize = 8 << 10;
 /// How long a payload may come after its claim, before it is taken to have been lost.
 const PUSH_GRACE: Duration = Duration::from_millis(20);
 /// How long a copy that is being checked or written saves fetching another.
@@ -115,7 +113,7 @@ impl Payloads {
 
     /// Returns those that are to ride.
     async fn push_unless_short(&self, payloads: &[Verified]) -> Vec<proto::Payload> {
-        if payloads.iter().map(Verified::len).sum::<usize>() <= *RIDER_LIMIT {
+        if payloads.iter().map(Verified::len).sum::<usize>() <= MAX_RIDER_BYTES {
             return payloads.iter().map(Verified::to_proto).collect();
         }
         let shrunk = join_all(payloads.iter().map(|payload| self.disk.shrink(payload))).await;
@@ -128,7 +126,7 @@ impl Payloads {
 
     /// Checks the `riders` of a forwarded batch. They are short, so the thread that has verified its signatures does it.
     pub fn check_riders(&self, riders: Vec<proto::Payload>) -> Result<Vec<Verified>, Refusal> {
-        if riders.iter().map(|it| it.packed.len()).sum::<usize>() > *RIDER_LIMIT {
+        if riders.iter().map(|it| it.packed.len()).sum::<usize>() > MAX_RIDER_BYTES {
             return Err(Refusal::malformed("a batch's riders are too long"));
         }
         // Even those that are stored are checked, since these very bytes go on to the followers.

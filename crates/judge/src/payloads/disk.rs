@@ -153,7 +153,7 @@ impl PayloadDisk {
     pub async fn shrink(&self, payload: &Verified) -> io::Result<proto::Payload> {
         let base = self.prefixes.lock().base_for(payload.packed());
         // A claim that is sent again may be one whose first push was lost.
-        let Some(base) = base.filter(|&base| base != payload.id() && std::env::var_os("TOLLGATE_WHOLE_PUSHES").is_none()) else {
+        let Some(base) = base.filter(|&base| base != payload.id()) else {
             return Ok(payload.to_proto());
         };
         let (payload, answer) = (payload.clone(), self.bindings.likely_answer(&base));

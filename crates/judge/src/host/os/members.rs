@@ -14,6 +14,7 @@ use tollgate_listener::{Framing, Usage};
 use tonic::Status;
 use tonic::body::Body;
 
+use crate::admission::MOST_FORWARDED;
 use crate::payloads::{PUSHES_AT_ONCE, expanded_len};
 use crate::proto::Request;
 use crate::proto::request::Kind;
@@ -91,7 +92,7 @@ impl Call {
                 APPENDS_HELD * (longest + (it.entries.len() + it.riders.len()) * ITEM_BYTES)
             }
             Some(Kind::Forward(it)) => {
-                64 * (longest + FORWARD_BYTES + it.riders.len() * ITEM_BYTES)
+                MOST_FORWARDED * (longest + FORWARD_BYTES + it.riders.len() * ITEM_BYTES)
             }
             Some(Kind::Snapshot(part)) => longest + part.rows.len() * ITEM_BYTES,
             Some(Kind::Push(it)) => {
