@@ -1,7 +1,7 @@
 # How tokens beside the log stay as durable as the log
 
 **A replica appends an entry only once it has checked and flushed the payloads of its claims.** So the three that commit an entry hold its tokens, and there is no second round.
-The code is `judge/src/payloads`. [How payloads are stored](segments.md) is a separate decision.
+The code is `judge/src/payloads`. [How payloads travel](carrier.md) and [how they are stored](segments.md) are separate decisions.
 
 ## The problem
 
