@@ -34,7 +34,7 @@ With more places alone, an overloaded gateway would queue for half a minute befo
 The port's room follows the limit on files, within a quarter of the machine's memory.
 
 **10,000 streams have not been shown.** `testing/bench/streams.py` has run only on six crowded cores, where the gateway got a fifth of one. Opened at a fixed rate, streams filled the intake and were refused.
-Opened as fast as they began, over 2,000 were held with none refused.
+Opened as fast as they began, about 3,000 were held with none refused. Then thousands ended with an error, probably because their starved servers fell silent for too long.
 
 ## A stream that ends at the last credit
 
