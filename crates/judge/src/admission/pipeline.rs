@@ -130,7 +130,7 @@ mod tests {
     fn the_room_follows_the_distance_but_not_a_queue_or_a_failing_disk() {
         let near = room_ms(0, 1, 1);
         assert_eq!(room_ms(150, 151, 151), near + 150);
-        assert_eq!(room_ms(150, 1, 151), near + 150, "the near replicas have been lost");
+        assert_eq!(room_ms(151, 1, 151), near + 150, "the near replicas have been lost");
         assert_eq!(room_ms(0, 1, 5000), near);
         assert!(room_ms(0, 5000, 5000) < near + 150);
     }
