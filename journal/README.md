@@ -341,8 +341,6 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X38](bug-X38-staked-again.md) | A watcher's restart staked again what had been unstaked | No |
 | [X39](bug-X39-no-data-directory.md) | A watcher that could not make its data directory did not start | No |
 | [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasted the quoted bound | No |
-| [X41](game-tree-simulation.md#an-open-violation) | Log time stands for 5 s while two followers need a snapshot | [Yes](../docs/guarantees.md#open-bugs) |
-| [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasts the quoted bound | [Yes](known-issues.md) |
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
