@@ -92,9 +92,9 @@ fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
         let mut next_db = None;
         // The last gateway may still be writing, which this waits for.
         let begun = db.execute_batch("BEGIN IMMEDIATE").map_err(failed);
-        let batch = Vec::from_iter(std::iter::once(first).chain(jobs.try_iter()).take(BATCH));
-        let is_in_a_crowd = (2..BATCH).contains(&batch.len());
-        for job in batch {
+        let mut done = 0;
+        for job in std::iter::once(first).chain(jobs.try_iter()).take(BATCH) {
+            done += 1;
             match job {
                 Job::Run(job) => job(&db),
                 Job::MoveTo(file) => {
@@ -107,7 +107,7 @@ fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
             _ = db.execute_batch("ROLLBACK");
         }
         db = next_db.unwrap_or(db);
-        if is_in_a_crowd {
+        if (2..BATCH).contains(&done) {
             thread::park_timeout(GATHERING);
         }
     }
@@ -116,4 +116,18 @@ fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
 fn failed(error: impl std::fmt::Display) -> Unavailable {
     tracing::warn!(%error, "cannot use the log of purchases; lists and spending may lack some");
     Unavailable
+}
+
+#[tokio::test]
+async fn a_job_that_is_queued_behind_a_move_runs_on_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let db = Database::new();
+    let (release, held) = mpsc::channel::<()>();
+    let (begin, begun) = oneshot::channel();
+    drop(db.run(move |_| Ok((begin.send(()), held.recv()))));
+    begun.await.unwrap();
+    db.move_to(&folder.path().join("log")).unwrap();
+    let path = db.run(|db| Ok(db.path().map(str::to_owned)));
+    drop(release);
+    assert!(path.await.unwrap().unwrap().ends_with("log"));
 }
