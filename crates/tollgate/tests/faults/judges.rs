@@ -106,10 +106,15 @@ impl Judges {
     /// purged all that came before.
     pub async fn purges_its_log(&self, replica: usize) {
         let log_bytes = || self.status(replica)?["log_bytes"].as_u64();
-        let enough = log_bytes().unwrap() + (4 << 20);
+        let written = log_bytes().unwrap();
         let index = |name| self.status(replica)?[name].as_u64();
         let before = index("applied").unwrap();
-        let is_purged = async || (log_bytes()? > enough && index("purged")? > before).then_some(());
+        // Each of these takes over 2,000 claims.
+        for mib in 1..=4 {
+            let has_grown = async || (log_bytes()? > written + (mib << 20)).then_some(());
+            until("the log to grow", has_grown).await;
+        }
+        let is_purged = async || (index("purged")? > before).then_some(());
         until("the log to be purged", is_purged).await;
     }
 
