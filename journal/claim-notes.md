@@ -45,3 +45,8 @@ It would also let a replica that is cut off serve a watcher whom the operator ha
 - A page of notes covers 2,048 answers. With the 512 of a page of transcripts, a watcher 150 ms from the judge would catch up at 1,700 a second, and so never (calculated).
 - A landmark has parts of the id and the root. Leaving the root out looked harmless, but two tests of rollbacks change only that, so a note carries it. Older bookmarks are read as they are.
 - A mirror relays summaries, and the hash of claims chains those. It now spares the judge only the notes. It stays since `--mirror` is documented, and it lost its accounting of bytes and its hashing of tokens.
+
+## Measuring it
+
+`cargo bench -p tollgate-judge --bench capacity -- sampling` files 2,300 claims a second of 6,500 tokens, without and then with 200 watchers that each fetch 1%.
+On a crowded machine the mean watcher got its whole sample, 182 transcripts of 18,244 claims. The bytes in the first table are calculated, and a test bounds the note's. The replicas' load has not been measured on quiet cores.

@@ -38,3 +38,35 @@ If a sum fails, its signatures are checked singly. A neighbour of a bad one then
 
 A replica remembers the hashes of its last 16,384 valid signatures, each over the signature, the key and the message. The leader's signature threads take waiting batches until they have six signatures,
 since a real market's batch has two. A batch with a deadline ends the group, so a move waits for no later claim. Two tests of the clock showed that this was needed.
+
+## What binds the judge now
+
+The goal is 25,000 short claims a second and 15,000 of 1,020 + 129 tokens, which leaves a replica 80 and 133 us of processor time for each. **It has not been measured on quiet cores.**
+
+    cargo bench -p tollgate-judge --bench capacity -- claims-and-etcd
+
+That benchmark is now harder than the one that gave 10,200. Each claim has its own salt and random tokens, and one of 30,000 buyers. With its old single buyer, every key would be remembered.
+
+These are from the test profile, on a machine with several times more threads than cores, and with the control loop on. Only shares and ratios mean anything, and each is one run.
+
+| The leader's time, at short claims | Share |
+|---|--:|
+| Raft and the calls between replicas | 30% |
+| The control loop, which is now off as shipped | 19% |
+| The signature threads. The curve's arithmetic is half of that | 17% |
+| The rules | 8% |
+| Checking payloads | 7% |
+| Parties' runtime | 7% |
+| Flushing payloads | 6% |
+
+So signatures no longer bind. An entry held only about 20 claims, since the pipeline's room follows the rules' speed by the wall clock, and a busy replica's rules look slow.
+
+| For 15,000 claims | The leader's processor seconds: short; long |
+|---|---|
+| As it is | 4.60; 4.46 |
+| Room for at least four full entries | 3.64; 4.15 |
+| Three times that, entries three times as large, and twice the spacing | 3.21; 3.70 |
+| That, and 1 ms before each flush of payloads | 3.35; 3.94 |
+
+None of those is on. A wider pipeline delays ticks and moves on a slow machine, and a crowded one overstates the gain. The commit "Trial: switches for the judge's capacity" has a switch for each,
+and for each change above. The leader also checks a forwarded batch's short payloads on the thread that verified it, which saves a hop for each batch. What that gains by itself is not measured.
