@@ -84,6 +84,12 @@ pub enum Note {
     CutOff(Moment),
     /// It reaches one again.
     Back(Moment),
+    /// A purchase has gone on for long. This is said again until it ends.
+    Overdue {
+        ticket: Ticket,
+        /// Why it was last tried again, if that is known.
+        why: Option<String>,
+    },
     Purchased(Purchased),
     /// A share of users has finished all its purchases, and will make no more.
     DoneBuying,

@@ -1,6 +1,7 @@
 //! The process that sets a run up, makes its faults and passes judgement on it.
 
 mod audits;
+mod awaited;
 mod backlog;
 mod census;
 mod faults;
@@ -255,11 +256,14 @@ impl Run {
                 Ok(())
             };
             tokio::try_join!(self.make_faults(zero), self.surge(zero), parties)?;
+            self.tally.lock().last_wait = Some("audits".to_owned());
             self.until_audits_end().await;
             let last = self.tally.lock().last_answer();
             while self.plan.workload.outlasts_windows()
-                && Some(self.client.overview().await.first_open) <= last
+                && let first_open = self.client.overview().await.first_open
+                && Some(first_open) <= last
             {
+                self.tally.lock().last_wait = Some(format!("finality, from answer {first_open}"));
                 sleep(POLL).await;
             }
             Ok(())
@@ -290,7 +294,8 @@ impl Run {
                 .lock()
                 .usage(PROGRESS_INTERVAL * beat <= self.plan.workload.idle_span());
             let progress = self.tally.lock().beat(elapsed.as_secs_f64(), log_time_s, usage);
-            eprintln!("{progress}");
+            let awaited = awaited::describe(&self.tally.lock(), self.client.now());
+            eprintln!("{progress}{awaited}");
         }
     }
 }

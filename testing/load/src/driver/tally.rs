@@ -28,6 +28,8 @@ pub struct Tally {
     pub timeline: Vec<Beat>,
     latest_receipts_ms: Vec<f64>,
     pub purchases: BTreeMap<Ticket, Purchased>,
+    /// The purchases that have gone on for long, each with the reason for its latest retry.
+    pub overdue: BTreeMap<Ticket, Option<String>>,
     pub filings: BTreeMap<AnswerId, Filed>,
     /// Every receipt that a user or a server has got, in the order heard.
     pub acknowledged: Vec<AnswerId>,
@@ -36,11 +38,13 @@ pub struct Tally {
     /// How many answers' tokens have been read back.
     pub read_back: u64,
     pub fights: BTreeMap<Ticket, Fight>,
-    unsettled: BTreeSet<Ticket>,
+    pub unsettled: BTreeSet<Ticket>,
     /// The contested answer whose games ended last.
     pub last_settled: Option<AnswerId>,
     /// When servers that held back first moved.
     pub released: Option<Moment>,
+    /// What the run waits for, once its purchases, storms and faults are over.
+    pub last_wait: Option<String>,
     pub violations: Violations,
 }
 
@@ -136,7 +140,9 @@ impl Tally {
                     *first = Filed { ready: first.ready.min(filed.ready), ..filed };
                 }
             }
+            Note::Overdue { ticket, why } => _ = self.overdue.insert(ticket, why),
             Note::Purchased(purchase) => {
+                self.overdue.remove(&purchase.ticket);
                 if let Ending::Bought(stub) = purchase.ending {
                     self.acknowledge(purchase.id, stub);
                     self.unread.insert(stub.answer, (purchase.ticket, stub));

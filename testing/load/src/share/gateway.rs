@@ -19,6 +19,7 @@ use hyper::{Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -72,8 +73,8 @@ struct Proof {
     signed: Option<String>,
 }
 
-/// How a purchase has ended, or how long to wait before it is tried again.
-type Reply = ControlFlow<Result<Bought, Failed>, Duration>;
+/// How a purchase has ended, or how long to wait before it is tried again, and why.
+type Reply = ControlFlow<Result<Bought, Failed>, (Duration, String)>;
 
 impl Gateway {
     /// Starts the gateway of the share of users with this `number`, and waits until it is ready.
@@ -105,26 +106,30 @@ impl Gateway {
         })
     }
 
-    /// Asks for each of `servers` in turn, and retries what an SDK would, but without end.
+    /// Asks for each of `servers` in turn, and retries what an SDK would, but without end. The reason for
+    /// the latest retry is left in `setback`.
     pub async fn buy(
         &self,
         wish: &Wish,
         servers: &[Listing],
         first_token: &OnceLock<Moment>,
+        setback: &Mutex<Option<String>>,
     ) -> Result<Bought, Failed> {
         // SDKs send no key. One is needed only to foresee the id, to change the server, or to take a broken stream up.
         let is_named = wish.is_contested() || servers.len() > 1 || wish.is_streamed();
         let _place = self.places.acquire().await;
         self.stage.begin_purchase(wish).await;
         for listing in servers.iter().cycle() {
-            match self.ask(wish, listing.server, is_named, first_token).await {
+            let (pause, why) = match self.ask(wish, listing.server, is_named, first_token).await {
                 Ok(Reply::Break(result)) => return result,
-                Ok(Reply::Continue(pause)) => sleep(pause).await,
+                Ok(Reply::Continue(retry)) => retry,
                 Err(error) => {
                     tracing::warn!("a request to the gateway failed: {error:#}");
-                    sleep(PAUSE).await;
+                    (PAUSE, format!("{error:#}"))
                 }
-            }
+            };
+            *setback.lock() = Some(why);
+            sleep(pause).await;
         }
         Err(Failed::Unserved("it has no server".to_owned()))
     }
@@ -182,7 +187,7 @@ impl Gateway {
                 tracing::debug!("retrying a purchase: {why}");
                 let seconds =
                     head.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
-                Reply::Continue(seconds.map_or(PAUSE, Duration::from_secs))
+                Reply::Continue((seconds.map_or(PAUSE, Duration::from_secs), why))
             }
             _ => Reply::Break(Err(Failed::Unserved(why))),
         })

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tollgate_client::News;
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Listing, Purchase};
 use tollgate_protocol::{AccountView, Decline, Event, OutputKey, Refusal, Topics};
@@ -21,6 +24,8 @@ use crate::history::describe;
 use crate::plan::{Member, Ticket, Wish};
 
 const OFFERS_POLL: Duration = Duration::from_millis(500);
+/// The driver hears this often of a purchase that has not ended.
+const OVERDUE_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Users {
     stage: Arc<Stage>,
@@ -126,12 +131,7 @@ impl Users {
         let user = briefing.cast.identity(Member::User(wish.user)).key();
         let sent = clock.now();
         let first_token = OnceLock::new();
-        let result = match &self.outlet {
-            Outlet::Buyer(buyer) => self.buy_directly(buyer, &wish, &first_token).await,
-            Outlet::Gateway(gateway) => {
-                gateway.buy(&wish, &self.servers(wish.server), &first_token).await
-            }
-        };
+        let result = self.see_through(&wish, &first_token).await;
         let ended = clock.now();
         let planned = || briefing.cast.id(self.stage.client.cluster(), manifest.root(), &wish);
         let id = match (&self.outlet, &result) {
@@ -169,6 +169,30 @@ impl Users {
             });
             describe::merge(asked, got)
         });
+    }
+
+    /// Makes a purchase, and tells the driver if that takes long.
+    async fn see_through(
+        &self,
+        wish: &Wish,
+        first_token: &OnceLock<Moment>,
+    ) -> Result<Bought, Failed> {
+        let setback = Mutex::new(None);
+        let mut buying = pin!(async {
+            match &self.outlet {
+                Outlet::Buyer(buyer) => self.buy_directly(buyer, wish, first_token).await,
+                Outlet::Gateway(gateway) => {
+                    gateway.buy(wish, &self.servers(wish.server), first_token, &setback).await
+                }
+            }
+        });
+        loop {
+            if let Ok(result) = timeout(OVERDUE_INTERVAL, &mut buying).await {
+                return result;
+            }
+            let why = setback.lock().clone();
+            self.stage.recorder.note(Note::Overdue { ticket: wish.ticket, why });
+        }
     }
 
     /// The server that was drawn, and one to fall back on if that is going to be lost for good.
