@@ -18,6 +18,9 @@ const PLACES: usize = 24 << 10;
 /// A retry's lock is an open file. Connections take half of a small limit on files, and locks half of the rest.
 const FILES_PER_PLACE: u64 = 4;
 const OTHER_FILES: usize = 7 << 10;
+/// One in so many of the places that there are files for is kept for no user. Most users are idle, and enough of
+/// them would otherwise hold each busy one to a single request at a time.
+const LEAST_SHARED_PART: usize = 8;
 
 /// An overload has ended once nobody has been refused for this long.
 const CALM: Duration = Duration::from_secs(2);
@@ -108,7 +111,9 @@ impl Pool {
         let most = self.with_files.min(self.places);
         let each = (most / 2 / users.max(1)).max(1);
         let reserved = each * users;
-        let shared = (most - reserved.min(most / 2)).min(self.with_files.saturating_sub(reserved));
+        let unreserved =
+            self.with_files.saturating_sub(reserved).max(self.with_files / LEAST_SHARED_PART);
+        let shared = (most - reserved.min(most / 2)).min(unreserved);
         let mut taken = self.taken.lock();
         let is_own = taken.own.get(&user).is_none_or(|&own| own < each);
         if taken.all >= self.with_files || (!is_own && taken.shared >= shared) {
@@ -166,6 +171,17 @@ mod tests {
     }
 
     #[test]
+    fn idle_users_do_not_hold_a_busy_one_to_one_request_at_a_time() {
+        let (busy, other) = (PartyKey([1; 32]), PartyKey([2; 32]));
+        for users in [1000, 4999, 5000, 30_000] {
+            let pool = Pool { places: INTAKE_PLACES, with_files: 5000, taken: Arc::default() };
+            let taken = Vec::from_iter(std::iter::from_fn(|| pool.take(busy, users)));
+            assert_eq!(taken.len(), 1 + INTAKE_PLACES / 2, "among {users} users");
+            assert!(pool.take(other, users).is_some());
+        }
+    }
+
+    #[test]
     fn any_number_of_users_leave_a_quarter_of_the_files_and_each_has_a_place_if_there_are_enough() {
         if !few_files::is_limited() {
             return;
@@ -178,7 +194,7 @@ mod tests {
             let taken = Vec::from_iter(users.map(take_all));
             assert_eq!(taken.iter().flatten().count(), few_files::LIMIT / 4);
             let served = taken.iter().filter(|it| !it.is_empty()).count();
-            assert_eq!(served, usize::from(count).min(few_files::LIMIT / 4));
+            assert_eq!(served, usize::from(count).min(few_files::LIMIT / 4 * 7 / 8));
         }
     }
 }
