@@ -109,6 +109,7 @@ mod tests {
         Transcript {
             answer: AnswerNo(0),
             id: blank(),
+            user: blank(),
             server: blank(),
             model: blank(),
             task,

@@ -126,6 +126,7 @@ impl FarJudge {
         Transcript {
             answer,
             id,
+            user: PartyKey([0; 32]),
             server,
             model,
             task,

@@ -142,6 +142,7 @@ mod tests {
         let transcript = Transcript {
             answer: AnswerNo(answer),
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             server: PartyKey([0; 32]),
             model: engine.model().root(),
             task,

@@ -173,8 +173,9 @@ impl Honest {
     /// If the model's manifest would not admit the transcript. A judge that holds a manifest that has
     /// passed [`check_fitness`](crate::check_fitness) gives out no such transcript.
     pub fn replay(&self, transcript: &Transcript) -> Replay {
-        let Transcript { task, prompt, output, .. } = transcript;
-        Replay::new(&self.0, task, prompt, output).expect("the judge has admitted the claim")
+        let Transcript { user, task, prompt, output, .. } = transcript;
+        let replay = Replay::new(&self.0, task, prompt, output);
+        replay.expect("the judge has admitted the claim").owned_by(user.0)
     }
 }
 

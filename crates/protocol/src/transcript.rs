@@ -15,6 +15,8 @@ pub struct Transcript {
     pub answer: AnswerNo,
     /// The answer's id.
     pub id: AnswerId,
+    /// Who bought it. No [summary](Self::summary) covers this, and no verdict depends on it.
+    pub user: PartyKey,
     /// Who claimed it.
     pub server: PartyKey,
     /// The model's root.
@@ -83,10 +85,11 @@ impl KeptClaim {
     pub fn join(&self, payload: Payload) -> Transcript {
         let ClaimSummary { answer, id, server, model, root, pass_lock, window_closes_at, .. } =
             self.summary;
-        let Payload { context: PayloadContext { task, .. }, prompt, output, .. } = payload;
+        let Payload { user, context: PayloadContext { task, .. }, prompt, output } = payload;
         Transcript {
             answer,
             id,
+            user,
             server,
             model,
             task,

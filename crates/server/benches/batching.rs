@@ -84,6 +84,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
             is_streamed: false,
             logprobs: None,
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             order: order.clone(),
             prompt: prompt.clone(),
             progress,

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerId, Logprob, Order, Root, Signed, Token, WantedLogprobs};
+use tollgate_protocol::{AnswerId, Logprob, Order, PartyKey, Root, Signed, Token, WantedLogprobs};
 
 use crate::early_end::EarlyEnd;
 
@@ -24,6 +24,8 @@ pub trait Runner: Send + Sync {
 pub struct Job {
     /// The answer to make.
     pub id: AnswerId,
+    /// Who has ordered it.
+    pub user: PartyKey,
     /// What was ordered.
     pub order: Order,
     /// The tokens under the order's prompt root.

@@ -120,6 +120,7 @@ impl Sale {
         let early_end = EarlyEnd::new(self.shorter.clone(), &self.stop_strings);
         let job = Job {
             id: self.id,
+            user: self.order.signer,
             order: self.order.body.clone(),
             prompt: self.prompt.clone(),
             logprobs: self.logprobs,
@@ -300,6 +301,7 @@ impl Sale {
         Transcript {
             answer,
             id,
+            user: self.order.signer,
             server,
             model,
             task: filing.payload.context.task.clone(),

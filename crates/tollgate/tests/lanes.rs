@@ -41,6 +41,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
         let job = Job {
             is_streamed: false,
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             order,
             prompt: prompt.into(),
             logprobs: None,

@@ -205,6 +205,7 @@ mod tests {
         Arc::new(Transcript {
             answer,
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             server: PartyKey([0; 32]),
             model: root,
             task,

@@ -351,6 +351,7 @@ pub fn claim(root: Root, window_closes_at: LogTime) -> Transcript {
     Transcript {
         answer: AnswerNo(0),
         id: AnswerId([0; 32]),
+        user: PartyKey([0; 32]),
         server: PartyKey([0; 32]),
         model: root,
         task,

@@ -106,7 +106,7 @@ impl Market {
 
     /// The market is public, so its archive is as large as one can be.
     pub fn transcript(&self, answer: AnswerNo) -> Transcript {
-        let Sale { id, server, lengths, mut random, .. } = sale(answer.0);
+        let Sale { id, user, server, lengths, mut random, .. } = sale(answer.0);
         let vocabulary = self.manifest.vocabulary;
         let mut tokens = |len| (0..len).map(|_| random.random_range(0..vocabulary)).collect();
         let task = Task {
@@ -121,6 +121,7 @@ impl Market {
         Transcript {
             answer,
             id,
+            user: key(user),
             server: key(server),
             model: self.manifest.root(),
             task,

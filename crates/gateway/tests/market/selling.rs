@@ -295,6 +295,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
         runs.release(Job {
             is_streamed: false,
             id: job.id,
+            user: job.user,
             order,
             prompt,
             logprobs: None,

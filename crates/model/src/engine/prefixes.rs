@@ -3,6 +3,8 @@
 //! A row of the cache depends on the tokens up to its own and on nothing else: not on the task, the batch
 //! or the backend. So a later turn of a chat can take over the rows of the turn before, and no root changes.
 //! Keeping a cache copies nothing. Whoever writes to a shared one copies the rows that it needs first.
+//!
+//! Each owner has prefixes of its own, since a quick run shows that its start has been run before.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -16,6 +18,14 @@ use super::{Engine, Run};
 /// Fewer rows than this are made again about as quickly as they are found and copied.
 const LEAST_ROWS: usize = 32;
 
+/// An entry's key is its owner, as so many words, and then the tokens of its rows.
+const OWNER_WORDS: usize = 8;
+
+fn key_of(run: &Run, rows: usize) -> Arc<[Token]> {
+    let owner: [Token; OWNER_WORDS] = bytemuck::cast(run.owner);
+    owner.iter().chain(run.reusable_tokens(rows)).copied().collect()
+}
+
 pub(super) struct Prefixes {
     budget_bytes: usize,
     store: Mutex<Store>,
@@ -23,7 +33,7 @@ pub(super) struct Prefixes {
 
 #[derive(Default)]
 struct Store {
-    /// By the tokens of their rows. So the longest match for any tokens is one of their two neighbours.
+    /// They are sorted, so the longest match for any key is one of its two neighbours.
     entries: BTreeMap<Arc<[Token]>, Entry>,
     /// By their last use.
     by_age: BTreeMap<u64, Arc<[Token]>>,
@@ -81,22 +91,22 @@ impl Engine {
     /// Offers the cache of `run` to later runs. The least recently used give way.
     pub(crate) fn keep_prefix(&self, run: &Run) {
         let (Some(prefixes), Some(cache)) = (&self.prefixes, &run.cache) else { return };
-        let tokens = run.reusable_tokens(cache.rows);
-        let bytes = cache.bytes() + size_of_val(tokens) + size_of::<Entry>();
-        if tokens.len() < LEAST_ROWS || bytes > prefixes.budget_bytes {
+        let key = key_of(run, cache.rows);
+        let bytes = cache.bytes() + size_of_val(&*key) + size_of::<Entry>();
+        if key.len() < OWNER_WORDS + LEAST_ROWS || bytes > prefixes.budget_bytes {
             return;
         }
         // Freeing a large cache takes a while, so these are dropped after the lock.
         let mut dropped = Vec::new();
         let mut store = prefixes.lock();
-        match store.nearest(tokens) {
-            Some((_, shared)) if shared == tokens.len() => return,
+        match store.nearest(&key) {
+            Some((_, shared)) if shared == key.len() => return,
             Some((earlier_turn, shared)) if shared == earlier_turn.len() => {
                 dropped.extend(store.remove(&earlier_turn));
             }
             _ => {}
         }
-        store.insert(tokens.into(), Entry { cache: cache.clone(), bytes, used_at: 0 });
+        store.insert(key, Entry { cache: cache.clone(), bytes, used_at: 0 });
         while store.bytes > prefixes.budget_bytes
             && let Some(oldest) = store.by_age.values().next().cloned()
         {
@@ -108,9 +118,10 @@ impl Engine {
     pub(super) fn reuse_prefix(&self, run: &mut Run) {
         let Some(prefixes) = &self.prefixes else { return };
         // The prompt's last position has to be run, since it samples.
-        let tokens = run.reusable_tokens(run.position().max(run.prompt().len() - 1));
+        let wanted = key_of(run, run.position().max(run.prompt().len() - 1));
         let mut store = prefixes.lock();
-        while let Some((key, rows)) = store.nearest(tokens).filter(|&(_, rows)| rows >= LEAST_ROWS)
+        while let Some((key, shared)) = store.nearest(&wanted)
+            && let rows @ LEAST_ROWS.. = shared.saturating_sub(OWNER_WORDS)
         {
             let entry = store.remove(&key).filter(|entry| self.can_use(&entry.cache));
             // One that was left on the processor would keep every later run off the device.

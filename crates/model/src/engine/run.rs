@@ -64,6 +64,7 @@ impl Shape {
 #[derive(Clone)]
 pub struct Run {
     task: Task,
+    pub(super) owner: [u8; 32],
     /// The prompt, then the output.
     tokens: Vec<Token>,
     /// The words that follow the prompt in the order, if any do.
@@ -123,6 +124,7 @@ impl Run {
         let (finished, position, positions_run) = (false, 0, 0);
         Self {
             task,
+            owner: [0; 32],
             tokens,
             steering,
             known_state,
@@ -135,6 +137,12 @@ impl Run {
             cache,
             given,
         }
+    }
+
+    /// From now on it shares [prefixes](super::Engine::with_prefixes) only with runs of the same `owner`.
+    /// Otherwise the time that it takes would tell its buyer what others have asked.
+    pub fn set_owner(&mut self, owner: [u8; 32]) {
+        self.owner = owner;
     }
 
     /// What the order asks for.

@@ -57,6 +57,12 @@ impl Replay {
         Self::of(Record::new(engine, run, usize::MAX))
     }
 
+    /// See [`Run::set_owner`].
+    pub fn owned_by(mut self, owner: [u8; 32]) -> Self {
+        self.record.run.set_owner(owner);
+        self
+    }
+
     fn of(record: Record) -> Self {
         Self { record, focus: None, earlier: Earlier::default(), checkpoint: None }
     }

@@ -78,6 +78,7 @@ fn transcript(answer: u64) -> Arc<Transcript> {
     Arc::new(Transcript {
         answer: AnswerNo(answer),
         id: AnswerId([0; 32]),
+        user: PartyKey([0; 32]),
         server: PartyKey([0; 32]),
         model: root,
         task: Task {

@@ -41,6 +41,7 @@ impl Standstill {
         Transcript {
             answer,
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             server: PartyKey([0; 32]),
             model,
             task,

@@ -15,7 +15,7 @@ use crate::{Heartbeat, History, Position, proto};
 messages! {
     Topics => Topics { claims, claim_notes, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
     Transcript => Transcript {
-        answer, id, server, model, task, prompt, output, root, pass_lock, window_closes_at
+        answer, id, user, server, model, task, prompt, output, root, pass_lock, window_closes_at
     }
     ClaimSummary => ClaimSummary {
         answer, id, server, model, lengths, start_root, output_root, root, pass_lock, window_closes_at

@@ -71,6 +71,7 @@ impl Pauper {
         Transcript {
             answer: AnswerNo(answer),
             id: AnswerId([0; 32]),
+            user: PartyKey([0; 32]),
             server: PartyKey([2; 32]),
             model: TINY.root(),
             task: task(1, &[1], 1),
