@@ -32,6 +32,18 @@ No run with the reserve failed that rule, so the reserve stays wherever checks a
 | Arity 32; 16 | 1.68; 1.56 | 41; 56 | 33 and 28 MB of log, for 36 |
 | One challenger for each answer | 1.39 | 35 | The most that any design for challenges can gain |
 
+A second trial had the switch mended, and the pipeline as it was kept. Its host was contended in the first two turns.
+
+| Three turns | Verdict p99, s | Receipt p99, ms | The leader's rules and signatures, processor s |
+|---|---|---|---|
+| As shipped | 1.94, 2.15, 1.73 | 45, 49, 41 | 1.40, 1.40, 1.33 |
+| With `--time-checks` | 2.09, 1.94, 1.55 | 49, 64, 42 | 1.93, 1.87, 1.47 |
+| Without the short way for backups | 2.22, 1.88, 1.73 | 38, 46, 41 | 1.51, 1.42, 1.36 |
+| Without the lanes' own room | 2.00, 1.74, 1.42 | 47, 46, 35 | 1.39, 1.31, 1.11 |
+
+**No change gains verdicts more than runs differ.** The lanes may even cost something, which three such turns cannot settle.
+The two contended runs with `--time-checks` failed the rule on the clock's readings, with 16 and 40 slow checks. That was not traced.
+
 ## Timing on request
 
 The control loop was a quarter of the rules' thread in a profile, and half of the threads that check a leader's entries. With the clock and the reserve it now needs `tollgate judge --time-checks`.
