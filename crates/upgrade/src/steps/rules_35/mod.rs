@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use tollgate_judge_state::host::Rows;
-use tollgate_protocol::{Genesis, Query, Reply, encode};
+use tollgate_protocol::{Genesis, PartyKey, Query, Reply, encode};
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, Rules, Store, Table};
 use tollgate_wire::Row;
 
@@ -61,7 +61,11 @@ pub fn convert(mut state: State) -> io::Result<State> {
     }
     rules.save();
     let Reply::Models(manifests) = rules.query(&Query::Models) else { unreachable!() };
-    let keys = rules.account_holders().collect();
+    // An account's row begins with its key.
+    let mut keys = Vec::new();
+    rules
+        .store()
+        .scan(Table::Accounts, |row| keys.extend(row.first_chunk().copied().map(PartyKey)));
     let context =
         Arc::new(tokens::Context { cluster: genesis.cluster, keys, manifests, first_tokens });
 
