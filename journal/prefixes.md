@@ -1,6 +1,6 @@
 # Reusing the start of a prompt
 
-**Decision.** Servers and watchers keep the caches of finished runs, by their tokens, within a budget. A later run takes over the rows of the longest match. Keeping one copies
+**Decision.** Servers and watchers keep the caches of finished runs, by their buyer and tokens, within a budget. A later run takes over the rows of the longest match. Keeping one copies
 nothing, and whoever takes it over copies only the rows that it shares.
 
 ## The problem
@@ -24,7 +24,21 @@ The store is a sorted map, so the longest match is one of a prompt's two neighbo
 
 A model as small as `tiny` keeps none unless it is asked to. It would hold gigabytes to save a millisecond, and each of its games would start with a copy.
 
-Only finished runs go in, so two prompts that are read at the same time share nothing. That also bounds [what a buyer can learn](../testing/attacks.md#not-covered) from timing.
+Only finished runs go in, so two prompts that are read at the same time share nothing.
+
+## One buyer's prefixes serve no other
+
+At first all buyers shared them, which told nobody more than the public log did. Once prompts were private, it was a way to confirm a guess, and to extend a match piece by piece.
+One buyer sent smollm2 a prompt of about 350 tokens with a PIN near its start, and another tried ten PINs. On six crowded cores the right one took 465 ms, and the others 1,029 to 1,951.
+
+| Option | Verdict |
+|---|---|
+| Separate them only at servers | An ordered audit's pass would time the watcher's prefixes in the same way |
+| Hold an answer back for the time saved | It gives up what the buyer gains |
+| A secret in the order, as vLLM's `cache_salt` | A new field in every payload. It could also separate the API keys of one user |
+| **Put the buyer's key before the tokens** | Chosen. A transcript now names its buyer |
+
+A system prompt that many buyers use is now read once for each. Tests: server `a_sale_keeps_its_prompt_only_for_its_own_buyer` and `a_replay_reuses_only_the_prompts_of_its_own_buyer`.
 
 ## Results
 
