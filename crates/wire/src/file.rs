@@ -47,7 +47,12 @@ pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, Fi
 
 /// The text of a file that a person may have saved, without any byte-order mark.
 pub fn read_text(path: &Path) -> io::Result<String> {
-    let text = String::from_utf8(fs::read(path)?).map_err(|error| {
+    decode_text(fs::read(path)?)
+}
+
+/// The same, given the file's `bytes`.
+pub fn decode_text(bytes: Vec<u8>) -> io::Result<String> {
+    let text = String::from_utf8(bytes).map_err(|error| {
         let line = line_at(error.as_bytes(), error.utf8_error().valid_up_to());
         io::Error::other(format!("line {line} is in another encoding; save it as UTF-8"))
     })?;

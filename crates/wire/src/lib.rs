@@ -36,7 +36,7 @@ pub use backoff::{Backoff, Jitter};
 pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;
 pub use encoded::Encodings;
-pub use file::{FileError, check_secret, read_text};
+pub use file::{FileError, check_secret, decode_text, read_text};
 pub use founding::{Founding, found};
 pub use history::{History, Position};
 pub use judge::{

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::Value;
 use tollgate_evidence::{Ruling, SavedReceipt, SavedStep};
 use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime};
-use tollgate_wire::{Cluster, Founding};
+use tollgate_wire::{Cluster, Founding, decode_text};
 
 use super::Place;
 use crate::output::harmless;
@@ -44,8 +44,9 @@ pub fn check(path: &Path, place: &Place) -> anyhow::Result<Finding> {
         format!("{} is neither an answer's id nor a file that can be read", path.display())
     })?;
     let examine = || {
-        let saved: Value =
-            serde_json::from_reader(std::io::BufReader::new(file.take(MAX_FILE_BYTES)))?;
+        let mut bytes = vec![];
+        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
+        let saved: Value = serde_json::from_str(&decode_text(bytes)?)?;
         match (saved.get("proof"), saved.get("receipt")) {
             (Some(_), _) => step(serde_json::from_value(saved)?),
             (None, Some(_)) => receipt(&serde_json::from_value(saved)?, place),

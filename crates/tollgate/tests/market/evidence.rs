@@ -53,6 +53,12 @@ fn saved_evidence_holds_offline_and_fails_once_tampered_with() {
 
     let found = verify(dir, &receipt).unwrap();
     assert_eq!([&found["id"], &found["root"]], [&answer["id"], &answer["root"]]);
+    let (text, resaved) = (fs::read_to_string(&receipt).unwrap(), dir.join("resaved.json"));
+    let text = format!("\u{feff}{text}");
+    fs::write(&resaved, &text).unwrap();
+    assert_eq!(verify(dir, &resaved), Ok(found));
+    fs::write(&resaved, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    assert!(verify(dir, &resaved).unwrap_err().contains("save it as UTF-8"));
     let complaint = |file, pointer, change: &dyn Fn(&Value) -> Value| {
         tampered(dir, file, pointer, change).unwrap_err()
     };
