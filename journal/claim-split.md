@@ -45,3 +45,8 @@ Checking many payloads side by side would shorten that. It has not been tried.
 Drafts, pieces, `Effect::Partial`, chunks with Merkle paths and the rows of tokens went, and with them the attack of filling the room for unfinished claims.
 A server's outbox first held the whole header beside the payload, and its test found 630 bytes where 576 are allowed. It now keeps only the order and the lock, and works the roots out again.
 An outbox from before cannot be filed, since its order's signature covers the task in the clear. The record is set aside, the buyer is not charged, and a retry buys the answer again.
+
+## A prompt that fills its tree
+
+The prompt and the steering share a tree of 131,072 words. The judge and servers checked their sum, but the gateway and `tollgate run` checked only the prompt, against the context. That was enough until `micro` had a context as long as the tree.
+A prompt of 131,071 tokens with one `logit_bias` then ended the gateway in a panic. Both now check the sum first: gateway `every_prompt_must_leave_room_for_the_steering`, and tollgate `a_prompt_that_leaves_no_room_for_the_steering_is_refused`.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tollgate_constraints::Preferences;
 use tollgate_model::{Engine, Run};
 use tollgate_model_import::{Decoder, Message};
-use tollgate_vm::{Salt, Sampling, Token, tokens_root};
+use tollgate_vm::{MAX_TOKENS, Salt, Sampling, Token, tokens_root};
 
 use crate::engine::{EngineArgs, greedy_task};
 use crate::output::Output;
@@ -101,6 +101,11 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         task.stop = tokenizer.chat_stop_tokens();
     }
     let input = [prompt, steering].concat();
+    anyhow::ensure!(
+        input.len() <= MAX_TOKENS,
+        "the prompt and the steering come to {} tokens, and {MAX_TOKENS} fit; shorten the prompt",
+        input.len()
+    );
     task.steering_len = input.len() as u32 - task.prompt_len;
     task.prompt_root = tokens_root(&input);
     let mut run = Run::new(engine.model(), task, input)?;

@@ -283,3 +283,9 @@ fn a_role_reads_the_device_from_its_own_variable_or_else_from_the_shared_one() {
         assert!(complaint(&mut command).contains("slide-rule"));
     }
 }
+
+#[test]
+fn a_prompt_that_leaves_no_room_for_the_steering_is_refused() {
+    let mut run = tollgate("run --model micro --raw --max-tokens 1 --regex [a-z]{300} --prompt");
+    assert_fails_in_one_line(run.arg("7".repeat(131_000)), "and the steering come to");
+}

@@ -2,7 +2,7 @@
 
 use tollgate_constraints::Revision;
 use tollgate_model_import::{Conversation, TextError, Tokenizer};
-use tollgate_protocol::{Lengths, Token};
+use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
 
 use super::error::ApiError;
 use super::request::{Endpoint, Prompt, Request};
@@ -51,6 +51,9 @@ impl Prepared {
             prompts.push((prompt, tokens, lengths));
         }
         let steering = request.steering(cache, vocabulary, revision)?;
+        for (_, tokens, _) in &prompts {
+            check_input(request.endpoint, tokens.len(), steering.len())?;
+        }
         request.shed_schemas();
         Ok(Self { request, prompts, steering })
     }
@@ -131,10 +134,9 @@ fn lengths(
     max_tokens: Option<u32>,
 ) -> Result<Lengths, ApiError> {
     let room = (context as usize).saturating_sub(prompt) as u32;
-    let (param, default) = match endpoint {
-        Endpoint::Text => ("prompt", DEFAULT_TEXT_TOKENS.min(room)),
-        Endpoint::Responses => ("input", room),
-        Endpoint::Chat | Endpoint::Messages => ("messages", room),
+    let default = match endpoint {
+        Endpoint::Text => DEFAULT_TEXT_TOKENS.min(room),
+        Endpoint::Responses | Endpoint::Chat | Endpoint::Messages => room,
     };
     let output = max_tokens.unwrap_or(default.max(1));
     if output > room {
@@ -142,9 +144,30 @@ fn lengths(
             "this model's maximum context length is {context} tokens, and the request needs \
              {prompt} for the prompt and {output} for the completion; shorten one of them"
         );
-        return Err(ApiError::bad(param, "context_length_exceeded", message));
+        return Err(too_long(endpoint, message));
     }
     Ok(Lengths::plain(prompt as u32, output))
+}
+
+/// The prompt and the steering share one Merkle tree, which a prompt of the longest context can fill.
+fn check_input(endpoint: Endpoint, prompt: usize, steering: usize) -> Result<(), ApiError> {
+    if prompt + steering <= MAX_TOKENS {
+        return Ok(());
+    }
+    let message = format!(
+        "this model's maximum context length is {MAX_TOKENS} tokens at most, and the request needs \
+         {prompt} for the prompt and {steering} for its sampling settings and schemas; shorten the prompt"
+    );
+    Err(too_long(endpoint, message))
+}
+
+fn too_long(endpoint: Endpoint, message: String) -> ApiError {
+    let param = match endpoint {
+        Endpoint::Text => "prompt",
+        Endpoint::Responses => "input",
+        Endpoint::Chat | Endpoint::Messages => "messages",
+    };
+    ApiError::bad(param, "context_length_exceeded", message)
 }
 
 #[cfg(test)]
@@ -153,6 +176,22 @@ mod tests {
     use tollgate_model_import::{Catalog, ModelName};
 
     use super::*;
+
+    #[test]
+    fn every_prompt_must_leave_room_for_the_steering() {
+        let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
+        let steering_after = |prompt: usize| {
+            let body = json!({"model": "m", "prompt": [[5], vec![5; prompt]], "top_k": 3});
+            let request = Request::parse(Endpoint::Text, body.to_string().as_bytes()).unwrap();
+            let (cache, context) = (SteeringCache::new(), MAX_TOKENS as u32);
+            Prepared::new(request, &tokenizer, &cache, context, 288, Revision::First)
+                .map(|prepared| prepared.steering.len())
+        };
+        let longest = MAX_TOKENS - steering_after(1).unwrap();
+        assert!(steering_after(longest).is_ok());
+        let refusal = format!("{:?}", steering_after(longest + 1));
+        assert!(refusal.contains("context_length_exceeded"), "{refusal}");
+    }
 
     #[test]
     fn a_choice_has_no_copy_of_what_the_prompt_and_the_steering_left_out() {
