@@ -152,6 +152,9 @@ to carry demands too. It showed as 32 million picks in 1.3 million acts. No test
 kept 56 entries in flight, and full batches crowded lone claims out of the signature checks. See [the fourth check](fourth-check.md#surge-stopped-log-time). Tests: client
 `a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's pipeline, see [below](#found-on-separate-machines).
 
+**A gateway with 5,000 users or more held each to one request at a time.** See [one-request-a-user](one-request-a-user.md).
+Test: gateway `idle_users_do_not_hold_a_busy_one_to_one_request_at_a_time`.
+
 ## Found with 14 million answers
 
 [backlog.md](backlog.md) has the figures.
