@@ -256,7 +256,7 @@ impl Run {
                 Ok(())
             };
             tokio::try_join!(self.make_faults(zero), self.surge(zero), parties)?;
-            self.tally.lock().last_wait = Some("audits".to_owned());
+            self.tally.lock().last_wait = Some("audits and settlements to end".to_owned());
             self.until_audits_end().await;
             let last = self.tally.lock().last_answer();
             while self.plan.workload.outlasts_windows()
