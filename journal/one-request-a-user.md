@@ -37,6 +37,8 @@ The new build also had a quarter of an hour's other changes. Soon after these fi
 | Before | 156 | 114 |
 | After | 405 | 0 |
 
+Run again by itself, the new build delivered all 736 purchases by 84 s, overturned all 24 lies, and ended. The run still failed, on a freeze of 30 s while over 70 threads waited for its six cores.
+
 Test: gateway `idle_users_do_not_hold_a_busy_one_to_one_request_at_a_time`.
 `any_number_of_users_leave_a_quarter_of_the_files_and_each_has_a_place_if_there_are_enough` asserted that 200 greedy users on 64 places share none.
 It now expects exactly 56 of them served, where it expected 64. Its case of 50 users is unchanged.
