@@ -17,8 +17,12 @@ The server's read keeps it from working for a key with no account, or for a spen
 | One limit for all unconfirmed orders | Keys cost nothing, so any stranger could use it up for everybody |
 | **A limit for each connection's last paying user** | |
 
-A gateway's connection has such a *sponsor* after its first sale, and only the operator opens accounts. Connections with none share one limit. It is as large as one user's trust, a lost advance counts 16 times, and it refills in ten minutes.
+A gateway's connection has such a *sponsor* after its first sale, and only the operator opens accounts. A connection with none gets no advance. A sponsor's limit is as large as one user's trust, a lost advance counts 16 times, and it refills in ten minutes.
 Past it, orders wait for the read as before. An advance covers 512 tokens of output. The buyer asks for it, and does not if the balance is short or another server may have the order, so a refusal is still a status and not a broken stream.
+
+At first, connections with no sponsor shared one limit. That gave answers away: of 100 orders by keys with no account, 66 got tokens, 6,481 in all, and the limit refills at every server.
+Now a connection's first order waits for a read, and so does the first after two idle minutes. A funded user can still lend its own limit to such keys, which got 6,401 tokens so.
+Test: gateway `a_key_with_no_account_gets_no_run_on_a_connection_that_has_had_no_sale`.
 
 The read starts after 20 ms. A run that has ended by then is checked by its claim.
 

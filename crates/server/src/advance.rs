@@ -4,8 +4,8 @@
 //! a server *advances* the start of a run to a buyer who expects its order to pass, and reads beside it.
 //!
 //! Keys cost nothing, so an advance is not held against the order's user. It is held against its *sponsor*:
-//! the last user who was good for an order on the same connection. Connections with none count as one
-//! sponsor. Once a sponsor has used up its limit, its orders wait for the read as any others do.
+//! the last user who was good for an order on the same connection. An order waits for the read if its
+//! connection has no sponsor, or one that has used up its limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const FORGIVEN_IN: Duration = Duration::from_secs(600);
 
 const REMEMBERED_SALES: u64 = 4096;
 
-pub(crate) type Sponsor = Option<PartyKey>;
+pub(crate) type Sponsor = PartyKey;
 
 pub(crate) struct Advances {
     limit_tokens: u64,
@@ -122,14 +122,14 @@ impl Drop for Advance<'_> {
 #[tokio::test(start_paused = true)]
 async fn a_sponsor_is_advanced_one_limit_at_a_time_and_far_less_for_as_long_as_it_loses_them() {
     let advances = Advances::new(32 * LEAST_TOKENS);
-    let take = || advances.take(None, 1);
+    let take = || advances.take(PartyKey([0; 32]), 1);
     let all = Vec::from_iter(std::iter::from_fn(take));
     assert_eq!(all.len(), 32);
     all.into_iter().for_each(Advance::repay);
 
     assert_eq!(std::iter::from_fn(take).count(), 2);
     assert!(advances.sweep() && take().is_none());
-    assert!(advances.take(Some(PartyKey([1; 32])), 1).is_some());
+    assert!(advances.take(PartyKey([1; 32]), 1).is_some());
     tokio::time::advance(FORGIVEN_IN).await;
     assert_eq!(std::iter::from_fn(take).count(), 2);
 }

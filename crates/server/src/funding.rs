@@ -34,7 +34,7 @@ impl<'a> Funding<'a> {
     pub async fn open(
         deal: Deal<'a>,
         is_fresh: bool,
-        sponsor: Sponsor,
+        sponsor: Option<Sponsor>,
         funded: oneshot::Sender<()>,
     ) -> Result<Self, Decline> {
         let may_advance = is_fresh
@@ -42,7 +42,8 @@ impl<'a> Funding<'a> {
             && !deal.is_doubtful()
             && !deal.shared.advances.was_sold(deal.id);
         let tokens = deal.tokens(advanced_output(deal));
-        let advance = may_advance.then(|| deal.shared.advances.take(sponsor, tokens)).flatten();
+        let advance =
+            sponsor.filter(|_| may_advance).and_then(|it| deal.shared.advances.take(it, tokens));
         let must_wait = advance.is_none();
         let funding =
             Self { deal, credit: None.into(), unconfirmed: Some((funded, advance)).into() };

@@ -50,7 +50,7 @@ pub struct Sale {
     pub stop_strings: Vec<Vec<u8>>,
     pub is_fresh: bool,
     pub is_streamed: bool,
-    pub sponsor: Sponsor,
+    pub sponsor: Option<Sponsor>,
     pub shorter: ShorterOrder,
     pub sender: watch::Sender<Vec<Delivery>>,
 }

@@ -139,7 +139,7 @@ impl Server {
         &self,
         placed: PlacedOrder,
         prompt: Vec<Token>,
-        sponsor: Sponsor,
+        sponsor: Option<Sponsor>,
         funded: oneshot::Sender<()>,
     ) -> Result<Sent, Decline> {
         let shared = &self.0;
@@ -196,7 +196,7 @@ impl Seller for Server {
 
 impl OrderTaker for Server {
     /// The sale goes on if the stream is dropped: the user has signed, and the work is begun.
-    fn take(&self, order: PlacedOrder, prompt: Vec<Token>, sponsor: Sponsor) -> TakenOrder {
+    fn take(&self, order: PlacedOrder, prompt: Vec<Token>, sponsor: Option<Sponsor>) -> TakenOrder {
         let next = async |(mut deliveries, place): (Sent, usize)| {
             let delivery = deliveries.wait_for(|all| place < all.len()).await.ok()?[place].clone();
             Some((delivery, (deliveries, place + 1)))

@@ -1,16 +1,14 @@
 //! Buyers who want to choose what a server risks, or to have it work for nothing.
 
-use std::sync::Arc;
-
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_protocol::{
-    CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PlacedOrder, Refusal,
-    Side, Tariff,
+    CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PartyKey, PlacedOrder,
+    Refusal, Side, Tariff,
 };
 use tollgate_server::{Next, Provider, Server};
-use tollgate_wire::market::Seller;
+use tollgate_wire::market::{OrderTaker, Seller};
 use tollgate_wire::{new_identity, random};
 
 use crate::selling::Runs;
@@ -20,7 +18,7 @@ use crate::square::{PLENTY, PRICE, PROMPT, Square, TARIFF, purchase};
 struct Victim {
     square: Square,
     listing: Listing,
-    server: Arc<dyn Seller>,
+    server: Server,
     runs: Runs,
 }
 
@@ -35,8 +33,9 @@ impl Victim {
         config.limits.unclaimed_tokens = trusted_tokens;
         let runs = Runs::hold(&mut config);
         let server = Server::open(config, vec![provider.clone()]).await.unwrap();
-        let listing = Listing { tariff, ..square.list("server", &provider.identity, server) };
-        Self { server: square.seller(&listing), square, listing, runs }
+        let listing =
+            Listing { tariff, ..square.list("server", &provider.identity, server.clone()) };
+        Self { server, square, listing, runs }
     }
 
     fn order(
@@ -179,13 +178,17 @@ async fn a_user_who_moves_its_balance_during_a_run_loses_far_more_trust_than_the
 }
 
 impl Victim {
+    /// It comes on a connection that has had a sale.
     fn fresh_order(
         &self,
         user: &Identity,
         adapt: impl FnOnce(&mut Order),
     ) -> BoxStream<'static, Delivery> {
         let placed = self.square.order(user, &self.listing, adapt);
-        self.server.sell(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec())
+        let sponsor = Some(PartyKey([1; 32]));
+        self.server
+            .take(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec(), sponsor)
+            .deliveries
     }
 }
 
@@ -230,4 +233,12 @@ async fn a_fresh_order_with_a_spent_nonce_has_its_run_stopped_and_its_user_gets_
     assert!(victim.runs.next().await.progress.is_closed(), "the run goes on");
     let again = victim.fresh_order(&user, reuse);
     assert_eq!(victim.runs.decline(again).await, spent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_with_no_account_gets_no_run_on_a_connection_that_has_had_no_sale() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let placed = victim.square.order(&new_identity(), &victim.listing, |_| {});
+    let sale = victim.server.take(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec(), None);
+    assert!(matches!(victim.runs.decline(sale.deliveries).await, Decline::Unfunded { .. }));
 }

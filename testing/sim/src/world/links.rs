@@ -15,7 +15,7 @@ use tollgate_protocol::{
     Delivery, Identity, Order, PartyKey, PlacedOrder, Query, Reply, Signed, Token, Topics,
 };
 use tollgate_server::Server;
-use tollgate_wire::market::{Seller, Sellers};
+use tollgate_wire::market::{OrderTaker, Seller, Sellers};
 use tollgate_wire::{
     Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, REPLICAS,
     ReplicaId, Submission, Unavailable,
@@ -280,7 +280,9 @@ impl Sellers for Interface {
 
 impl Seller for Line {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        self.ask(|server: &Server| server.sell(order, prompt))
+        // A line lasts for one order. All count as one connection that has had a sale, so runs begin before their reads.
+        const SPONSOR: Option<PartyKey> = Some(PartyKey([0; 32]));
+        self.ask(|server: &Server| server.take(order, prompt, SPONSOR).deliveries)
     }
 
     fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
