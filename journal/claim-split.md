@@ -44,7 +44,8 @@ Checking many payloads side by side would shorten that. It has not been tried.
 
 Drafts, pieces, `Effect::Partial`, chunks with Merkle paths and the rows of tokens went, and with them the attack of filling the room for unfinished claims.
 A server's outbox first held the whole header beside the payload, and its test found 630 bytes where 576 are allowed. It now keeps only the order and the lock, and works the roots out again.
-An outbox from before cannot be filed, since its order's signature covers the task in the clear. The record is set aside, the buyer is not charged, and a retry buys the answer again.
+An outbox from before was at first set aside, since its order's signature covers the task in the clear. The test of a whole upgrade showed the cost: the server lost the price of a finished answer.
+Now such a claim's header carries the earlier order, and the old signature counts only if the rest of the header follows from that. It shows the prompt's root, as its buyer expected when it signed.
 
 ## A prompt that fills its tree
 

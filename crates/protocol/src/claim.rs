@@ -7,8 +7,8 @@ use tollgate_vm::{Depths, Image, tokens_root};
 
 use crate::{
     AnswerId, AnswerNo, BadPayload, ClusterId, Credits, Lengths, LogTime, Manifest, Order,
-    OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload, PayloadContext,
-    PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Token,
+    OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
+    PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Token,
 };
 
 /// The most tokens that a server streams under one signature.
@@ -72,7 +72,8 @@ impl Claim {
 
     /// Whether the run ended at a limit to which the user had shortened its order.
     pub fn is_cut_short(&self) -> bool {
-        self.order.body.is_shortened && self.output_len == self.order.body.max_tokens
+        self.order.body.form == OrderForm::Shortened
+            && self.output_len == self.order.body.max_tokens
     }
 
     pub(crate) fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {

@@ -5,8 +5,8 @@ use tollgate_vm::tokens_root;
 
 use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, Identity, LogTime, PartyKey, Refusal, Root, Salt, Sampling, Signable,
-    Signed, Tariff, Task, Token, WantedLogprobs, encode,
+    AnswerId, ClusterId, EarlierOrder, Identity, LogTime, PartyKey, Refusal, Root, Salt, Sampling,
+    Signable, Signed, Tariff, Task, Token, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -60,13 +60,13 @@ impl Order {
             tariff,
             expires_at,
             audit,
-            is_shortened: shortened_by > 0,
+            form: if shortened_by > 0 { OrderForm::Shortened } else { OrderForm::Full },
         }
     }
 }
 
 /// The public part of an [`Order`]. One signature serves for both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderHeader {
     /// The answer's id. It commits to the nonce and the task, and the task's salt hides them.
     pub id: AnswerId,
@@ -86,12 +86,46 @@ pub struct OrderHeader {
     pub expires_at: LogTime,
     /// As in the order.
     pub audit: bool,
-    /// Whether the user has lowered the length limit.
-    pub is_shortened: bool,
+    /// How the user signed it.
+    pub form: OrderForm,
+}
+
+/// Which kind of order a header stands for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OrderForm {
+    /// As it was first placed.
+    Full,
+    /// The user has lowered the length limit.
+    Shortened,
+    /// The user signed this in place of the header.
+    Earlier(Box<EarlierOrder>),
+}
+
+impl EarlierOrder {
+    /// The header with which it is claimed, under the signature that `user` gave it.
+    pub fn header(&self, cluster: ClusterId, user: PartyKey) -> OrderHeader {
+        let Self { nonce, server, model, tariff, expires_at, audit, .. } = *self;
+        let task = self.task();
+        let order =
+            Order { nonce, server, model, task, tariff, expires_at, audit, shortened_by: 0 };
+        OrderHeader { form: OrderForm::Earlier(self.clone().into()), ..order.header(cluster, user) }
+    }
 }
 
 impl Signable for OrderHeader {
     const PURPOSE: &'static str = "tollgate 2 order";
+
+    /// An earlier order's signature serves only for the one header that follows from it.
+    fn digest(&self, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
+        match &self.form {
+            OrderForm::Earlier(order) if order.header(cluster, signer) == *self => {
+                order.digest(cluster, signer)
+            }
+            OrderForm::Full | OrderForm::Shortened | OrderForm::Earlier(_) => {
+                digest(Self::PURPOSE, cluster, signer, self)
+            }
+        }
+    }
 }
 
 impl Signable for Order {
@@ -317,6 +351,32 @@ mod tests {
         ];
         for alter in alterations {
             let mut altered = signed.clone();
+            alter(&mut altered.body);
+            assert_eq!(altered.verify(CLUSTER), Err(Refusal::BadSignature));
+        }
+    }
+
+    #[test]
+    fn an_earlier_orders_signature_serves_for_its_own_header_and_no_other() {
+        let user = Identity::from_secret([7; 32]);
+        let Order { nonce, server, model, task, tariff, expires_at, audit, .. } = order();
+        let task = (task.prompt_len, 0_u32, task.prompt_root, task.sampling, task.stop, 100_u32);
+        let bytes = encode(&(nonce, server, model, task, tariff, expires_at, audit));
+        let earlier: EarlierOrder = borsh::from_slice(&bytes).unwrap();
+        let Signed { body, signer, signature } = user.sign(CLUSTER, earlier);
+        let header = Signed { body: body.header(CLUSTER, signer), signer, signature };
+        assert_eq!(header.verify(CLUSTER), Ok(()));
+
+        let alterations: [fn(&mut OrderHeader); 6] = [
+            |it| it.id.0[0] ^= 1,
+            |it| it.server.0[0] ^= 1,
+            |it| it.max_tokens += 1,
+            |it| it.tariff.output_token.0 += 1,
+            |it| it.expires_at.0 += 1,
+            |it| it.form = OrderForm::Full,
+        ];
+        for alter in alterations {
+            let mut altered = header.clone();
             alter(&mut altered.body);
             assert_eq!(altered.verify(CLUSTER), Err(Refusal::BadSignature));
         }

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Party;
 use tollgate_protocol::{
-    AnswerId, CertifiedReceipt, Claim, Filing, OrderHeader, PartyKey, PassLock, Payload, Refusal,
-    Root, Signed, encode,
+    AnswerId, CertifiedReceipt, Claim, ClusterId, EarlierOrder, Filing, Manifest, OrderHeader,
+    Origin, PartyKey, PassLock, Payload, PayloadContext, Refusal, Root, Signed, Token, encode,
 };
 
 use crate::config::{Config, FilingReport};
@@ -22,15 +22,47 @@ use crate::provider::OpenProvider;
 const WRITTEN_AFTER: Duration = Duration::from_millis(100);
 
 /// A finished run that is still to be claimed. Its first byte, which names the variant, is the version of the format.
-///
-/// Version 0 held an order whose signature covers its task in the clear. The judge takes no such claim, so
-/// that record is set aside, and its buyer is not charged.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
 enum Record {
+    /// From before there were salts.
+    First {
+        order: Signed<EarlierOrder>,
+        output_len_and_root: (u32, Root),
+        cache_root: Root,
+        root: Root,
+        prompt: Vec<Token>,
+        output: Vec<Token>,
+    },
     /// The rest of the claim follows from the payload.
-    Second { order: Signed<OrderHeader>, pass_lock: PassLock, payload: Arc<Payload> } = 1,
+    Second { order: Signed<OrderHeader>, pass_lock: PassLock, payload: Arc<Payload> },
+}
+
+impl Record {
+    fn order(&self, cluster: ClusterId) -> Signed<OrderHeader> {
+        match *self {
+            Self::First { order: Signed { ref body, signer, signature }, .. } => {
+                Signed { body: body.header(cluster, signer), signer, signature }
+            }
+            Self::Second { ref order, .. } => order.clone(),
+        }
+    }
+
+    fn into_filing(self, cluster: ClusterId, manifest: &Manifest) -> Result<Filing, Refusal> {
+        let header = self.order(cluster);
+        let (payload, pass_lock) = match self {
+            Self::First { order, cache_root, prompt, output, .. } => {
+                let Manifest { image, vocabulary, .. } = *manifest;
+                let origin =
+                    Origin::Claimed { nonce: order.body.nonce, shortened_by: 0, cache_root };
+                let context = PayloadContext { image, vocabulary, task: order.body.task(), origin };
+                (Payload { user: order.signer, context, prompt, output }.into(), PassLock::NONE)
+            }
+            Self::Second { pass_lock, payload, .. } => (payload, pass_lock),
+        };
+        let mut filing = Filing::reassemble(cluster, header, payload)?;
+        filing.claim.pass_lock = pass_lock;
+        Ok(filing)
+    }
 }
 
 /// Gets a claim to the judge, keeping it on disk if that takes a while.
@@ -79,20 +111,17 @@ async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
 
 /// Files the claims that `parties` left in the outbox. Their buyers have gone, but can find them by their ids.
 ///
-/// A claim on another `model`, or of another key, is set aside: this process could not defend it.
-pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], model: Root) {
-    let refile = async |(id, Record::Second { order, pass_lock, payload })| {
-        let OrderHeader { server, model: ordered, .. } = order.body;
-        let party = parties.iter().find(|it| it.key() == server && ordered == model);
+/// A claim on another model, or of another key, is set aside: this process could not defend it.
+pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], manifest: &Manifest) {
+    let Some(cluster) = parties.first().map(|it| it.client().cluster()) else { return };
+    let refile = async |(id, record): (_, Record)| {
+        let OrderHeader { server, model, .. } = record.order(cluster).body;
+        let party = parties.iter().find(|it| it.key() == server && model == manifest.root());
         let Some(party) = party else {
             tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
             return outbox.set_aside(id).await;
         };
-        let filed = async {
-            let mut filing = Filing::reassemble(party.client().cluster(), order, payload)?;
-            filing.claim.pass_lock = pass_lock;
-            party.claim(&filing).await
-        };
+        let filed = async { party.claim(&record.into_filing(cluster, manifest)?).await };
         match filed.await {
             Ok(_) => tracing::info!(%id, "filed a claim from before the restart"),
             Err(refusal) => tracing::warn!(%id, %refusal, "a claim in the outbox was refused"),
@@ -105,10 +134,11 @@ pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], model: Root)
 /// The order that expires last, of those that `server` has finished on another model than `model` and not yet claimed.
 pub async fn last_on_another_model(
     outbox: &dyn Outbox,
+    cluster: ClusterId,
     server: PartyKey,
     model: Root,
 ) -> Option<OrderHeader> {
     let records = left_over(outbox).await.into_iter();
-    let orders = records.map(|(_, Record::Second { order, .. })| order.body);
+    let orders = records.map(|(_, record)| record.order(cluster).body);
     orders.filter(|it| it.server == server && it.model != model).max_by_key(|it| it.expires_at)
 }

@@ -63,7 +63,7 @@ impl Server {
     ) -> Result<Self, OpenError> {
         // These come first. A lower speed could have them refused, and new sales must know what they lock.
         let parties = providers.iter().map(|it| config.client.party(it.identity.clone()));
-        file_left_over(&*config.outbox, &Vec::from_iter(parties), config.manifest.root()).await;
+        file_left_over(&*config.outbox, &Vec::from_iter(parties), &config.manifest).await;
         let open = async |provider: Provider| {
             Ok((provider.identity.key(), provider.open(&config, confinement).await?))
         };

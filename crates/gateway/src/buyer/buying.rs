@@ -146,6 +146,7 @@ impl<'a, R: Route> Buying<'a, R> {
             return Err(failure);
         }
         self.task.salt = Salt::NONE;
+        self.purchase.servers.recall(id);
         let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
         let salted = std::mem::replace(&mut self.evidence, unsalted);
         let found = self.ask_judge().await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{PartyKey, Tariff};
+use tollgate_protocol::{AnswerId, PartyKey, Tariff};
 
 /// How to order from one server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,9 @@ pub trait Route: Send + Sync {
 
     /// A server's first token has come, and it `took` this long from the order.
     fn began(&self, _took: Duration) {}
+
+    /// Any tokens from now on are of the answer that an earlier release bought under `id`.
+    fn recall(&self, _id: AnswerId) {}
 
     /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
     fn ended(&self, server: PartyKey, service: Service, took: Duration);

@@ -21,7 +21,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    AccountView, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
+    AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
 };
 
 use self::draw::{Draw, Standing};
@@ -103,6 +103,8 @@ pub struct Lottery {
     tolerance: f64,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
+    /// The answer's id, if an earlier release bought it.
+    pub earlier_id: Arc<OnceLock<AnswerId>>,
 }
 
 impl Directory {
@@ -138,6 +140,7 @@ impl Directory {
             budget: None,
             tolerance,
             first_token_after: Arc::default(),
+            earlier_id: Arc::default(),
         })
     }
 
@@ -152,6 +155,7 @@ impl Directory {
             budget: None,
             tolerance: 0.0,
             first_token_after: Arc::default(),
+            earlier_id: Arc::default(),
         }
     }
 
@@ -348,6 +352,10 @@ impl Route for Lottery {
 
     fn began(&self, took: Duration) {
         _ = self.first_token_after.set(took);
+    }
+
+    fn recall(&self, id: AnswerId) {
+        _ = self.earlier_id.set(id);
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {

@@ -57,6 +57,7 @@ pub struct Completion {
     _waiting: Arc<()>,
     hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
+    earlier_id: Arc<OnceLock<AnswerId>>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -160,6 +161,7 @@ impl Completion {
         permit.end_intake();
         Ok(Self {
             first_token_after: purchase.servers.first_token_after.clone(),
+            earlier_id: purchase.servers.earlier_id.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
@@ -225,6 +227,7 @@ impl Completion {
     /// Some of a stream's events, and whether they are its last.
     async fn step(&mut self) -> Result<(Vec<reply::Event>, bool), ApiError> {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
+            self.reply.heading.id = *self.earlier_id.get().unwrap_or(&self.reply.heading.id);
             let text = self.text(&tokens);
             let events = self.reply.events(&text, None);
             if !events.is_empty() {

@@ -186,7 +186,7 @@ mod tests {
         if !few_files::is_limited() {
             return;
         }
-        for count in [50, 200] {
+        for count in [50, 56, 200] {
             let users = (0..count).map(|no| PartyKey([no; 32]));
             let places = &ConcurrencyLimit::new();
             let take_all =

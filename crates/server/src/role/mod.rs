@@ -134,7 +134,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         publish_defence(probes, &player_runtime);
         // Once the key has retired, the judge takes no claim from it.
         if let Some(outbox) = outbox.filter(|_| args.retire) {
-            file_left_over(&outbox, std::slice::from_ref(&party), manifest.root()).await;
+            file_left_over(&outbox, std::slice::from_ref(&party), &manifest).await;
         }
         // A key with no account yet can have no standby either.
         let process = party.start_process().await.unwrap_or(0);
@@ -197,7 +197,9 @@ async fn check_outbox(
     obligations: &Obligations,
     model: Root,
 ) -> anyhow::Result<()> {
-    let Some(order) = last_on_another_model(outbox, obligations.key, model).await else {
+    let Some(order) =
+        last_on_another_model(outbox, obligations.client.cluster(), obligations.key, model).await
+    else {
         return Ok(());
     };
     let left_ms = order.expires_at.since(obligations.client.overview().await.now);

@@ -111,11 +111,12 @@ impl Judges {
         let before = index("applied").unwrap();
         // Each of these takes over 2,000 claims.
         for mib in 1..=4 {
-            let has_grown = async || (log_bytes()? > written + (mib << 20)).then_some(());
-            until("the log to grow", has_grown).await;
+            until("the log to grow, and be purged", async || {
+                let has_grown = log_bytes()? > written + (mib << 20);
+                (has_grown && (mib < 4 || index("purged")? > before)).then_some(())
+            })
+            .await;
         }
-        let is_purged = async || (index("purged")? > before).then_some(());
-        until("the log to be purged", is_purged).await;
     }
 
     /// Waits until `replica` says that it cannot rejoin for want of peers.
