@@ -39,6 +39,13 @@ The new build also had a quarter of an hour's other changes. Soon after these fi
 
 Run again by itself, the new build delivered all 736 purchases by 84 s, overturned all 24 lies, and ended. The run still failed, on a freeze of 30 s while over 70 threads waited for its six cores.
 
+A copy of `real-market`, made lighter in the same way, ran once on each build:
+
+| | The run | Median purchase |
+|---|---|---|
+| Before | Settled all 48 lies, and had not ended by its limit of 240 s. Purchases were still told that the gateway was full | 25 s |
+| After | Ended at about 100 s, and every promise held | 0.48 s |
+
 Test: gateway `idle_users_do_not_hold_a_busy_one_to_one_request_at_a_time`.
 `any_number_of_users_leave_a_quarter_of_the_files_and_each_has_a_place_if_there_are_enough` asserted that 200 greedy users on 64 places share none.
 It now expects exactly 56 of them served, where it expected 64. Its case of 50 users is unchanged.
