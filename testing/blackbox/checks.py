@@ -96,7 +96,7 @@ class Record:
     def acts(self):
         """Each act of our own challengers that got an outcome."""
         return [{"act": act, "outcome": outcome, "key": self.parties[b["by"]]["key"], "sent": b["sent"], "back": b["back"]}
-                for b in self.of["batch"] if b["outcomes"] for act, outcome in zip(b["acts"], b["outcomes"]) if act[0] not in ("stake", "seat")]
+                for b in self.of["batch"] if b["outcomes"] for act, outcome in zip(b["acts"], b["outcomes"]) if act[0] not in ("stake", "seat", "declare")]
 
     def role(self, key):
         return self.parties[self.named[key]]["role"]

@@ -1,6 +1,7 @@
 """Everyone whose requests and replies are recorded: buyers, readers, a follower of the feed, and hostile challengers."""
 import collections
 import contextlib
+import functools
 import heapq
 import http.client
 import itertools
@@ -14,6 +15,7 @@ import time
 import wire
 from bisection import Bisection
 from market import get, now, until
+from token_checks import describe
 from wire import field
 
 STATUSES = {1: "pending", 2: "final", 3: "overturned", 4: "overturned", 5: "overturned"}
@@ -30,12 +32,13 @@ WORDS = "the of a model answer judge proves one wrong step Paris naïve 漢字 w
 PATIENCE = 120  # How long a patient buyer waits for one response, in seconds.
 
 
-def draw_purchase(seed, n, sellers, honest, shape):
-    """Purchase `n` of a run. Its prompt starts with its number, by which its claims are found in the log."""
+def draw_purchase(seed, n, sellers, honest, shape, model):
+    """Purchase `n` of a run. Its prompt holds its number, by which its claims are found in the log."""
     r = random.Random(f"{seed} purchase {n}")
     length = shape.get("words") or r.choice([2, 5, 10, 30] * 5 + [300])
     prompt = f"#{n}# " + " ".join(r.choices(WORDS, k=length))
-    body = {"model": "tiny", "max_tokens": shape.get("tokens") or r.choice([1, 4, 12, 24, 48, 48, 64] * 3 + [400]),
+    prompt = shape["start"](r) + prompt if "start" in shape else prompt
+    body = {"model": model, "max_tokens": shape.get("tokens") or r.choice([1, 4, 12, 24, 48, 48, 64] * 3 + [400]),
             "temperature": r.choice([0, 0.7, 1, 1.5])}
     body |= {"messages": [{"role": "user", "content": prompt}]} if r.random() < 0.5 else {"prompt": prompt}
     body |= {"seed": r.getrandbits(62)} if r.random() < 0.7 else {}
@@ -54,7 +57,9 @@ def draw_purchase(seed, n, sellers, honest, shape):
         body |= {"logprobs": True, "top_logprobs": 2} if "messages" in body else {"logprobs": 2, "echo": r.random() < 0.5}
     if shape.get("bare"):
         prompt, steering = f"#{n}#", "plain"
-        body = {"model": "tiny", "prompt": prompt, "max_tokens": 1, "temperature": 0}
+        body = {"model": model, "prompt": prompt, "max_tokens": 1, "temperature": 0}
+    if "ids" in shape:
+        body = {key: value for key, value in body.items() if key not in ("messages", "logprobs", "top_logprobs")} | {"prompt": shape["ids"](r) + list(prompt.encode())}
     body |= {"stream": True} if r.random() < shape.get("streamed", 0.35) else {}
     body |= {"audit": True} if r.random() < shape.get("audited", 0.15) else {}
     only = shape.get("from") or [r.choice(r.choice([sellers, honest]))]
@@ -89,18 +94,23 @@ def by_side(games):
             "defences": [{**g, "serial": sum(earlier["party"] == g["party"] for earlier in defences[:i])} for i, g in enumerate(defences)]}
 
 
-class Judge:
-    """One thread's lines to the replicas. It stays with one until that fails."""
+def line_to(market, node, signer=None):
+    ticket = signer and functools.partial(signer.ticket, node.replica, bytes.fromhex(market.file["genesis"]["replicas"][node.replica]))
+    return wire.Line((node.host, 8410), node.replica, market.file["authority"], ticket)
 
-    def __init__(self, market):
-        self.market, self.lines, self.replica = market, {}, random.randrange(5)
+
+class Judge:
+    """One thread's lines to the replicas. It stays with one until that fails. With a `signer`, it shows that key's tickets."""
+
+    def __init__(self, market, signer=None):
+        self.market, self.lines, self.replica, self.signer = market, {}, random.randrange(5), signer
 
     def line(self):
         self.market.watching.wait()
         while (node := self.market.judges[self.replica]).is_lost:
             self.move_on()
         if node.name not in self.lines:
-            self.lines[node.name] = wire.Line((node.host, 8410), node.replica, self.market.file["authority"])
+            self.lines[node.name] = line_to(self.market, node, self.signer)
         self.name = node.name
         return self.lines[node.name]
 
@@ -177,7 +187,7 @@ class Clients:
             self.count += 1
             self.flying.add(n := self.count)
         names = lambda *roles: [node.name for node in self.market.live(self.market.of(*roles))]
-        return draw_purchase(self.seed, n, names("server", "cheater"), names("server"), shape)
+        return draw_purchase(self.seed, n, names("server", "cheater"), names("server"), shape, self.market.model)
 
     def buy_unrecorded(self, count):
         """Purchases that a restore is to undo. Only the requests are recorded, in case one is claimed again."""
@@ -253,10 +263,10 @@ class Clients:
             connection.close()
         got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status,
                **read_completion(parts)}
-        if not is_recorded:
-            return got
+        return self.record(purchase, got) if is_recorded else got
+
+    def record(self, purchase, got):
         if got["receipt"]:
-            got["receipt"].pop("signed", None)
             self.receipts.append((got["ids"][-1], purchase["user"]))
         self.note("attempt", **got)
         return got
@@ -302,7 +312,7 @@ class Clients:
                 self.note("status", at=node.name, sent=sent, back=now(), **{key: got.get(key) for key in (
                     "replica", "role", "term", "applied", "log_time_ms", "largest_check_bytes", "metered_check_us", "snapshots_installed",
                     "door_held_clock_ms", "absence_held_clock_ms", "uncalled_held_clock_ms", "backlog_holds", "parties_told_to_wait", "parties_crowded_out",
-                    "parties_refused", "seats_taken", "clock_paused_because", "history")})
+                    "parties_refused", "seats_taken", "clock_paused_because", "history", "refilling", "payloads_refilled", "payloads_lost")})
             time.sleep(0.25)
 
     def read_clock(self):
@@ -362,9 +372,9 @@ class Clients:
             self.unsettled.add(transcript["no"])
             for challenger in self.challengers:
                 challenger.consider(transcript["no"], transcript["server"], transcript["closes"])
-        tag = re.search(rb"#(\d+)#", bytes(min(t, 255) for t in transcript["prompt"][:40]))
+        tag = re.search(rb"#(\d+)#", transcript["prompt"])
         self.note("claim", source=source, back=now(), n=tag and int(tag[1]), seed=transcript["task"]["sampling"]["seed"],
-                  limit=transcript["task"]["max_tokens"], salt=transcript["task"]["salt"],
+                  limit=transcript["task"]["max_tokens"], salt=transcript["task"]["salt"], **describe(transcript),
                   **{key: transcript[key] for key in ("no", "id", "server", "output", "root", "closes")})
 
     def fill_in(self, judge, first=None):
@@ -375,7 +385,7 @@ class Clients:
 
     def follow_feed(self):
         """Changes replica every few seconds, and whenever one fails."""
-        judge, asker, cursor, since = Judge(self.market), Judge(self.market), None, 0
+        judge, asker, cursor, since = Judge(self.market), Judge(self.market, self.market.reader), None, 0
         while not self.is_over:
             line, leave = judge.line(), now() + 4
             request = (b"" if cursor is None else field(1, cursor)) + field(2, field(1, 1) + field(2, 1) + field(3, 1))
@@ -385,6 +395,7 @@ class Clients:
                     events = {kind: [e[kind] for e in bulletin["events"] if e[kind]] for kind in ("claimed", "demanded", "dismissed", "settled")}
                     self.note("bulletin", at=judge.name, back=now(), cursor=bulletin["cursor"], since=since, now=bulletin["now"], gap=bool(bulletin["gap"]),
                               claimed=[t["no"] for t in events["claimed"]], deadlines=[d["deadline"] for d in events["demanded"]],
+                              with_tokens=[t["no"] for t in events["claimed"] if t["task"] or t["prompt"] or t["output"]],
                               dismissed=events["dismissed"], settled=[{**s, "status": STATUSES[s["status"]]} for s in events["settled"]])
                     cursor, since = bulletin["cursor"], bulletin["now"]
                     if unknown := [claim["no"] for claim in events["claimed"] if claim["no"] not in self.claims]:
@@ -414,7 +425,7 @@ class Clients:
                 break
             time.sleep(0.2)
         self.is_over = True
-        self.fill_in(judge)
+        self.fill_in(Judge(self.market, self.market.reader))
         for no in range(judge.overview()["counts"]["claimed"]):
             judge.replica = no // 50 % 5
             self.read_whole(judge, no, "census")
@@ -426,24 +437,25 @@ class Challenger:
 
     Against honest servers it comes at any time in the window, or just too late. As a cheater's accomplice it comes at once."""
 
-    def __init__(self, clients, name, role, servers, share, refunds_audits=False):
-        self.refunds_audits = refunds_audits
+    def __init__(self, clients, name, role, servers, share, refunds_audits=False, speed=1, longest=float("inf")):
+        self.refunds_audits, self.longest = refunds_audits, longest
         self.clients, self.name, self.role, self.share, self.servers = clients, name, role, share, {s.key for s in servers}
         self.random = random.Random(f"{clients.seed} {name}")
         self.signer = wire.Signer(self.random.randbytes(32))
         self.key = clients.market.account(name, role, self.signer.public.hex())
+        clients.market.cli("operator", "admit", self.key)
         self.cluster, self.judge = bytes.fromhex(clients.market.file["genesis"]["cluster"]), Judge(clients.market)
         self.window = self.judge.overview()["settings"]["window"]
         self.due, self.made, self.seen, self.taken, self.is_stopped = [], set(), set(), set(), False
         self.model, self.seats, self.wants_seat = self.judge.ask(field(2))["models"]["models"][0]["image"]["root"], 0, []
         self.bisection = Bisection(self.judge.ask(field(2))["models"]["models"][0]["graph"], self.judge.overview()["settings"]["arity"])
-        self.send([("stake", 10**12)])
+        self.send([("stake", 10**12)] + [("declare", 1, speed)] * (speed > 1))
         clients.challengers.append(self)
         clients.spawn(self.play)
 
     def consider(self, no, server, closes):
         r = random.Random(f"{self.clients.seed} {self.name} {no}")
-        if server in self.servers and r.random() < self.share:
+        if server in self.servers and r.random() < self.share and self.clients.claims[no]["positions"] <= self.longest:
             late = closes + r.randint(-300, 200) if r.random() < 0.2 else closes - r.randint(0, self.window)
             heapq.heappush(self.due, (0 if self.role == "accomplice" else late, no, int(r.random() < 0.2)))
 

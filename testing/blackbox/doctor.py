@@ -237,6 +237,29 @@ def _(r, events):
     events.append({**r.of["read"][0], "now": 1, "at": fault["on"][0], "sent": fault["lifted"], "back": fault["lifted"] + 0.1})
 
 
+def last_hashes(r):
+    return r.of["read-back"][-1]["hashes"]
+
+
+def resigned(change):
+    return lambda r, events: (receipt := delivered(r)["receipt"]).update(signed=change(receipt["signed"]))
+
+
+edit("tokens-as-sent", "a claim has another's prompt", lambda r: r.of["claim"][0], prompt_hash="00")
+edit("tokens-as-sent", "a receipt has another salt", lambda r: delivered(r)["receipt"], salt="00")
+spoils("tokens-survive", "a replica lacks the newest tokens")(lambda r, events: last_hashes(r).__setitem__(-1, None))
+spoils("tokens-survive", "a replica lacks the newest answer")(lambda r, events: last_hashes(r).pop())
+spoils("tokens-survive", "a replica gives others' tokens")(lambda r, events: last_hashes(r).reverse())
+edit("tokens-survive", "a buyer cannot read its answer", lambda r: r.of["contents"][0]["contents"][-1], status=410, tokens=None)
+spoils("receipts-signed", "one replica signs twice")(resigned(lambda signed: signed[:-130] + signed[-260:-130]))
+spoils("receipts-signed", "a signature is false")(resigned(lambda signed: signed[:-20] + "0" * 20))
+edit("receipts-signed", "a receipt is unsigned", lambda r: delivered(r)["receipt"], signed=None)
+edit("receipts-signed", "a receipt states another price", lambda r: delivered(r)["receipt"], price=0)
+edit("private", "a stranger is given tokens", lambda r: r.of["pry"][0], got=True)
+edit("private", "the feed has tokens", lambda r: r.of["bulletin"][0], with_tokens=[0])
+spoils("private", "salts are public")(lambda r, events: [search.update(found=["salt"]) for search in r.of["search"]])
+
+
 def run(paths):
     """Each spoiler uses the first record that has a place for it, and whose check holds unspoiled."""
     texts = [json.dumps(checks.load(path)) for path in paths]

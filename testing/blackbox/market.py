@@ -16,6 +16,8 @@ import time
 import tomllib
 from pathlib import Path
 
+import wire
+
 HERE = Path(__file__).resolve().parent
 BINARY = str(Path(os.environ.get("TOLLGATE", HERE.parents[1] / "target/release/tollgate")).resolve())
 CREDITS = 10**13
@@ -133,10 +135,11 @@ class Market:
         node.argv = ["judge", "--cluster", self.cluster_file(node), "--secrets", self.dir / f"keys/replica-{replica}.key",
                      "--data", node.data, "--time-checks", *self.judge_flags]
 
-    def found(self, terms, judge_flags=(), names=False, hangs=False, limits=False, cache_mib=CACHE_MIB):
+    def found(self, terms, judge_flags=(), names=False, hangs=False, limits=False, cache_mib=CACHE_MIB, model="tiny", public=False):
         """With `names`, the cluster file has host names, which each node resolves by itself. With `hangs`, the replicas' disks can hang.
-        With `limits`, each node has only the memory of its role."""
-        self.has_limits, self.cache_mib = limits, cache_mib
+        With `limits`, each node has only the memory of its role. With `public`, anyone may read every answer."""
+        self.has_limits, self.cache_mib, self.model, self.is_public = limits, cache_mib, model, public
+        self.retention_ms = 1000 * int(terms.get("retention", "3600s").removesuffix("s"))
         if limits:
             threading.Thread(target=self.keep_limits, daemon=True).start()
             threading.Thread(target=self.watch_caches, daemon=True).start()
@@ -150,14 +153,16 @@ class Market:
             for judge in self.judges:
                 self.give_hosts_file(judge)
         hosts = [f"replica{i}" if names else j.host for i, j in enumerate(self.judges)]
-        self.cli("operator", "init", "--public", *hosts, *(x for k, v in terms.items() for x in ("--" + k, v)))
+        self.cli("operator", "init", *["--public"] * public, *hosts, *(x for k, v in terms.items() for x in ("--" + k, v)))
         self.file = tomllib.loads((self.dir / "keys/cluster.toml").read_text())
         for i, judge in enumerate(self.judges):
             self.equip_judge(judge, i)
         self.start(self.judges)
         threading.Thread(target=self.watch_exits, daemon=True).start()
         self.cli("operator", "wait")
-        self.cli("operator", "register", "--model", "tiny")
+        self.cli("operator", "register", "--model", model)
+        self.reader = wire.Signer(os.urandom(32))
+        self.cli("operator", "admit", self.account("reader", "reader", self.reader.public.hex()))
         self.prove_cuts()
 
     def prove_cuts(self):
@@ -188,7 +193,7 @@ class Market:
             self.cli("operator", "permit", node.key)
         if role == "gateway":
             node.argv += ["--api-keys", self.dir / "keys/api-keys.json", "--listen", f"{node.host}:8400", "--allow-network", "10.0.0.0/8"]
-        node.argv += ["--relay", f"{node.host}:8470"] if role == "mirror" else ["--model", "tiny"]
+        node.argv += ["--relay", f"{node.host}:8470"] if role == "mirror" else ["--model", self.model]
         node.argv += [] if role in ("gateway", "standby") else ["--data", node.data]
         return node
 

@@ -23,6 +23,7 @@ import checks
 import doctor
 import judge_faults  # noqa: F401 (it registers scenarios)
 import sdks  # noqa: F401 (it registers a scenario)
+import token_faults  # noqa: F401 (it registers scenarios)
 from clients import Judge
 from market import BINARY, CREDITS, Market, Stuck, get, now, until
 from scenarios import ALONE, LIMITS, OPEN_BUGS, SCENARIOS, Stage
@@ -38,7 +39,7 @@ def reference(purchase, seed, salt, limit):
     args += [f"--logit-bias={token}={bias}" for token, bias in body.get("logit_bias", {}).items()]
     args += ["--schema", json.dumps(body["response_format"]["json_schema"]["schema"])] if "response_format" in body else []
     args += ["--regex", body["structured_outputs"]["regex"]] if "structured_outputs" in body else []
-    got = json.loads(subprocess.run([BINARY, "--json", "run", "--model", "tiny", "--threads", "1", *map(str, args)],
+    got = json.loads(subprocess.run([BINARY, "--json", "run", "--model", body["model"], "--threads", "1", *map(str, args)],
                                     capture_output=True, check=True).stdout)
     return {"n": purchase["n"], "seed": seed, "salt": salt, "limit": limit, **{key: got[key] for key in ("text", "tokens", "prompt_tokens", "root")}}
 
@@ -53,7 +54,8 @@ def record(name, seed, directory):
             out.write(line)
             if kind == "purchase":
                 purchases[fields["n"]] = fields
-            if kind == "claim" and fields["n"]:
+            # `tollgate run` takes no token ids.
+            if kind == "claim" and fields["n"] and not isinstance(purchases[fields["n"]]["body"].get("prompt"), list):
                 asked = purchases[fields["n"]]["body"]["max_tokens"]
                 runs.update((fields["n"], fields["seed"], fields["salt"], limit) for limit in (asked, min(asked, max(fields["limit"], 1))))
 
@@ -71,6 +73,7 @@ def record(name, seed, directory):
         note("parties", parties=market.parties)
         note("faults-over", at=now(), load=os.getloadavg()[0])
         stage.c.finish(stage.settling)
+        stage.readers.finish()
         if len(market.live(market.judges)) == 5:
             note("hashes", hashes=(market.cli("operator", "hashes", must=False) or {}).get("hashes"))
         applied = get(market.leader().http, "/v1/status")[1]["applied"]

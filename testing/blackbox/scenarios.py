@@ -10,6 +10,7 @@ import damage
 import wire
 from clients import Challenger, Clients, Judge
 from market import get, now, until
+from readers import Readers
 
 SCENARIOS, LIMITS, OPEN_BUGS = {}, {}, {}
 ALONE = {}  # These need the cores to themselves, and run only if named.
@@ -32,7 +33,7 @@ class Stage:
 
     def __init__(self, market, seed, note, servers=2, cheaters=2, watchers=2, rate=25, window=WINDOW, response=RESPONSE, allowance=ALLOWANCE,
                  audits=0.1, pests=0.2, plays=None, terms={}, judge_flags=(), via_mirror=False, standby=False, accomplices=1, shape={},
-                 hosts={}, users=4, relayed=False, flags={}, stakes={}):
+                 hosts={}, users=4, relayed=False, flags={}, stakes={}, challengers={}):
         self.m, self.r, self.note = m, r, _ = market, random.Random(f"{seed} faults"), note
         m.found({"challenge-window": f"{window}s", "response-window": f"{response}s", "allowance": f"{allowance}s",
                  "audit-share": audits, **terms}, judge_flags, **hosts)
@@ -58,10 +59,11 @@ class Stage:
         for node in m.of("mirror", "server", "cheater", "watcher", "standby", "gateway"):
             m.start([node])
             m.ready([node])
-        self.pest = Challenger(self.c, "pest", "pest", self.servers, pests)
+        self.pest = Challenger(self.c, "pest", "pest", self.servers, pests, **challengers)
         for i in range(accomplices):
-            Challenger(self.c, f"accomplice-{i}", "accomplice", self.cheaters, 0.3 if accomplices == 1 else 1)
+            Challenger(self.c, f"accomplice-{i}", "accomplice", self.cheaters, 0.3 if accomplices == 1 else 1, **challengers)
         self.c.begin()
+        self.readers = Readers(self.c)
         self.steady = self.c.buy_steadily(rate, **shape)
         self.settling = window + 2 * allowance + 12 * response + 60  # The longest that the last games may take.
         sleep(2)
@@ -823,7 +825,7 @@ def unfinished_calls(s):
     s.recover()
 
 
-@scenario(**BRIEF)
+@scenario(**BRIEF, hosts={"public": True})
 def query_flood(s):
     """100 bonded keys keep five large queries open at each follower. A besieged server and the only watcher are wiped meanwhile, and must read all again."""
     m, seeds = s.m, [s.r.randbytes(32) for _ in range(100)]
@@ -884,7 +886,7 @@ def dripping_server(s):
     s.recover()
 
 
-@scenario(ALONE, hosts={"limits": True}, servers=3, watchers=3, users=5, relayed=True, rate=10, window=30, allowance=30, plays=["prompt", "scatter"],
+@scenario(ALONE, hosts={"limits": True, "public": True}, servers=3, watchers=3, users=5, relayed=True, rate=10, window=30, allowance=30, plays=["prompt", "scatter"],
           shape={"from": ["server-1", "server-2"]})
 def combined_attack(s):
     """Every flood at once for four minutes, beside trade, a storm and a siege. Each node has only the memory of its role."""
@@ -933,7 +935,7 @@ def combined_attack(s):
 
 
 # The same with servers' caches that fill early, so no growth is excused. Only this one shows that a server's memory levels off.
-ALONE["combined-attack-full-cache"] = ALONE["combined-attack"][0], {**ALONE["combined-attack"][1], "hosts": {"limits": True, "cache_mib": 32}}
+ALONE["combined-attack-full-cache"] = ALONE["combined-attack"][0], {**ALONE["combined-attack"][1], "hosts": {"limits": True, "public": True, "cache_mib": 32}}
 
 
 @scenario(ALONE, judge_flags=("--log-retention-mib", 1), rate=25, window=10, allowance=10, servers=1, cheaters=2, watchers=1, plays=["prompt", "scatter"])

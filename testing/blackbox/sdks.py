@@ -47,7 +47,6 @@ class LossyProxy(ThreadingHTTPServer):
     def note_attempt(self, number: int, sent: float, outcome: str, status: int | None, parts: list[Json]) -> None:
         got = read_completion(parts)
         if got["receipt"]:
-            got["receipt"].pop("signed", None)
             self.stage.c.receipts.append((got["ids"][-1], self.users[number]))
         gateway = self.gateway(number).name
         self.stage.note(

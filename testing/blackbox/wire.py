@@ -1,6 +1,8 @@
 """The judge's wire, written from docs/protocol.md and the .proto files: gRPC over TLS, and signed batches."""
 import contextlib
+import functools
 import hashlib
+import itertools
 import os
 import socket
 import ssl
@@ -12,7 +14,7 @@ import weakref
 # Only the fields that are used. A star marks a repeated field, and a question mark one that may be absent.
 SCHEMA = {
     "Reply": "1 overview Overview, 2 models Models, 3 account AccountReply, 5 answer AnswerReply, 6 story StoryReply,"
-             "7 transcripts TranscriptPage, 8 duties DutyPage, 10 staffing StaffingReply",
+             "7 transcripts TranscriptPage, 8 duties DutyPage, 10 staffing StaffingReply, 22 refused refusal",
     "StaffingReply": "1 models *Staffing",
     "Staffing": "4 seat_bond int",
     "Overview": "1 now int, 2 settings Settings, 3 terms Terms, 5 counts Counts, 7 issued int, 8 burned int, 15 pruned_before int",
@@ -46,12 +48,15 @@ SCHEMA = {
     "Span": "1 interval Interval",
     "Interval": "1 node ?int, 2 start int, 3 end int",
     "TranscriptPage": "1 items *Transcript, 2 next ?int",
-    "Transcript": "1 no int, 2 id hex, 3 server hex, 5 task Task, 6 prompt ints, 7 output ints, 8 root hex, 9 closes int",
-    "Task": "1 prompt_len int, 3 sampling Sampling, 5 max_tokens int, 7 salt hex",
-    "Sampling": "3 seed int",
+    "Transcript": "1 no int, 2 id hex, 3 server hex, 5 task Task, 6 prompt packed, 7 output ints, 8 root hex, 9 closes int",
+    "Task": "1 prompt_len int, 2 prompt_root hex, 3 sampling Sampling, 4 stop ints, 5 max_tokens int, 6 steering_len int, 7 salt hex",
+    "Sampling": "1 temperature int, 2 top_p int, 3 seed int",
     "DutyPage": "1 items *Duty, 2 next ?int",
     "Duty": "1 no int, 2 interval Interval, 7 prove Nothing, 8 deadline ?int, 11 audit Nothing, 14 assertion int, 15 reply Nothing",
     "Nothing": "",
+    "LogPart": "1 entries LogEntries",
+    "LogEntries": "1 entries *LogEntry",
+    "LogEntry": "2 index int",
     "Bulletin": "1 cursor int, 2 now int, 3 gap int, 4 events *Event",
     "Event": "1 claimed Transcript, 4 dismissed Dismissed, 6 settled Settled, 11 demanded Demanded",
     "Demanded": "1 no int, 7 deadline int",
@@ -64,7 +69,7 @@ SCHEMA = {
 FIELDS = {name: {int(n): (field, kind) for n, field, kind in (part.split() for part in text.split(",") if part)}
           for name, text in SCHEMA.items()}
 REFUSALS = {1: "malformed", 4: "busy", 5: "repeated", 7: "not_bonded", 8: "unfunded", 10: "unknown_answer", 14: "late",
-            15: "settled", 16: "game_over", 17: "out_of_turn", 18: "bad_proof"}
+            15: "settled", 16: "game_over", 17: "out_of_turn", 18: "bad_proof", 50: "not_admitted"}
 
 
 def _varint(data, at):
@@ -108,7 +113,7 @@ def decode(name, data):
             value = value.hex()
         elif base == "refusal":
             value = next((REFUSALS.get(n, f"refusal {n}") for n, _ in _fields(value)), "no reason")
-        elif base != "int":
+        elif base not in ("int", "packed"):
             value = decode(base, value)
         if kind[0] == "*":
             out[field].append(value)
@@ -125,6 +130,10 @@ def _number(value):
     return bytes(out) + bytes([value])
 
 
+def packed(numbers):
+    return b"".join(map(_number, numbers))
+
+
 def field(number, value=b""):
     if isinstance(value, int):
         return _number(number << 3) + _number(value)
@@ -135,16 +144,50 @@ class Unavailable(OSError):
     """The replica ended the call with no message."""
 
 
+class TicketedSocket:
+    """A TLS socket whose hello follows a ticket. `ticket` makes that from the hello."""
+
+    def __init__(self, plain, context, name, ticket):
+        self.plain, self.incoming, self.outgoing = plain, ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.close, self.settimeout, self.gettimeout = plain.close, plain.settimeout, plain.gettimeout
+        self.tls = context.wrap_bio(self.incoming, self.outgoing, server_hostname=name)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            self.tls.do_handshake()
+        hello = self.outgoing.read()
+        plain.sendall(ticket(hello) + hello)
+        self._drive(self.tls.do_handshake)
+
+    def _drive(self, operation, *args):
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return operation(*args)
+            if self.outgoing.pending:
+                self.plain.sendall(self.outgoing.read())
+            if not (more := self.plain.recv(1 << 16)):
+                raise ConnectionResetError
+            self.incoming.write(more)
+
+    def recv(self, size):
+        return self._drive(self.tls.read, size)
+
+    def sendall(self, data):
+        self.tls.write(data)
+        self.plain.sendall(self.outgoing.read())
+
+
 class Line:
     """One HTTP/2 connection to one replica, with one call at a time. Any failure closes it.
 
     It answers pings between calls too, as the protocol asks. If the replica hangs up meanwhile, the next call fails."""
 
-    def __init__(self, address, replica, authority):
+    def __init__(self, address, replica, authority, ticket=None):
         self.address, self.name, self.sock = address, f"replica-{replica}.tollgate.internal", None
         self.tls = ssl.create_default_context(cadata=authority)
         self.tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
         self.tls.set_alpn_protocols(["h2"])
+        self.ticket = ticket
+        if ticket:
+            self.tls.set_ecdh_curve("prime256v1")
         self.lock = threading.RLock()  # A call holds it from start to end.
         threading.Thread(target=Line._keep, args=[weakref.ref(self)], daemon=True).start()
 
@@ -170,7 +213,7 @@ class Line:
         timeout = self.sock.gettimeout()
         try:
             self.sock.settimeout(0)
-            with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError):
                 while more := self.sock.recv(1 << 16):
                     self.buffer += more
                 raise ConnectionResetError
@@ -206,7 +249,8 @@ class Line:
     def _connect(self, timeout):
         plain = socket.create_connection(self.address, min(timeout, 2))
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.sock, self.buffer, self.stream, self.is_dropped = self.tls.wrap_socket(plain, server_hostname=self.name), b"", -1, False
+        secure = TicketedSocket(plain, self.tls, self.name, self.ticket) if self.ticket else self.tls.wrap_socket(plain, server_hostname=self.name)
+        self.sock, self.buffer, self.stream, self.is_dropped = secure, b"", -1, False
         self.sock.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
         self._send((4, 0, 0, struct.pack(">HI", 4, 1 << 30)), (8, 0, 0, struct.pack(">I", 1 << 30)))
 
@@ -249,7 +293,7 @@ class Line:
         raise Unavailable
 
     def submit(self, batch, timeout):
-        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 37), timeout, last=False):
+        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 38), timeout, last=False):
             self._send((0, 1, self.stream, b""))
             return decode("Ack", message)
         raise Unavailable
@@ -311,8 +355,38 @@ def _times_base(scalar):
     point = 0, 1, 1, 0
     for bit, doubling in enumerate(_DOUBLINGS):
         point = _add(point, doubling) if scalar >> bit & 1 else point
+    return _encode(point)
+
+
+def _encode(point):
     z = pow(point[2], -1, _P)
     return (point[1] * z % _P | (point[0] * z % _P & 1) << 255).to_bytes(32, "little")
+
+
+@functools.cache
+def _negated(public):
+    sign, y = divmod(int.from_bytes(public, "little"), 1 << 255)
+    square = (y * y - 1) * pow(_D * y * y + 1, -1, _P) % _P
+    x = pow(square, (_P + 3) // 8, _P)
+    x = x if x * x % _P == square else x * pow(2, (_P - 1) // 4, _P) % _P
+    x = _P - x if x & 1 == sign else x
+    return x, y, 1, x * y % _P
+
+
+@functools.cache
+def _multiples(point):
+    """For each place in a scalar, the multiple of `point` that each byte there stands for."""
+    rows = []
+    for _ in range(32):
+        rows.append(list(itertools.accumulate([point] * 256, _add, initial=(0, 1, 1, 0))))
+        point = rows[-1][256]
+    return rows
+
+
+def is_signed(public, message, signature):
+    h = int.from_bytes(hashlib.sha512(signature[:32] + public + message).digest(), "little") % _L
+    terms = zip(_multiples(_DOUBLINGS[0]) + _multiples(_negated(public)), signature[32:] + h.to_bytes(32, "little"))
+    return _encode(functools.reduce(_add, (row[byte] for row, byte in terms))) == signature[:32]
 
 
 class Signer:
@@ -327,6 +401,10 @@ class Signer:
         body, secret = struct.pack("<I", len(acts)) + b"".join(acts), secret or os.urandom(16)
         message = derive("tollgate 2 batch", cluster + self.public + body) + derive("tollgate 2 batch secret hash", secret)[:16]
         return body + secret + self.public + self.sign(message)
+
+    def read_request(self, cluster, no):
+        body = struct.pack("<Q", no)
+        return body + self.public + self.sign(derive("tollgate 1 read request", cluster + self.public + body))
 
     def sign(self, message):
         r = int.from_bytes(hashlib.sha512(self.prefix + message).digest(), "little") % _L
@@ -360,7 +438,7 @@ def act(kind, *values):
     if kind == "pick":
         no, _round, segment, assertion, cuts = values
         return struct.pack("<BQIBBI", 2, no, assertion, segment, 0, cuts) + b"\x09" * 16 * cuts
-    layout = {"challenge": (1, "QB"), "prove": (4, "QII64x"), "stake": (6, "Q")}[kind]
+    layout = {"challenge": (1, "QB"), "prove": (4, "QII64x"), "stake": (6, "Q"), "declare": (12, "QI")}[kind]
     return struct.pack("<B" + layout[1], layout[0], *values)
 
 
