@@ -29,8 +29,6 @@ const PATIENCE_MS: u64 = 10_000;
 const LATEST_DECLINE_MS: u64 = 20_000;
 /// How long the judge may stand still before the user is told so.
 pub(crate) const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
-/// An answer that has been read from the judge waits no longer for its signatures.
-const SIGNATURES_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Buying<'a, R> {
     buyer: &'a Buyer,
@@ -390,7 +388,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let wanted = self.wanted(&output).await?;
         self.stream(wanted);
         let signing = self.buyer.client.certify(&view.receipt, view.server);
-        let signed = timeout(SIGNATURES_PATIENCE, signing).await.ok().flatten();
+        let signed = Some(self.patiently(signing).await?.ok_or(Failure::JudgeAway)?);
         Ok(Some(Bought {
             server: view.server,
             output,
