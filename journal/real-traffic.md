@@ -19,7 +19,7 @@ The new build is `5c457fae` in the first five rows and `7228740a` in the rest, w
 
 Short claims are at about a sixth of the calculated roofline of 30,000 to 45,000, and long ones at a fifth of theirs.
 Both lengths cost a follower about 200 µs a claim, while the signatures, the rules and the store come to about 60 when each is measured alone. The rest is not explained, and is the first thing to profile.
-The benchmark is harder than it was, with 30,000 buyers whose accounts are opened within that time, and the old build too got only 56% of the 10,200 that it gets elsewhere.
+The benchmark is harder than it was, with 30,000 buyers, and the old build too got only 56% of the 10,200 that it gets elsewhere.
 
 ## Single runs
 
