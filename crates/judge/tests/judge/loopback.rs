@@ -150,19 +150,31 @@ async fn a_feed_resumes_on_any_replica_with_nothing_missed_or_repeated() {
 #[tokio::test]
 async fn a_wiped_replica_takes_a_snapshot_under_load_and_restarts_from_it() {
     let mut bench = Bench::new().await;
-    bench.sell_all(0..3000).await;
+    // Whoever leads next sends a snapshot only if it has purged its log. How many claims that takes
+    // depends on how many share an entry.
+    let has_purged = async |id| {
+        let status: Value = serde_json::from_str(&bench.get(id, "/v1/status").await.1).unwrap();
+        status["purged"].as_u64().unwrap() > 0
+    };
+    let mut sold = 3000;
+    bench.sell_all(0..sold).await;
+    while !stream::iter(0..5).all(&has_purged).await {
+        assert!(sold < 15_000, "a log has outgrown its retention several times over");
+        bench.sell_all(sold..sold + 500).await;
+        sold += 500;
+    }
     let wiped = bench.judge.ready().await;
     bench.judge.stop(wiped);
     fs::remove_dir_all(bench.judge.data(wiped)).unwrap();
     bench.judge.restart(wiped).unwrap();
-    tokio::join!(bench.sell_all(3000..3500), bench.judge.ready());
+    tokio::join!(bench.sell_all(sold..sold + 500), bench.judge.ready());
     assert!(bench.reading(wiped, "snapshots_installed") > 0);
     bench.assert_same_state().await;
 
     (0..5).for_each(|id| bench.judge.stop(id));
     (0..5).for_each(|id| bench.judge.restart(id).unwrap());
     bench.assert_same_state().await;
-    assert_eq!(bench.client.overview().await.counts.claimed, 3500);
+    assert_eq!(bench.client.overview().await.counts.claimed, sold + 500);
 }
 
 #[tokio::test]
