@@ -1,13 +1,14 @@
 //! `tollgate load`: runs a workload.
 
 use std::fs::File;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use tempfile::TempDir;
-use tollgate_load::{Conduct, Cores, Options, Split, Venue, Workload};
+use tollgate_load::{Conduct, Cores, Options, Report, Split, Venue, Workload};
 use tollgate_protocol::GameParams;
 use tollgate_wire::{Cluster, read_key};
 
@@ -142,19 +143,25 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let (dir, _temporary) = or_temporary(args.dir.clone())?;
     let options = args.options(dir)?;
     tollgate_service::run(async {
-        let mut report = tokio::select! {
-            biased;
-            () = tollgate_service::stop_signal()? => bail!("interrupted"),
-            report = tollgate_load::drive(workload, options) => report?,
+        let mut report =
+            tollgate_load::drive(workload, options, tollgate_service::stop_signal()?).await?;
+        let save = |report: &Report| {
+            let file = args.report.as_ref().map(create).transpose()?;
+            let text = serde_json::to_vec_pretty(report)?;
+            anyhow::Ok(file.map(|mut file| file.write_all(&text)).transpose()?)
         };
         if let Some(history) = &args.history {
+            // The check of a long history can run out of memory, and the figures should outlast that.
+            report.violations.push("run: the check of its history has not ended".to_owned());
+            save(&report)?;
+            report.violations.pop();
             eprintln!("checking the history");
             match check(history) {
                 Ok(checked) => report.violations.extend(checked.violations),
                 Err(why) => report.violations.push(format!("{why:#}")),
             }
         }
-        report_file.map(|file| serde_json::to_writer_pretty(file, &report)).transpose()?;
+        save(&report)?;
         output.print(&report)?;
         ensure!(report.violations.is_empty(), "the run failed: {}", report.violations[0]);
         Ok(())

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollgate_judge::LocalJudge;
@@ -243,6 +244,27 @@ fn a_run_that_misses_its_limit_fails_and_its_verdicts_take_for_ever() {
     let report = bench.report();
     assert!(report["violations"].to_string().contains("limit"), "{report}");
     assert_eq!(report["verdict_s"]["p50"], json!(f64::MAX));
+}
+
+#[test]
+fn a_run_that_is_interrupted_fails_with_a_report_that_names_what_was_stuck() {
+    let bench = Bench::new();
+    let mut workload =
+        smoke_with(json!({ "challenge_window_s": 3600, "limit_s": 3000, "faults": [] }));
+    workload["storms"][0]["challenge_s"] = json!([2000, 2000]);
+    let mut load = bench.load(&workload);
+    let mut driver = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    read_until(&mut driver, "receipts");
+    kill_process(Pid::from_child(&driver), Signal::TERM).unwrap();
+    assert_eq!(driver.wait_with_output().unwrap().status.code(), Some(1));
+    let violations = bench.report()["violations"].to_string();
+    for words in [
+        "it was interrupted;",
+        "were unsettled, such as Storm",
+        "before every answer was read back",
+    ] {
+        assert!(violations.contains(words), "{violations}");
+    }
 }
 
 #[test]

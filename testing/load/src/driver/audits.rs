@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::sleep;
@@ -111,7 +111,11 @@ impl Run {
             account.is_some_and(|account| account.seats.iter().any(|seat| seat.audits > 0))
         };
         own.is_some_and(|it| it.waiting > 0 && it.seats > 0)
-            || stream::iter(self.watchers()).any(holds_any).await
+            || stream::iter(self.watchers())
+                .map(holds_any)
+                .buffer_unordered(READS_AT_ONCE)
+                .any(ready)
+                .await
     }
 
     fn wrong_answers(&self) -> BTreeMap<AnswerId, Ticket> {

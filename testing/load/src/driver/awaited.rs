@@ -12,6 +12,14 @@ pub fn describe(tally: &Tally, now: LogTime) -> String {
     if waits.is_empty() { String::new() } else { format!("; waiting for {}", waits.join("; ")) }
 }
 
+/// The same for a run that is given up, when even what is not late yet is stuck.
+pub fn describe_end(tally: &Tally, now: LogTime) -> String {
+    let unsettled = tally.unsettled.first().map(|ticket| {
+        format!("; {} contested answers were unsettled, such as {ticket:?}", tally.unsettled.len())
+    });
+    unsettled.unwrap_or_default() + &describe(tally, now)
+}
+
 fn purchases(tally: &Tally) -> Option<String> {
     let (ticket, why) = tally.overdue.iter().min_by_key(|(_, why)| why.is_none())?;
     let why = why.as_ref().map_or_else(String::new, |why| format!(" ({why})"));

@@ -27,10 +27,12 @@ mod violations;
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -43,6 +45,7 @@ use tollgate_model_import::Catalog;
 use tollgate_protocol::{Identity, Manifest};
 use tollgate_wire::Cluster;
 
+use self::backlog::Backlog;
 use self::monitor::Monitor;
 pub use self::options::{Options, Venue};
 pub use self::report::Report;
@@ -96,28 +99,23 @@ impl Drop for Curtain {
 }
 
 /// Runs `workload`, with progress on stderr. It fails only if the run cannot begin: whatever goes
-/// wrong from time 0 on is among the report's violations.
-pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
+/// wrong from time 0 on is among the report's violations. If `stop` comes first, the report has what is known by then.
+pub async fn drive(
+    workload: Workload,
+    options: Options,
+    stop: impl Future<Output = ()>,
+) -> Result<Report> {
+    let mut stop = pin!(stop);
     let has_explorer = options.explorer;
     let (run, operator, listen) = Run::open(Plan::new(workload)?, options)?;
     // In this order, the driver's client is gone before the replicas are, and does not miss them.
     let (_curtain, run, mut tasks) = (Curtain(run.site.clone()), run, JoinSet::new());
-    let shares = hub::listen(listen).with_context(|| format!("cannot listen at {listen}"))?;
-    tasks.spawn(run.clone().monitor());
-    let backlog = run.while_alive(run.prepare(operator)).await??;
+    let backlog = tokio::select! {
+        biased;
+        () = &mut stop => bail!("interrupted"),
+        backlog = run.set_up(operator, listen, has_explorer, &mut tasks) => backlog?,
+    };
     let mirror = run.on_site(|site| site.mirror);
-    if let Some(at) = mirror.filter(|_| run.plan.workload.backlog > 0) {
-        run.while_alive(run.until_mirror_has_backlog(at)).await?;
-    }
-    let start_explorer = |site: &mut Site| site.start_explorer(&run.plan.workload.model);
-    if has_explorer && let Some(explorer) = run.on_site(start_explorer).transpose()? {
-        eprintln!("the explorer is at http://{explorer}");
-        tasks.spawn(Viewer::new(explorer).watch());
-    }
-    let briefings = run.start_shares(shares.local_addr()?).await?;
-    tasks.spawn(run.clone().hear_shares(shares, briefings));
-    run.while_alive(run.until_ready()).await?;
-    run.while_alive(run.back_up()).await??;
 
     let zero = run.clock.now() + COUNTDOWN;
     run.recorder.record(move || json!({ "kind": "start", "at_us": zero }));
@@ -128,14 +126,24 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     tasks.spawn(run.clone().follow_audits());
     let (sightings, seen) = watch::channel(Default::default());
     mirror.inspect(|&at| _ = tasks.spawn(run.clone().watch_mirror(at, sightings)));
-    let ended = run.see_through(zero).await;
+    let stop = stop.shared();
+    let ended = run.see_through(zero, stop.clone()).await;
     let judge = run.monitor.lock().report();
-    run.dismiss_shares().await;
-    let mirror = OptionFuture::from(mirror.map(|_| run.hear_mirror(seen))).await;
-    tasks.shutdown().await;
-
-    eprintln!("reading back every acknowledged answer");
-    let findings = run.read_back(&backlog).await;
+    let wind_up = async {
+        run.dismiss_shares().await;
+        let mirror = OptionFuture::from(mirror.map(|_| run.hear_mirror(seen))).await;
+        tasks.shutdown().await;
+        eprintln!("reading back every acknowledged answer");
+        (mirror, run.read_back(&backlog).await)
+    };
+    let (mirror, findings) = tokio::select! {
+        biased;
+        () = stop => {
+            run.violate(Broken::Run, "it was interrupted before every answer was read back");
+            Default::default()
+        }
+        found = wind_up => found,
+    };
     ensure!(run.recorder.flush().await, "cannot write the history; is the disk full?");
     Ok(run.report(zero, ended, judge, mirror, findings))
 }
@@ -191,6 +199,33 @@ impl Run {
         Ok((Arc::new(run), operator, listen))
     }
 
+    /// Returns when every share is ready. What must go on during the run is added to `tasks`.
+    async fn set_up(
+        self: &Arc<Self>,
+        operator: Identity,
+        listen: SocketAddr,
+        has_explorer: bool,
+        tasks: &mut JoinSet<()>,
+    ) -> Result<Backlog> {
+        let shares = hub::listen(listen).with_context(|| format!("cannot listen at {listen}"))?;
+        tasks.spawn(self.clone().monitor());
+        let backlog = self.while_alive(self.prepare(operator)).await??;
+        let mirror = self.on_site(|site| site.mirror);
+        if let Some(at) = mirror.filter(|_| self.plan.workload.backlog > 0) {
+            self.while_alive(self.until_mirror_has_backlog(at)).await?;
+        }
+        let start_explorer = |site: &mut Site| site.start_explorer(&self.plan.workload.model);
+        if has_explorer && let Some(explorer) = self.on_site(start_explorer).transpose()? {
+            eprintln!("the explorer is at http://{explorer}");
+            tasks.spawn(Viewer::new(explorer).watch());
+        }
+        let briefings = self.start_shares(shares.local_addr()?).await?;
+        tasks.spawn(self.clone().hear_shares(shares, briefings));
+        self.while_alive(self.until_ready()).await?;
+        self.while_alive(self.back_up()).await??;
+        Ok(backlog)
+    }
+
     /// A client that may read every answer's tokens. The history does not have its reads.
     fn reader(&self) -> Client {
         Client::connect_as(&self.tap.cluster(), &self.reader)
@@ -207,7 +242,7 @@ impl Run {
 
     /// Fails if a process ends by itself before `work` does.
     async fn while_alive<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let mut work = std::pin::pin!(work);
+        let mut work = pin!(work);
         loop {
             if let Ok(done) = tokio::time::timeout(POLL, &mut work).await {
                 return Ok(done);
@@ -244,7 +279,7 @@ impl Run {
     }
 
     /// Returns when the run has ended, or has failed to.
-    async fn see_through(self: &Arc<Self>, zero: Moment) -> Moment {
+    async fn see_through(self: &Arc<Self>, zero: Moment, stop: impl Future<Output = ()>) -> Moment {
         let limit = self.plan.workload.limit_s.0;
         let end = async {
             let parties = async {
@@ -269,6 +304,7 @@ impl Run {
             Ok(())
         };
         let ended: Result<()> = tokio::select! {
+            () = stop => Err(anyhow::anyhow!("it was interrupted")),
             ended = self.while_alive(end) => ended.flatten(),
             () = self.clock.sleep_until(zero + limit) => {
                 Err(anyhow::anyhow!("the run had not ended by its limit of {limit:?}"))
@@ -276,7 +312,8 @@ impl Run {
             () = self.show_progress(zero) => Ok(()),
         };
         if let Err(why) = ended {
-            self.violate(Broken::Run, format!("{why:#}"));
+            let stuck = awaited::describe_end(&self.tally.lock(), self.client.now());
+            self.violate(Broken::Run, format!("{why:#}{stuck}"));
         }
         self.clock.now()
     }

@@ -97,10 +97,9 @@ impl Run {
         let mut reads = stream::iter(bought.into_iter().chain(made_up))
             .map(read)
             .buffer_unordered(READS_AT_ONCE);
-        let silent = || self.violate(Broken::Run, "the judge stopped answering");
         while let Some(read) = timeout(TIMEOUT, reads.next()).await.transpose() {
             let Ok(Ok((id, stub, is_bought, view))) = read else {
-                silent();
+                self.violate(Broken::Run, "the judge stopped answering");
                 return findings;
             };
             if let Some(view) = &view {
@@ -128,6 +127,7 @@ impl Run {
         let ledger = async {
             self.read_unacknowledged().await;
             self.record_ledger(backlog).await;
+            eprintln!("reading back their tokens");
             self.read_tokens_back().await;
             untapped.overview().await.counts.claimed
         };
@@ -138,7 +138,14 @@ impl Run {
                 self.record_census(census);
                 findings.gains = gains;
             }
-            Err(_) => silent(),
+            Err(_) => {
+                let read = self.tally.lock().read_back;
+                let what = format!(
+                    "the ledger and the tokens were not read back in {BULK_PATIENCE:?}, \
+                     but only the tokens of {read} answers"
+                );
+                self.violate(Broken::Run, what);
+            }
         }
         findings
     }

@@ -21,8 +21,9 @@ use crate::plan::Ticket;
 const SAMPLE_STEP: u64 = 100;
 const SAMPLE_LEAD_MS: u64 = 5000;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-const ANSWERS_A_QUERY: usize = 256;
-const QUERIES_AT_ONCE: usize = 8;
+const ANSWERS_A_QUERY: usize = 64;
+/// A page holds about ten answers of real lengths, so each query in flight reads only that many in a round trip.
+const QUERIES_AT_ONCE: usize = 64;
 
 /// Acknowledged answers whose tokens have not been read back.
 pub type Unread = BTreeMap<AnswerNo, (Ticket, Stub)>;
