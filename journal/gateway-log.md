@@ -42,3 +42,16 @@ Its claim is short, and so is that of a stream whose reader left. A retry must t
 
 To note each limit that credits set would be a flush for every chat of a small balance. The hang-up is noted instead, with the limit at that time, before the shorter order is signed. A claim that reaches that limit is whole even if the reader had left.
 Tests: gateway `a_stream_with_no_key_that_ended_at_the_last_credit_is_paid_once` and `a_chat_with_no_limit_that_its_reader_cut_short`.
+
+## Damage (X46)
+
+A file for each purchase had said all in its name. In a log, a flipped bit or a cut lost records, and each lost record let a retry pay again. The log of calls had no checksum at all, so a flipped bit there could give a retry another nonce.
+
+| Option | Why not |
+|---|---|
+| Refuse keyless retries for a while after any damage | A cut at a frame's end, or a lost file, leaves no sign |
+| Each record twice, side by side | One bad block or one cut takes both |
+| Two files, both flushed | A second flush before every order and every streamed token |
+| **Two files, of which the first is flushed** | |
+
+These were reasoned, and only the last was built. It costs one more write for each batch. Damage to the first copy still loses a record if a power cut has also taken the second, or if both are struck in the same place.

@@ -13,5 +13,6 @@ mod file_log;
 pub mod openai;
 mod purchase_log;
 pub mod role;
+mod twin_file;
 
 pub use purchase_log::Webhook;

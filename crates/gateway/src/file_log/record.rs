@@ -1,7 +1,8 @@
 //! What a log holds, and its bytes.
 //!
 //! A log is a folder of numbered *segments*. A segment is a run of frames: a mark, a length, a checksum and
-//! a record. A reader looks for the next mark after any damage, so that loses no other record.
+//! a record. A reader looks for the next mark after any damage, and takes what it missed from the segment's
+//! [second copy](crate::twin_file).
 
 use std::collections::BTreeMap;
 
@@ -60,22 +61,28 @@ impl Framing {
         frames.extend(body);
     }
 
-    /// The sound records of a segment, and whether there was damage before the last of them.
-    pub fn parse(&self, mut bytes: &[u8]) -> (Vec<Record>, bool) {
-        let mut records = vec![];
-        let mut has_skipped = false;
-        let mut is_damaged = false;
-        while !bytes.is_empty() {
-            if let Some((record, rest)) = self.first_of(bytes) {
-                records.push(record);
-                is_damaged = has_skipped;
-                bytes = rest;
-            } else {
-                has_skipped = true;
-                bytes = &bytes[1..];
+    /// The records that are sound in either copy of a segment, and whether any before the last of them is lost.
+    ///
+    /// After a power cut the second copy may be older than the emptying of the first. So the first prevails, and
+    /// what else the second has is about files that were removed, whose numbers are never used again.
+    pub fn parse(&self, copies: &[Vec<u8>; 2]) -> (Vec<Record>, bool) {
+        let [first, second] = copies;
+        let mut frames = BTreeMap::new();
+        for copy in [first].into_iter().chain((second != first).then_some(second)) {
+            let mut start = 0;
+            while start < copy.len() {
+                if let Some((record, rest)) = self.first_of(&copy[start..]) {
+                    let end = copy.len() - rest.len();
+                    frames.entry(start).or_insert((record, end));
+                    start = end;
+                } else {
+                    start += 1;
+                }
             }
         }
-        (records, is_damaged)
+        let ends = [0].into_iter().chain(frames.values().map(|(_, end)| *end));
+        let has_gap = ends.zip(frames.keys()).any(|(end, &next)| end < next);
+        (frames.into_values().map(|(record, _)| record).collect(), has_gap)
     }
 
     fn first_of<'a>(&self, bytes: &'a [u8]) -> Option<(Record, &'a [u8])> {

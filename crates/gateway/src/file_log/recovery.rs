@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use super::record::{Files, Framing};
-use crate::disk;
+use crate::{disk, twin_file};
 
 /// A file in each log, which its process keeps locked. The kernel frees that when the process dies.
 const LOCK: &str = "lock";
@@ -66,7 +66,9 @@ impl Logs {
                 if log.exists() && !is_alive(&log)? {
                     self.make_files(&log)?;
                     // The oldest go first, since a later one may say that their files are removed.
-                    segments(&log)?.into_iter().try_for_each(|(_, path)| fs::remove_file(path))?;
+                    segments(&log)?
+                        .into_iter()
+                        .try_for_each(|(_, path)| twin_file::remove(&path))?;
                     fs::remove_dir_all(log)?;
                 }
             }
@@ -127,9 +129,11 @@ fn is_locked(path: &Path) -> io::Result<bool> {
 
 fn segments(log: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let entries = disk::if_readable(fs::read_dir(log))?.into_iter().flatten().flatten();
-    let numbered = |it: fs::DirEntry| Some((it.file_name().to_str()?.parse().ok()?, it.path()));
-    let mut segments = Vec::from_iter(entries.filter_map(numbered));
+    let paths = entries.map(|it| twin_file::path_of(it.path()));
+    let numbered = |path: PathBuf| Some((path.file_name()?.to_str()?.parse().ok()?, path));
+    let mut segments = Vec::from_iter(paths.filter_map(numbered));
     segments.sort_unstable();
+    segments.dedup();
     Ok(segments)
 }
 
@@ -139,16 +143,15 @@ fn read(log: &Path) -> io::Result<(Files, SystemTime)> {
     let mut written_at = SystemTime::UNIX_EPOCH;
     let listed = segments(log)?;
     for (segment, path) in &listed {
-        let (bytes, date) =
-            match fs::read(path).and_then(|it| Ok((it, path.metadata()?.modified()?))) {
-                // Its writer has copied its files to a segment that is not in the list.
-                Err(_) if segments(log)? != listed => return read(log),
-                result => result?,
-            };
-        written_at = written_at.max(date);
-        let (records, is_damaged) = Framing::of(log).parse(&bytes);
+        let copies = match twin_file::read(path, 0) {
+            // Its writer has copied its files to a segment that is not in the list.
+            Err(_) if segments(log)? != listed => return read(log),
+            result => result?,
+        };
+        written_at = written_at.max(copies.written_at);
+        let (records, is_damaged) = Framing::of(log).parse(&copies.bytes);
         if is_damaged {
-            tracing::warn!(file = %path.display(), "some records are damaged; their purchases may be forgotten");
+            tracing::warn!(file = %path.display(), "some records are damaged in both copies; their purchases may be forgotten");
         }
         records.into_iter().for_each(|record| record.apply(&mut files, *segment));
     }

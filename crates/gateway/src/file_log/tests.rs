@@ -35,7 +35,7 @@ async fn a_log_stays_short_and_gives_up_exactly_its_unremoved_files_once_its_pro
 }
 
 #[tokio::test]
-async fn damage_to_any_byte_loses_one_record_and_a_cut_loses_only_those_after_it() {
+async fn damage_to_one_copy_loses_nothing_and_to_both_only_the_records_that_it_strikes() {
     let cache = tempfile::tempdir().unwrap();
     let folder = cache.path().join("folder");
     let log = FileLog::new(Logs::of(&folder, "log"), 1024);
@@ -43,13 +43,24 @@ async fn damage_to_any_byte_loses_one_record_and_a_cut_loses_only_those_after_it
     log.flush().await.unwrap();
     let segment = log.logs().segments().remove(0);
     let bytes = fs::read(&segment).unwrap();
-    let files_in = |bytes: &[u8]| {
-        fs::write(&segment, bytes).unwrap();
+    let copies = [segment.clone(), segment.with_extension("twin")];
+    let files_in = |first: &[u8], second: &[u8]| {
+        fs::write(&copies[0], first).unwrap();
+        fs::write(&copies[1], second).unwrap();
         log.logs().files().unwrap().len()
     };
     for at in 0..bytes.len() {
-        assert_eq!(files_in(&[&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat()), 2);
-        assert_eq!(files_in(&bytes[..at]), 3 * at / bytes.len());
+        let flipped = [&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat();
+        for (damaged, files_left) in [(&flipped[..], 2), (&bytes[..at], 3 * at / bytes.len())] {
+            assert_eq!(files_in(damaged, &bytes), 3);
+            assert_eq!(files_in(&bytes, damaged), 3);
+            assert_eq!(files_in(damaged, damaged), files_left);
+        }
+    }
+    for lost in &copies {
+        files_in(&bytes, &bytes);
+        fs::remove_file(lost).unwrap();
+        assert_eq!(log.logs().files().unwrap().len(), 3);
     }
 }
 

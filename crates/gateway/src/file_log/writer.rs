@@ -1,15 +1,15 @@
 //! Appending to a log, and keeping it short. All of this blocks.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use super::moves::Moves;
 use super::record::{Files, Framing, Record};
 use super::recovery::Logs;
 use crate::disk;
+use crate::twin_file::{self, TwinFile};
 
 pub struct Writer {
     logs: Logs,
@@ -25,7 +25,7 @@ pub struct Writer {
     segments: VecDeque<u64>,
     last_segment: u64,
     /// The last of those, and its length. None until the first write, and after one that has failed.
-    current: Option<(File, usize)>,
+    current: Option<(TwinFile, usize)>,
     is_failing: bool,
 }
 
@@ -89,17 +89,17 @@ impl Writer {
             self.framing.append(&copy, &mut frames);
         }
         let (file, length) = self.current.as_mut().expect("a segment has been begun");
-        let written = file.write_all_at(&frames, *length as u64);
+        let written = file.write_all_at(&frames, *length);
         *length += frames.len();
-        let flushed =
-            written.and_then(|()| if must_flush || is_new { file.sync_data() } else { Ok(()) });
+        let flushed = written
+            .and_then(|()| if must_flush || is_new { file.first().sync_data() } else { Ok(()) });
         if is_new && flushed.is_ok() {
             let copied = self.files.values_mut().filter(|it| is_stale(it.segment));
             copied.for_each(|it| it.segment = self.last_segment);
             self.remove_unneeded();
         } else if is_new {
             // A disk that stays full must not gain a segment with every try.
-            _ = self.segments.pop_back().map(|it| fs::remove_file(self.segment_path(it)));
+            _ = self.segments.pop_back().map(|it| twin_file::remove(&self.segment_path(it)));
         }
         flushed
     }
@@ -117,8 +117,8 @@ impl Writer {
             self.moves.signal_with(settled);
         }
         let path = self.segment_path(self.last_segment + 1);
-        let file = disk::open(&path)?;
-        disk::flush(&file, &path)?;
+        let file = TwinFile::open(&path)?;
+        disk::flush(file.first(), &path)?;
         self.last_segment += 1;
         self.segments.push_back(self.last_segment);
         self.current = Some((file, 0));
@@ -131,7 +131,7 @@ impl Writer {
             return Err(io::Error::other("an old segment cannot be removed"));
         }
         match &mut self.current {
-            Some((file, length @ 1..)) => file.set_len(0).map(|()| *length = 0),
+            Some((file, length @ 1..)) => file.clear().map(|()| *length = 0),
             _ => Ok(()),
         }
     }
@@ -141,10 +141,10 @@ impl Writer {
         let in_use = self.last_segment + u64::from(self.current.is_none());
         let first_needed = self.files.values().map(|it| it.segment).min().unwrap_or(in_use);
         while let Some(&oldest) = self.segments.front().filter(|&&it| it < first_needed) {
-            match fs::remove_file(self.segment_path(oldest)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return false,
-                _ => self.segments.pop_front(),
-            };
+            if twin_file::remove(&self.segment_path(oldest)).is_err() {
+                return false;
+            }
+            self.segments.pop_front();
         }
         true
     }

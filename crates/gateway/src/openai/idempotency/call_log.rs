@@ -5,21 +5,22 @@
 //! cut a retry still finds an unfinished purchase by [its file](super::files), which is.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ffi::OsString;
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use borsh::BorshDeserialize;
 use tollgate_protocol::encode;
 
 use super::table::{CALLS_KEPT, CALLS_KEPT_FOR_S, CallRecord};
 use crate::disk;
+use crate::twin_file::{self, TwinFile};
 
 const HEADER: &[u8] = b"tollgate calls 1\n";
-/// Seconds since 1970 and a record, padded with zeros. So damage to one loses no other.
-const FRAME_BYTES: usize = 112;
+/// Seconds since 1970 and a record, padded with zeros.
+const BODY_BYTES: usize = 112;
+/// A body and its checksum. All are of one size, so a damaged one is found in the file's [second copy](twin_file).
+const FRAME_BYTES: usize = BODY_BYTES + 8;
 /// A writer keeps this many files, which together hold as many calls as a table does.
 const FILES_KEPT: usize = 5;
 const FRAMES_PER_FILE: usize = CALLS_KEPT / (FILES_KEPT - 1);
@@ -37,7 +38,7 @@ pub struct CallWriter {
 }
 
 struct OpenFile {
-    file: File,
+    file: TwinFile,
     frames: usize,
     made_at: SystemTime,
 }
@@ -46,7 +47,7 @@ pub struct CallReader {
     folder: PathBuf,
     own_prefix: String,
     /// How far each file has been read. None for one of another format.
-    offsets: BTreeMap<OsString, Option<u64>>,
+    offsets: BTreeMap<PathBuf, Option<u64>>,
 }
 
 impl CallWriter {
@@ -94,11 +95,13 @@ impl CallWriter {
         };
         let now_s = unix_s();
         let mut frames = Vec::new();
-        for (record, count) in records.iter().zip(1..) {
-            frames.extend(encode(&(now_s, record)));
-            frames.resize(count * FRAME_BYTES, 0);
+        for record in records {
+            let mut body = encode(&(now_s, record));
+            body.resize(BODY_BYTES, 0);
+            frames.extend(&body);
+            frames.extend(checksum(&body));
         }
-        current.file.write_all(&frames)?;
+        current.file.write_all_at(&frames, HEADER.len() + current.frames * FRAME_BYTES)?;
         current.frames += records.len();
         self.current = Some(current);
         Ok(())
@@ -108,11 +111,12 @@ impl CallWriter {
         fs::create_dir_all(&self.folder)?;
         self.files_made += 1;
         let path = self.folder.join(format!("{}-{}.log", self.prefix, self.files_made));
-        let mut file = disk::open(&path)?;
-        file.write_all(HEADER).inspect_err(|_| _ = fs::remove_file(&path))?;
+        let file = TwinFile::open(&path)
+            .and_then(|file| file.write_all_at(HEADER, 0).map(|()| file))
+            .inspect_err(|_| _ = twin_file::remove(&path))?;
         self.files.push_back(path);
         if self.files.len() > FILES_KEPT {
-            _ = self.files.pop_front().map(fs::remove_file);
+            _ = self.files.pop_front().map(|oldest| twin_file::remove(&oldest));
         }
         Ok(OpenFile { file, frames: 0, made_at: SystemTime::now() })
     }
@@ -123,16 +127,20 @@ impl CallReader {
     pub fn read(&mut self, mut learn: impl FnMut(CallRecord, u64)) {
         let Ok(entries) = fs::read_dir(&self.folder) else { return };
         let mut known = std::mem::take(&mut self.offsets);
+        let mut lengths = BTreeMap::<PathBuf, u64>::new();
         for entry in entries.flatten() {
-            let (name, path) = (entry.file_name(), entry.path());
             let Ok(metadata) = entry.metadata() else { continue };
             if metadata.modified().is_ok_and(|at| at.elapsed().is_ok_and(|age| age > KEPT_FOR)) {
-                _ = fs::remove_file(path);
-                continue;
+                _ = fs::remove_file(entry.path());
+            } else if !entry.file_name().as_encoded_bytes().starts_with(self.own_prefix.as_bytes())
+            {
+                let longest = lengths.entry(twin_file::path_of(entry.path())).or_default();
+                *longest = metadata.len().max(*longest);
             }
-            let is_own = name.as_encoded_bytes().starts_with(self.own_prefix.as_bytes());
-            let mut offset = known.remove(&name).unwrap_or(Some(0));
-            if let Some(from) = offset.filter(|&from| !is_own && from < metadata.len()) {
+        }
+        for (path, length) in lengths {
+            let mut offset = known.remove(&path).unwrap_or(Some(0));
+            if let Some(from) = offset.filter(|&from| from < length) {
                 match read_from(&path, from, &mut learn) {
                     Ok(end) => offset = Some(end),
                     Err(error) if disk::is_shortage(&error) => {}
@@ -144,34 +152,40 @@ impl CallReader {
                     }
                 }
             }
-            self.offsets.insert(name, offset);
+            self.offsets.insert(path, offset);
         }
     }
 }
 
 /// Gives the offset after the last whole frame.
 fn read_from(path: &Path, from: u64, learn: &mut impl FnMut(CallRecord, u64)) -> io::Result<u64> {
-    let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(from))?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    let frames = match from {
-        0 if HEADER.starts_with(&bytes) => return Ok(0),
-        0 => {
-            bytes.strip_prefix(HEADER).ok_or_else(|| io::Error::other("it is of another format"))?
-        }
-        _ => &bytes,
-    };
+    let copies = twin_file::read(path, from)?.bytes;
+    let header = if from == 0 { HEADER } else { &[] };
+    if !copies.iter().any(|copy| copy.starts_with(header)) {
+        let is_new = copies.iter().all(|copy| header.starts_with(copy));
+        return if is_new { Ok(0) } else { Err(io::Error::other("it is of another format")) };
+    }
     let now_s = unix_s();
-    for mut frame in frames.chunks_exact(FRAME_BYTES) {
-        match <(u64, CallRecord)>::deserialize(&mut frame) {
-            Ok((at_s, record)) => learn(record, now_s.saturating_sub(at_s)),
-            Err(error) => {
-                tracing::warn!(%error, file = %path.display(), "a logged call is damaged")
+    let mut start = header.len();
+    while copies.iter().any(|copy| start + FRAME_BYTES <= copy.len()) {
+        match copies.iter().find_map(|copy| parse(copy.get(start..start + FRAME_BYTES)?)) {
+            Some((at_s, record)) => learn(record, now_s.saturating_sub(at_s)),
+            None => {
+                tracing::warn!(file = %path.display(), "a logged call is damaged in both copies")
             }
         }
+        start += FRAME_BYTES;
     }
-    Ok(from + (bytes.len() - frames.len() % FRAME_BYTES) as u64)
+    Ok(from + start as u64)
+}
+
+fn parse(frame: &[u8]) -> Option<(u64, CallRecord)> {
+    let (mut body, stated) = frame.split_at(BODY_BYTES);
+    (checksum(body) == stated).then(|| BorshDeserialize::deserialize(&mut body).ok())?
+}
+
+fn checksum(body: &[u8]) -> [u8; 8] {
+    *blake3::hash(body).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 fn unix_s() -> u64 {
@@ -209,6 +223,7 @@ mod tests {
         assert_eq!(read(&mut writer.reader()), []);
         let bytes = fs::read(&writer.files[0]).unwrap();
         let mut reader = CallWriter::new(folder.path().into()).reader();
+        fs::remove_file(writer.files[0].with_added_extension("twin")).unwrap();
         let grow = |length| {
             fs::write(&writer.files[0], &bytes[..length]).unwrap();
             read(&mut reader)
@@ -225,7 +240,29 @@ mod tests {
         let newer = [b"tollgate calls 2\n", &bytes[HEADER.len()..]].concat();
         fs::write(folder.path().join("newer.log"), newer).unwrap();
         bytes[HEADER.len()..][..FRAME_BYTES].fill(0xff);
+        fs::write(writer.files[0].with_added_extension("twin"), &bytes).unwrap();
         fs::write(&writer.files[0], bytes).unwrap();
         assert_eq!(read(&mut CallWriter::new(folder.path().into()).reader()), records[1..]);
+    }
+
+    #[test]
+    fn a_flipped_bit_a_cut_or_a_loss_in_one_copy_changes_no_record() {
+        let (records, folder) = (records(3), tempfile::tempdir().unwrap());
+        let mut writer = CallWriter::new(folder.path().into());
+        writer.append(&records);
+        let bytes = fs::read(&writer.files[0]).unwrap();
+        let read_anew = || read(&mut CallWriter::new(folder.path().into()).reader());
+        for copy in [writer.files[0].clone(), writer.files[0].with_added_extension("twin")] {
+            for at in 0..bytes.len() {
+                let flipped = [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+                for damaged in [&flipped[..], &bytes[..at]] {
+                    fs::write(&copy, damaged).unwrap();
+                    assert_eq!(read_anew(), records);
+                }
+            }
+            fs::remove_file(&copy).unwrap();
+            assert_eq!(read_anew(), records);
+            fs::write(&copy, &bytes).unwrap();
+        }
     }
 }

@@ -348,7 +348,9 @@ async fn a_peer_takes_up_a_purchase_however_long_its_try_has_taken() {
         for _ in 0..2 {
             let began_at = std::time::SystemTime::now() - 2 * TAKEN_WITHIN;
             let log = first.store.log().logs().segments().remove(0);
-            disk::open(&log).unwrap().set_modified(began_at).unwrap();
+            for copy in [log.with_extension("twin"), log] {
+                disk::open(&copy).unwrap().set_modified(began_at).unwrap();
+            }
             // A paused clock waits for the disk's threads.
             sleep(Duration::from_secs(120)).await;
         }
