@@ -338,6 +338,22 @@ mod tests {
     }
 
     #[test]
+    fn an_order_and_its_header_have_only_one_encoding() {
+        fn assert_unique<T: BorshSerialize + BorshDeserialize>(value: &T) {
+            let sound = encode(value);
+            for (place, byte) in (0..sound.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+                for ending in [&[][..], &[0], &[0; 4]] {
+                    let bytes = [&sound[..place], &[byte], &sound[place + 1..], ending].concat();
+                    let decoded = borsh::from_slice::<T>(&bytes).ok();
+                    assert!(decoded.is_none_or(|it| encode(&it) == bytes), "{byte} at {place}");
+                }
+            }
+        }
+        assert_unique(&order());
+        assert_unique(&order().header(CLUSTER, PartyKey([7; 32])));
+    }
+
+    #[test]
     fn one_signature_holds_for_an_order_and_its_header_and_covers_the_private_fields() {
         let signed = Identity::from_secret([7; 32]).sign(CLUSTER, order());
         assert_eq!(signed.header(CLUSTER).verify(CLUSTER), Ok(()));

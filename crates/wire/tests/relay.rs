@@ -74,10 +74,11 @@ async fn a_request_that_is_never_finished_is_charged_as_decoded_and_a_long_hones
     let (endpoint, held_bytes) = relay(vec![], 16 << 20).await;
     let empty_keys = |count| field(2, field(4, vec![]).repeat(count));
 
-    let connect = || Endpoint::from_shared(endpoint.clone()).unwrap().connect_lazy();
-    let modest = unfinished_call(connect(), FEED, &empty_keys(50_000));
+    let connect =
+        async || Endpoint::from_shared(endpoint.clone()).unwrap().connect().await.unwrap();
+    let modest = unfinished_call(connect().await, FEED, &empty_keys(50_000));
     until(|| held_bytes() > 50_000 * size_of::<bytes::Bytes>()).await;
-    let greedy = unfinished_call(connect(), FEED, &empty_keys(524_000));
+    let greedy = unfinished_call(connect().await, FEED, &empty_keys(524_000));
     until(|| greedy.is_finished()).await;
 
     let servers = (0..30_000u32).map(|n| PartyKey(*blake3::hash(&n.to_le_bytes()).as_bytes()));

@@ -4,7 +4,7 @@
 //! enough of the disks come back, and nothing may be lost at all, or the operator salvages. A salvage must keep
 //! all that a survivor held. Afterwards one of the disks that were given up comes back, and must never serve.
 
-use tollgate_judge::{Position, Replica, Status};
+use tollgate_judge::{Position, Replica};
 
 use crate::checks::Knowledge;
 use crate::faults::{Fault, Loss, Spell};
@@ -85,10 +85,9 @@ impl Disaster {
         let now_ms = world.now_ms();
         let flushed = |node: Node| world.disks[node.index()].lock().last_flushed();
         // One that has taken a snapshot has the entries before it has their tokens.
-        let holds = |node: Node, entry: Position| {
+        let has_tokens = |&node: &Node| {
             let status = world.network.service::<Replica>(node).map(|it| it.status());
-            let has_tokens = |it: Status| it.waiting_because.is_none() && !it.is_refilling;
-            flushed(node) >= entry && status.is_some_and(has_tokens)
+            status.is_some_and(|it| it.waiting_because.is_none() && !it.is_refilling)
         };
         match self.stage {
             Stage::Due { at_ms } if at_ms <= now_ms => {
@@ -97,8 +96,12 @@ impl Disaster {
                 None
             }
             Stage::Replicating(entry)
-                if self.survivors.first().is_none_or(|&it| holds(it, entry)) =>
+                if self.survivors.first().is_none_or(|&it| flushed(it) >= entry) =>
             {
+                if !self.survivors.first().is_none_or(has_tokens) {
+                    self.known.as_mut()?.forget_tokens();
+                    world.history.lock().story.count("survivors that may lack tokens");
+                }
                 Some(Event::Faults(self.fail(now_ms)))
             }
             Stage::Failing { lost_at_ms, noticed_at_ms } if lost_at_ms <= now_ms => {

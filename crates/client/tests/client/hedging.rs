@@ -44,9 +44,12 @@ async fn a_question_for_two_replicas_finds_the_only_two_that_work_and_is_never_l
         let (stage, party) = Stage::open().await;
         stage.edit(|it| it.stuck = (0..5).filter(|it| ![first, second].contains(it)).collect());
         let word = party.client().either_shows(tollgate_protocol::AnswerRef::No(AnswerNo(0)));
-        // Each of its two reads has one window.
+        let asked_at = Instant::now();
         let word = timeout(if first == second { MINUTE } else { 2 * WINDOW }, word).await;
         assert_eq!(word.ok(), (first != second).then_some(false), "{first} and {second}");
+        let first_reply_at = stage.seen.lock().unwrap().first_reply_at.unwrap();
+        assert!(first_reply_at - asked_at <= WINDOW, "{first} and {second}");
+        assert!(first == second || first_reply_at.elapsed() <= WINDOW, "{first} and {second}");
     }
 }
 

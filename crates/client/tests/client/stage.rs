@@ -75,6 +75,7 @@ pub struct Seen {
     pub batches: Vec<(ReplicaId, Vec<Transaction>)>,
     pub feeds: Vec<ReplicaId>,
     pub queries: usize,
+    pub first_reply_at: Option<Instant>,
     /// The replica of each connection that has been made, and whether that is still open.
     lines: Vec<(ReplicaId, Weak<Replica>)>,
     pub paces: Vec<Pace>,
@@ -283,6 +284,7 @@ impl Judge for Replica {
             if !script.query_delay.is_zero() {
                 sleep(script.query_delay).await;
             }
+            replica.stage.seen.lock().unwrap().first_reply_at.get_or_insert_with(Instant::now);
             Ok(match query {
                 Query::Answer { .. } if script.denying.contains(&replica.id) => Reply::Answer(None),
                 Query::Answer { .. } => Reply::Answer(script.claim.map(view)),

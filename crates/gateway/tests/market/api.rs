@@ -249,7 +249,7 @@ async fn log_probabilities_cover_the_prompt_and_the_output_and_say_that_they_are
     (extra["logprobs"], extra["echo"]) = (20.into(), true.into());
     let body = post(gateway, None, extra).await.parts.remove(0);
     let (choice, logprobs) = (&body["choices"][0], &body["choices"][0]["logprobs"]);
-    assert_eq!(square.unsalted_root(&body["id"]).await, square.unsalted_root(&plain["id"]).await);
+    assert_eq!(square.unsalted_root(&body).await, square.unsalted_root(&plain).await);
     assert_eq!(choice["text"], format!("abc{}", plain["choices"][0]["text"].as_str().unwrap()));
     assert_eq!((&logprobs["unchecked"], &logprobs["tokens"][2]), (&json!(true), &json!("c")));
     let own = logprobs["token_logprobs"].as_array().unwrap();

@@ -217,10 +217,7 @@ async fn each_choice_is_its_own_purchase_in_the_order_of_the_prompts() {
             (&choice["index"], &choice["text"]),
             (&json!(index), &alone["choices"][0]["text"])
         );
-        assert_eq!(
-            square.unsalted_root(&choice["id"]).await,
-            square.unsalted_root(&alone["id"]).await
-        );
+        assert_eq!(square.unsalted_root(choice).await, square.unsalted_root(&alone).await);
         let own =
             Vec::from_iter(chunks.iter().filter(|it| it["choices"][0]["index"] == index).cloned());
         assert_eq!(choice["text"], joined(&own, "/choices/0/text"));

@@ -291,10 +291,11 @@ async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_writ
 async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last_write() {
     let square = Square::open().await;
     square.server("server", |_| {}).await;
-    for connection in ["keep-alive", "close"] {
+    let cases = ["keep-alive", "close"].map(|connection| [(connection, true), (connection, false)]);
+    for &(connection, has_folder) in cases.as_flattened() {
         let (user, client) = (square.party(PLENTY).await, Arc::new(Mutex::new(None)));
         let leaving = client.clone();
-        let folder = square.dir.path().join(connection);
+        let folder = square.dir.path().join(format!("{connection}-{has_folder}"));
         let logs = folder.with_extension("purchases");
         let first_record = Arc::new(OnceLock::new());
         let (record, saved_in) = (first_record.clone(), folder.clone());
@@ -304,7 +305,9 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
                 let segment = logs.find(|it| it.exists()).unwrap();
                 record.set((std::fs::read(&segment).unwrap(), segment)).unwrap();
                 // With no folder to move to, the purchase stays in the log, whose bytes show any removal.
-                std::fs::remove_dir(&saved_in).unwrap();
+                if !has_folder {
+                    std::fs::remove_dir(&saved_in).unwrap();
+                }
             }
         });
         let gateway = observed_gateway(&square, &[("sk", &user)], hang_up).await;
@@ -324,9 +327,13 @@ async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last
         let is_over = async || client.lock().unwrap().is_none() && (served.held_bytes)() == 0;
         eventually("the gateway has let go", is_over).await;
         eventually("the purchase is unfinished", async || gateway.unfinished() == 1).await;
-        // A gateway that ended or started while the record was away would not know of the purchase.
-        let (record, segment) = first_record.get().unwrap();
-        assert_eq!(std::fs::read(segment).unwrap(), *record, "its record went, and came back");
+        if has_folder {
+            eventually("it is saved", async || files(&folder) == 1).await;
+        } else {
+            // A gateway that ended or started while the record was away would not know of the purchase.
+            let (record, segment) = first_record.get().unwrap();
+            assert_eq!(std::fs::read(segment).unwrap(), *record, "its record went, and came back");
+        }
 
         for answers in [1, 2] {
             assert_eq!(post(gateway.clone().router(), "sk", None, json!({})).await.0, 200);

@@ -237,9 +237,9 @@ impl Square {
         collateral - burned
     }
 
-    /// The root that the answer with this JSON `id` would have with no salt. Its claim must be right.
-    pub async fn unsalted_root(&self, id: &serde_json::Value) -> Root {
-        let id = id.as_str().unwrap().parse().unwrap();
+    /// The root that the answer in this completion would have with no salt. Its claim must be right.
+    pub async fn unsalted_root(&self, completion: &serde_json::Value) -> Root {
+        let id = completion["id"].as_str().unwrap().parse().unwrap();
         let answer = self.client.answer(AnswerRef::Id(id)).await.unwrap().receipt.answer;
         let claimed = self.client.transcripts_of(vec![answer]).await.remove(0);
         let root_with = |salt| {
@@ -248,6 +248,7 @@ impl Square {
             engine.commit(&run).root
         };
         assert_eq!(claimed.root, root_with(claimed.task.salt));
+        assert_eq!(completion["receipt"]["root"], claimed.root.to_string());
         root_with(Salt::NONE)
     }
 

@@ -53,6 +53,28 @@ async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_true_receipt_is_taken_though_two_of_its_signers_are_down() {
+    let mut square = Square::open().await;
+    let (user, cluster) = (square.party(PLENTY).await, square.client.cluster());
+    [0, 1].into_iter().for_each(|replica: ReplicaId| square.judge.stop(replica));
+    let keys = [0, 1, 2].map(|replica| square.judge.secrets(replica).identity());
+    let server = square.rogue("server", move |deal| {
+        let keys = keys.clone();
+        async move {
+            let body = deal.claim(&deal.truth).await.unwrap().body;
+            let receipt =
+                CertifiedReceipt::signed_by(keys.each_ref(), cluster, body, deal.party.key());
+            vec![deal.says(&deal.truth), Delivery::Receipt(receipt)]
+        }
+    });
+    let client = Client::connect(square.judge.cluster());
+    let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
+    let receipt = buyer.buy(purchase(&user, &[&server.await])).await.unwrap().signed.unwrap();
+    assert!(receipt.holds(square.client.genesis()));
+    assert_eq!(receipt.certificate.map(|it| it.replica), [0, 1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_purchase_gets_three_signatures_with_two_replicas_down_and_its_buyer_reads_nothing() {
     let mut square = Square::open().await;
     let (user, server) = (square.party(PLENTY).await, square.plain_server("server").await);

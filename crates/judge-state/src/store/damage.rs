@@ -125,10 +125,18 @@ impl Specimen {
         copy
     }
 
+    /// The checkpoint that a copy opens at. Its tables are small, so the start itself must find any damage.
+    fn open_whole(&self, copy: &Path, damage: &str) -> io::Result<u64> {
+        Ok(self.read(&FileState::open(copy)?, damage).expect(damage))
+    }
+
     /// The checkpoint that a copy opens at, if every table counts as large. Panics if it gives any other
     /// row than that one's, or if it opens and only a digest then shows the damage.
     fn open(&self, copy: &Path, damage: &str) -> io::Result<u64> {
-        let state = open_as_large(copy)?;
+        self.read(&open_as_large(copy)?, damage)
+    }
+
+    fn read(&self, state: &FileState, damage: &str) -> io::Result<u64> {
         let export = state.export()?;
         let expected = &self.history[export.position.index as usize];
         // Each table is asked first as the rules would ask, since an export checks itself.
@@ -210,8 +218,17 @@ fn random_damage_to_any_file_is_refused_or_leaves_the_rows_of_one_checkpoint() {
     for (seed, (kind, files)) in (0..count).zip(files.iter().cycle()) {
         let (copy, mut random) = (specimen.copy(), ChaCha8Rng::seed_from_u64(seed));
         let file = &files[random.random_range(0..files.len())];
+        let twin = specimen.copy();
+        let mut twins_random = ChaCha8Rng::seed_from_u64(seed);
+        damage(
+            &twin.path().join(&files[twins_random.random_range(0..files.len())]),
+            &mut twins_random,
+        );
         let what = damage(&copy.path().join(file), &mut random);
         let what = format!("{what} at {}, seed {seed}", file.display());
+        if let Err(error) = specimen.open_whole(twin.path(), &what) {
+            assert!(matches!(Stopped::disk(&error), Stopped::DiskFailed(_)), "{what}: {error}");
+        }
         let outcome = match specimen.open(copy.path(), &what) {
             Ok(index) if index == latest => "unharmed",
             Ok(_) => "an earlier checkpoint",
@@ -243,6 +260,7 @@ fn a_journal_cut_under_tables_that_have_later_rows_is_refused() {
         for _ in 0..3 {
             assert!(open_as_large(copy.path()).is_err());
         }
+        assert!(specimen.open_whole(copy.path(), journal).is_err());
     }
 }
 

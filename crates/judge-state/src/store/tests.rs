@@ -273,6 +273,30 @@ fn an_export_does_not_see_later_checkpoints() {
 }
 
 #[test]
+fn pruned_games_of_a_snapshot_leave_every_export_at_once_and_the_disk_a_file_at_a_time() {
+    let directory = TempDir::new().unwrap();
+    let state = Arc::new(FileState::open(directory.path()).unwrap());
+    let key = |place: u64| Bytes::copy_from_slice(&(place << 20).to_be_bytes());
+    // A snapshot closes a file after 32 MiB, and so makes two rows into one.
+    let (table, value) = (Table::Stories as u8, Bytes::from(vec![0; 16 << 20]));
+    let mut staged = state.stage().unwrap();
+    for place in 0..6 {
+        staged.extend(vec![Row { table, key: key(place), value: value.clone() }]).unwrap();
+    }
+    staged.install(at(1)).unwrap();
+    let prune = |first| {
+        let mut buffer = Buffer::new(state.clone(), Halt::default());
+        buffer.put(Table::Singles, FIRST_GAMES, key(first));
+        state.checkpoint(&buffer.freeze(), at(first)).unwrap();
+        let exported = contents(&state).1.into_iter().filter(|row| row.table == table);
+        let stored = (0..6).filter(|&place| state.get(table, &key(place)).unwrap().is_some());
+        (Vec::from_iter(exported.map(|row| row.key)), Vec::from_iter(stored))
+    };
+    assert_eq!(prune(3), (vec![key(3), key(4), key(5)], vec![2, 3, 4, 5]));
+    assert_eq!(prune(6), (vec![], vec![]));
+}
+
+#[test]
 fn pruned_games_leave_every_export_and_the_disk_even_from_the_newest_file() {
     let directory = TempDir::new().unwrap();
     let key = |answer: u64| Bytes::copy_from_slice(&answer.to_be_bytes());

@@ -15,7 +15,9 @@ use tollgate_protocol::{
     AnswerNo, AnswerRef, Batch, ClusterId, Economics, Event, GameParams, Query, Receipt, Refusal,
     Reply, Topics, Transaction, encode,
 };
-use tollgate_wire::{Addresses, Dial, Directory, Judge, ReplicaId};
+use tollgate_wire::{
+    Addresses, Dial, Directory, Judge, PayloadList, ReplicaId, Response, Submission,
+};
 
 use crate::test_market::{OUTPUT, TestMarket};
 
@@ -109,12 +111,25 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let mut forged = bench.test_market.claim(server.key(), 1);
     std::sync::Arc::make_mut(&mut forged.payload).prompt = OUTPUT.to_vec();
     let unknown = Transaction::challenge(AnswerNo(u64::MAX));
-    let outcomes = tokio::join!(
-        bench.server.file(forged),
-        bench.server.file(filing),
-        bench.server.transact(unknown)
-    );
-    assert!(matches!(outcomes, (Err(Refusal::BadPayload(_)), Ok(_), Err(Refusal::UnknownAnswer))));
+    let payloads = PayloadList::new([encode(&forged.payload), encode(&filing.payload)]);
+    let batch = signed(cluster, &[forged.claim.into(), filing.claim.into(), unknown]);
+    let submission = Submission::new(0, None, batch.into()).with_payloads(payloads);
+    let outcomes = loop {
+        let Ok(judge) = bench.judge.cluster().dial(bench.judge.ready().await).await else {
+            continue;
+        };
+        let ack = judge.submit(stream::iter([submission.clone()]).boxed()).next().await;
+        match ack.map(|ack| ack.response) {
+            Some(Response::Outcomes(outcomes)) => break outcomes,
+            Some(Response::Refused(refusal)) => assert!(matches!(refusal, Refusal::Busy { .. })),
+            _ => {}
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    };
+    assert!(matches!(
+        outcomes[..],
+        [Err(Refusal::BadPayload(_)), Ok(_), Err(Refusal::UnknownAnswer)]
+    ));
     assert_eq!(bench.client.overview().await.counts.claimed, 1);
 }
 

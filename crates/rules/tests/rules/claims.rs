@@ -159,17 +159,25 @@ fn an_output_that_is_cut_short_or_runs_past_its_stop_is_refused() {
 #[test]
 fn extreme_fields_are_refused_and_block_nothing() {
     let mut room = Harness::new();
-    for task in [
-        Task { max_tokens: u32::MAX, ..task() },
-        Task { max_tokens: 0, ..task() },
-        Task { prompt_len: u32::MAX, ..task() },
-        Task { prompt_len: 0, ..task() },
-        Task { stop: vec![1; 9], ..task() },
-        Task { stop: vec![u32::MAX], ..task() },
+    for (extreme, flaw) in [
+        (Task { max_tokens: u32::MAX, ..task() }, None),
+        (Task { max_tokens: 0, ..task() }, Some(BadPayload::StopRule)),
+        (Task { prompt_len: u32::MAX, ..task() }, Some(BadPayload::WrongPrompt)),
+        (Task { prompt_len: 0, ..task() }, Some(BadPayload::WrongPrompt)),
+        (Task { stop: vec![1; 9], ..task() }, Some(BadPayload::OverLimit)),
+        (Task { stop: vec![u32::MAX], ..task() }, Some(BadPayload::OutsideVocabulary)),
     ] {
-        let filing = filing(&TOY.manifest, room.order(task), &PROMPT, &[0, 0, 9], &Run::honest());
-        let refusal = refusal_of(&mut room, filing);
-        assert!(matches!(refusal, Refusal::Malformed(_) | Refusal::BadPayload(_)), "{refusal}");
+        let is_in_header = extreme.stop == task().stop;
+        let filing =
+            filing(&TOY.manifest, room.order(extreme), &PROMPT, &[0, 0, 9], &Run::honest());
+        assert_eq!(filing.payload.check(CLUSTER).err(), flaw);
+        if is_in_header {
+            let refusal = room.refusal(SERVER, &filing.claim.into());
+            let over_limit = Refusal::from(BadPayload::OverLimit);
+            assert!(matches!(refusal, Refusal::Malformed(_)) || refusal == over_limit, "{refusal}");
+        } else {
+            assert_eq!(admitted(filing).err(), flaw.map(Refusal::from));
+        }
     }
     let mut dear = room.order(task());
     dear.tariff.output_token = Credits(u64::MAX / 3 + 1);

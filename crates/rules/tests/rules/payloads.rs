@@ -64,3 +64,20 @@ fn the_longest_payload_fits_its_limits_and_anything_more_is_refused() {
         assert_eq!(payload.check(CLUSTER), Err(BadPayload::OverLimit));
     }
 }
+
+#[test]
+fn tokens_hidden_past_the_stated_length_are_noticed() {
+    let tokens = vec![1; LEN];
+    let whole = filing_of(&TOY.manifest, &tokens, &[], &tokens);
+    for len in EDGES.into_iter().skip(1) {
+        let short = filing_of(&TOY.manifest, &tokens[..len], &[], &tokens[..len]);
+        let mut payload = Payload::clone(&short.payload);
+        payload.context.task.prompt_root = tokens_root(&tokens);
+        assert_eq!(payload.check(CLUSTER), Err(BadPayload::WrongPrompt));
+
+        let mut short = short;
+        assert_eq!(short.check(CLUSTER), Ok(()));
+        short.claim.output_root = whole.claim.output_root;
+        assert_eq!(short.check(CLUSTER), Err(tollgate_protocol::Refusal::WrongRoot));
+    }
+}

@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerNo, AnswerView, By, GameParams, OutputKey, Page, Query, Refusal, Reply, Scope, Status,
-    Transaction,
+    AnswerNo, AnswerView, By, GameParams, Page, Query, Refusal, Reply, Scope, Status, Transaction,
 };
 use tollgate_rules::{FIRST_GAMES, MemoryStore, Rules, Store, Table};
 
 use crate::harness::*;
-use crate::toy::{OUTPUT, Run, SALT, task};
+use crate::toy::{OUTPUT, Run, task};
 
 const CAUGHT: AnswerNo = AnswerNo(0);
 const UPHELD: AnswerNo = AnswerNo(1);
@@ -139,9 +138,7 @@ fn answers_of_a_week_ago_can_be_replayed_defended_and_overturned() {
     room.wait(1);
     let transcripts = room.rules.kept_claims(&Scope::Only(vec![right, wrong])).items;
     assert_eq!(transcripts.len(), 2);
-    assert!(
-        transcripts.iter().all(|it| it.summary.output_root == OutputKey::of(SALT).root(&OUTPUT))
-    );
+    assert!(transcripts.iter().all(crate::retention::names_the_toys_tokens));
     room.play_out(right, &[(SERVER, &truth), (WATCHER, &lie)]);
     room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &truth)]);
     room.wait(0);

@@ -1,11 +1,13 @@
 //! W45. An answer's tokens are kept for the retention after it is settled, however late that is.
 
-use tollgate_protocol::{AnswerNo, AuditStatus, By, GameParams, OutputKey, Scope, Status};
+use tollgate_protocol::{
+    AnswerNo, AuditStatus, By, GameParams, KeptClaim, OutputKey, Scope, Status,
+};
 use tollgate_rules::{Store, Table};
 
 use crate::auditing::{LONG_TICKS, audited, audited_with, pass};
 use crate::harness::*;
-use crate::toy::{OUTPUT, Run, SALT};
+use crate::toy::{LENGTHS, OUTPUT, Run, SALT, TOY, task};
 
 const WINDOW_MS: u64 = SETTINGS.challenge_window_ms;
 const RETENTION_MS: u64 = SETTINGS.retention_ms;
@@ -14,7 +16,13 @@ const DELAYS_MS: [u64; 5] = [0, 1, RETENTION_MS - 1, RETENTION_MS, RETENTION_MS 
 
 fn has_tokens(room: &Harness, answer: AnswerNo) -> bool {
     let found = room.rules.kept_claims(&Scope::Only(vec![answer])).items;
-    found.iter().any(|it| it.summary.output_root == OutputKey::of(SALT).root(&OUTPUT))
+    found.iter().any(names_the_toys_tokens)
+}
+
+pub fn names_the_toys_tokens(KeptClaim { summary, .. }: &KeptClaim) -> bool {
+    summary.start_root == TOY.manifest.image.start_root(&task())
+        && summary.output_root == OutputKey::of(SALT).root(&OUTPUT)
+        && summary.lengths == LENGTHS
 }
 
 fn spared_rows(room: &Harness) -> usize {

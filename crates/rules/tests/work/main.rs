@@ -63,6 +63,10 @@ fn assert_little_work(play: impl FnOnce(Meter)) {
         let steps = if has_steps { inspector.costs_ns.len() } else { 1 };
         let worst = worst.entry(kind).or_default();
         worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total / steps as u64);
+        if kind == "step of a payload" {
+            // Its steps are so many that a mean would hide one large block.
+            worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_max);
+        }
         worst.freed_blocks = worst.freed_blocks.max(freed_blocks / steps as u64);
         worst.rows_read = worst.rows_read.max(read.rows / steps);
         worst.metered_us =

@@ -58,7 +58,15 @@ fn an_audited_purchase_delivers_only_a_right_answer_and_pays_only_for_that() {
     // This key's first answer is the cheater's, so the retry must buy a second, and only once.
     let both = ["server-0", "cheater-0"];
     let [again, retried] = [(); 2].map(|()| local.order("lie false", &both, json!({})).1);
-    assert_eq!(again["receipt"]["tokens"], right["receipt"]["tokens"]);
+    for receipt in [&again["receipt"], &right["receipt"]] {
+        let run =
+            "run --json --model tiny --raw --prompt Why? --max-tokens 12 --seed 1 --temperature 1";
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        command.args(run.split(' ')).args(["--salt", receipt["salt"].as_str().unwrap()]);
+        let truth: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+        assert!(truth["root"].is_string());
+        assert_eq!([&receipt["root"], &receipt["tokens"]], [&truth["root"], &truth["tokens"]]);
+    }
     assert_eq!(again["id"], retried["id"]);
     assert_eq!(local.read(&format!("answers/{}", again["id"].as_str().unwrap()))["audited"], true);
 

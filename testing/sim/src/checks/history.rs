@@ -79,6 +79,13 @@ pub struct Knowledge {
     horizon: Horizon,
 }
 
+impl Knowledge {
+    /// The claims must still be kept, but their tokens may be lost.
+    pub fn forget_tokens(&mut self) {
+        self.answers.values_mut().for_each(|answer| answer.tokens = None);
+    }
+}
+
 impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().flat_map(|errand| {

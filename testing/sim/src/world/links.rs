@@ -280,9 +280,10 @@ impl Sellers for Interface {
 
 impl Seller for Line {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        // A line lasts for one order. All count as one connection that has had a sale, so runs begin before their reads.
-        const SPONSOR: Option<PartyKey> = Some(PartyKey([0; 32]));
-        self.ask(|server: &Server| server.take(order, prompt, SPONSOR).deliveries)
+        // A line lasts for one order. On three seeds in four, all count as one connection that has had a
+        // sale, so runs begin before their reads.
+        let sponsor = (self.world.scenario.seed % 4 != 3).then_some(PartyKey([0; 32]));
+        self.ask(move |server: &Server| server.take(order, prompt, sponsor).deliveries)
     }
 
     fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {

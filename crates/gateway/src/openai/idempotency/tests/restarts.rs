@@ -294,6 +294,7 @@ async fn a_gateway_that_is_out_of_files_neither_takes_up_a_purchase_nor_buys_ano
     let unseen = ordered(&other, &ann, b"unseen").await.nonce;
     // A gateway needs a file for a new purchase only if its log is not open yet.
     let unsaved = request(&beside(cache.path(), 3), &ann, b"new").await;
+    let logged = request(&first, &ann, b"logged").await;
     // No file may be closed from here on.
     for gateway in [&first, &other] {
         while !gateway.store.log().logs().files().unwrap().is_empty() {
@@ -308,11 +309,16 @@ async fn a_gateway_that_is_out_of_files_neither_takes_up_a_purchase_nor_buys_ano
         try_request(&first, &ann, b"unseen").await.is_err(),
         !unsaved.save().await,
     ];
+    let is_logged = logged.save().await;
     drop(files);
     assert_eq!(refusals, [true; 4]);
     assert!(!request(&first, &ann, b"taken").await.is_retry, "two requests have one answer");
     assert_eq!(request(&first, &ann, b"seen").await.nonce, seen);
     assert_eq!(request(&first, &ann, b"unseen").await.nonce, unseen);
+
+    kill(&first);
+    let retry = request(&beside(cache.path(), 11), &ann, b"logged").await;
+    assert!(!is_logged || retry.nonce == logged.nonce, "it would buy what it has not saved");
 }
 
 /// The retry is sent at once, and waits in the port's backlog for ten minutes.
