@@ -68,7 +68,7 @@ def draw_purchase(seed, n, sellers, honest, shape, model):
     body |= {"provider": {"only": only}} if only else {}
     habits = ["patient"] * 6 + ["impatient", "hangs-up", "leaves", "repeats", "twice-at-once"]
     key, habit = f"key-{seed}-{n}" if r.random() < 0.6 else None, r.choice(shape.get("habits", habits))
-    return {"n": n, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key,
+    return {"n": n, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
             "habit": habit if key or habit not in ("repeats", "twice-at-once") else "patient"}
 
 
@@ -231,7 +231,7 @@ class Clients:
     def attempt(self, purchase, gateway, habit, r, is_recorded=True):
         body, parts, status, sent = purchase["body"], [], None, now()
         hangs_up = habit in ("hangs-up", "leaves")
-        connection = http.client.HTTPConnection(gateway.host, 8400, timeout=1 if habit == "impatient" else PATIENCE)
+        connection = http.client.HTTPConnection(gateway.host, 8400, timeout=1 if habit == "impatient" else purchase["patience"])
         headers = {"Authorization": "Bearer sk-" + purchase["user"], **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
         response, outcome = None, "broken"
         try:

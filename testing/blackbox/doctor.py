@@ -255,6 +255,8 @@ spoils("receipts-signed", "one replica signs twice")(resigned(lambda signed: sig
 spoils("receipts-signed", "a signature is false")(resigned(lambda signed: signed[:-20] + "0" * 20))
 edit("receipts-signed", "a receipt is unsigned", lambda r: delivered(r)["receipt"], signed=None)
 edit("receipts-signed", "a receipt states another price", lambda r: delivered(r)["receipt"], price=0)
+edit("listed", "a list has another price", lambda r: r.of["usage"][0]["rows"][0], price="0")
+spoils("listed", "the lists are empty")(lambda r, events: [usage["rows"].clear() for usage in r.of["usage"]])
 edit("private", "a stranger is given tokens", lambda r: r.of["pry"][0], got=True)
 edit("private", "the feed has tokens", lambda r: r.of["bulletin"][0], with_tokens=[0])
 spoils("private", "salts are public")(lambda r, events: [search.update(found=["salt"]) for search in r.of["search"]])

@@ -377,10 +377,12 @@ class Market:
         pair = ",".join(str(cores[(2 * self.judges.index(judge) + i) % len(cores)]) for i in (0, 1))
         judge.program = ["taskset", "-c", pair, "env", f"LD_PRELOAD={library}", f"HANG={self.dir}/keys/{judge.name}.hang", BINARY]
 
-    def hung(self, judge, at, **expected):
-        """No flush of this replica's returns, from the next one (`any`), or from that of its `log` directory."""
+    def hung(self, judge, at, only="", **expected):
+        """No flush of this replica's returns, from the next one (`any`), or from that of its `log` directory or of a `segment`.
+        With `only`, the flushes of files whose paths lack that text go on."""
         armed, hung = self.dir / f"keys/{judge.name}.hang.{at}", self.dir / f"keys/{judge.name}.hang"
-        return self.fault("hang", [judge], lambda: (armed.touch(), until(f"the disk of {judge.name} to hang", hung.exists)), hung.unlink, **expected)
+        draft = armed.with_suffix(".draft")
+        return self.fault("hang", [judge], lambda: (draft.write_text(only), draft.rename(armed), until(f"the disk of {judge.name} to hang", hung.exists)), hung.unlink, **expected)
 
     @contextlib.contextmanager
     def attacked(self, what, nodes):

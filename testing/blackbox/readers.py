@@ -1,6 +1,7 @@
 """Readers of tokens: an admitted key and the buyers, who must get every one, and strangers, who must get none."""
 
 import contextlib
+import csv
 import json
 import os
 import random
@@ -94,8 +95,16 @@ class Readers:
             status, got = self.content(id, user, PATIENCE_S)
             contents.append({"id": id, "status": status, "tokens": got["tokens"] if status == 200 else None})
         self.note("contents", contents=contents, log_time=Judge(self.market).overview()["now"])
+        self.read_usage()
         if not self.market.is_public:
             self.search()
+
+    def read_usage(self) -> None:
+        for gateway in self.market.live(self.market.of("gateway")):
+            for user in sorted({user for _, user in self.clients.receipts}):
+                status, text = get((gateway.host, 8400), "/v1/usage.csv", PATIENCE_S, {"Authorization": "Bearer sk-" + user})
+                rows = list(csv.DictReader(text.splitlines())) if status == 200 else None
+                self.note("usage", at=gateway.name, user=user, back=now(), rows=rows)
 
     def public_log(self) -> bytes:
         """What a follower still has of it."""

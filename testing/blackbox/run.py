@@ -20,6 +20,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import absences  # noqa: F401 (it registers scenarios)
 import checks
+import crowds  # noqa: F401 (it registers scenarios)
 import doctor
 import judge_faults  # noqa: F401 (it registers scenarios)
 import sdks  # noqa: F401 (it registers a scenario)

@@ -3,6 +3,8 @@ and some watcher is at work for about a third of every window or more. So the ch
 import contextlib
 import random
 import shutil
+import struct
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from time import sleep
 
@@ -134,6 +136,21 @@ class Stage:
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(bond, range(count)))
         return seeds
+
+    def pad_log(self):
+        """Bonded keys put some 600 KB a second in the log. Setting the result ends that."""
+        over, junk = threading.Event(), struct.pack("<BQII3000x", 4, 1 << 60, 0, 3000)
+
+        def pad(signer):
+            judge, batch = Judge(self.m), signer.batch(self.pest.cluster, [wire.act("stake", 100_001), *[junk] * 10])
+            while not over.wait(0.2):
+                try:
+                    judge.line().submit(batch, 2)
+                except OSError:
+                    judge.move_on()
+        for seed in self.bond_flooders(4):
+            self.c.spawn(pad, wire.Signer(bytes.fromhex(seed)))
+        return over
 
     def wake(self, old):
         """A process that has been replaced is running again. It is read at like any replica, and must not say that it is ready."""
@@ -732,10 +749,12 @@ def hung_disk(s):
     leader, victim, *rest = s.roles()
     with m.cut(parties, [leader, *rest], leaves_a_way=True):
         sleep(4)
-    # Each of these orders puts some 50 KB in the log.
+    # Each of these orders has some 50 KB of tokens. Those lie beside the log, so refused proofs fill that.
     large = s.c.buy_steadily(12, schema={"type": "string", "maxLength": 280}, words=2, tokens=4, **{"from": [server.name for server in s.servers]})
+    padding = s.pad_log()
     with m.hung(victim, "log", serves=True):
         large.set()
+        padding.set()
         for server in s.servers:
             s.pest.besiege(server)
         sleep(30)

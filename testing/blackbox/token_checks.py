@@ -128,3 +128,26 @@ def private(r: Any) -> Cases:
         # A place that lacks even the public root has shown nothing.
         if end["status"] == "final" and not end["games"] and (search["has_root"] or found):
             yield f"{search['place']} has the {found} of {r.tell(end)}" if found else None
+
+
+@check("97")
+def listed(r: Any) -> Cases:
+    """A gateway lists each answer once, under its own user, with its price (an ordered audit included) and its fate.
+    Each that was delivered is in some list, unless a gateway that was asked for it has lost its disk since."""
+    ids = set()
+    for usage in r.of["usage"]:
+        rows = usage["rows"] or []
+        is_sound = usage["rows"] is not None and len({row["id"] for row in rows}) == len(rows)
+        yield None if is_sound else f"{r.when(usage)} gave {usage['user']} no list, or an answer twice"
+        for row in rows:
+            ids.add(row["id"])
+            if end := r.ends.get(row["id"]):
+                shown = usage["user"], int(row["price"]), row["overturned"] == "true", row["refunded"] == "true"
+                price = end["price"] + (end["audit"]["price"] if end["audit"] and end["audit"]["ordered"] else 0)
+                true = r.named[end["user"]], price, end["status"] == "overturned", end["refunded"]
+                yield None if shown == true else f"{r.when(usage)} lists {shown} for {true}: {r.tell(end)}"
+    for receipt in r.receipts if r.of["usage"] else []:
+        tries = r.attempts[receipt["attempt"]["n"]]
+        faults = [fault["what"] for a in tries for fault in r.faults(a["sent"], float("inf"), a["gateway"])]
+        if "wipe" not in faults and "old" not in faults:
+            yield None if receipt["id"] in ids else f"no gateway lists {receipt['id'][:8]}, given to {r.when(receipt)}"

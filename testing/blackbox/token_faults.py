@@ -1,8 +1,10 @@
 """Scenarios aimed at the tokens that replicas keep beside the log, with long and repeated prompts among short ones."""
 
+import contextlib
 import random
 import shutil
 import threading
+from collections.abc import Sequence
 from time import sleep
 from typing import Any
 
@@ -10,7 +12,7 @@ import damage
 from clients import WORDS
 from judge_faults import QUICK_PLAYS
 from market import Stuck, get, now, until
-from scenarios import scenario
+from scenarios import BRIEF, scenario
 
 # With the default horizon of two windows, a few long answers fill a server, and little reaches the judge. A false
 # challenger would have four minutes for a move on the longest answers, so only watchers play on those.
@@ -258,3 +260,39 @@ def busy_backup(s: Any) -> None:
     buy_long(s)
     s.note("restore", mirror=status(s.mirror))
     s.hold(0, m.down([s.mirror], "wipe"))
+
+
+@scenario(**BRIEF, hosts={"hangs": True})
+def hung_segments(s: Any) -> None:
+    """The disk of the follower that all parties use hangs in the flush of a segment, and then the leader's. Then only
+    the segments hang, of two followers and at last of the leader. Purchases must go on meanwhile."""
+    m, (leader, victim, *rest) = s.m, s.roles()
+    with m.cut(s.servers + s.watchers + s.gateways, [leader, *rest], leaves_a_way=True):
+        sleep(4)
+    s.c.buy_steadily(3, words=300)
+
+    def hang(judges: Sequence[Any], only: str) -> None:
+        with contextlib.ExitStack() as hung:
+            for judge in judges:
+                hung.enter_context(m.hung(judge, "segment", only, serves=True))
+            s.pest.besiege(s.servers[0])
+            sleep(18)
+            s.buy_some()
+        s.recover()
+
+    hang([victim], "")
+    hang(s.roles()[:1], "")
+    hang(s.roles()[1:3], "/payloads/")
+    hang(s.roles()[:1], "/payloads/")
+
+
+@scenario(**{**MICRO, "challengers": {"speed": 100}}, **SHORT_LOG, pests=0)
+def long_game(s: Any) -> None:
+    """A right answer of 100,000 tokens is challenged, as its server and two replicas come back with empty disks."""
+    m, server = s.m, s.servers[0]
+    s.c.buy_at_once(1, start=lambda r: r.choice(TEXTS)[:100_000], **{"from": [server.name]})
+    until("its claim", lambda: any(claim["positions"] > 100_000 for claim in list(s.c.claims.values())))
+    with m.down([server, *s.roles()[:2]], "wipe"):
+        s.pest.besiege(server)
+    s.recover()
+    s.settling += 240  # What the false challenger has for its last move.
