@@ -175,3 +175,38 @@ No test of that commit has gone, been renamed or become ignored. The reviews of 
 | `a_retry_with_no_key_pays_once_though_its_gateway_has_restarted` (`aff7276`) | Both assertions stand, but it waits for the purchase to be forgotten. A gateway that dies just after a response may give the same request the same answer, at no charge. A new test pins the other side |
 | `stale-read-on-a-follower.patch` (`68a04cc`) | It plants the same fault, one entry early. *Measured:* run 8 breaks Linearizability |
 | `sim` sets a ration of seats, and a watcher has its second key back | The first keeps seats open, as they were. The second adds runs with two keys, on cores for each |
+
+## Tokens beside the log
+
+A model that wrote none of it read every change to an existing test, simulator check and history rule from `6040f371` to `832ed8cf`. An earlier reading had found 12 that were looser, but its list was lost, so these may be others.
+Each restored test passes, so none had been hiding a fault.
+
+| Test | How it was looser | Now |
+|---|---|---|
+| `sim`'s salvages | The disks were lost only once the survivor had refilled | They are lost as soon as it has the entry, as before. Only its tokens are then excused |
+| `sim`'s sales | Every order came on a connection that had had a sale | On one seed in four none does, as before |
+| `random_damage_to_any_file_…`, `a_journal_cut_under_tables_…` | They no longer made an ordinary start, and a read that failed after a start counted as a refusal | Each damage also meets an ordinary start, which must refuse or give every row |
+| `pruned_tokens_leave_every_export_…` | Deleted with its table. No other test pruned a snapshot's files | The same on games |
+| `a_question_for_two_replicas_…` | One read could take two windows | Each has one |
+| `extreme_fields_are_refused_…` | Any flaw of the payload passed, and most cases never reached the rules | Each names its flaw, and the rules meet each extreme header |
+| `tokens_hidden_past_the_stated_length_are_noticed` | Deleted with the chunks | The same on payloads |
+| `an_order_has_only_one_encoding` | Deleted | Every value of every byte, of an order and of its header |
+| The tests of retention, and `answers_of_a_week_ago_…` | They compared only the output | The prompt too, by the start root |
+| `among_a_million_games_no_check_moves_…` | A payload's allocations were averaged over its steps | Its peak is held to one check's limit too |
+| `an_audited_purchase_delivers_only_a_right_answer_…` | Tokens were compared, and not roots | Both roots are held to `tollgate run` |
+| Two tests of the gateway's `receipt.root` | They read the root at the judge | The response must state it too |
+| `a_retry_with_no_key_pays_once_though_its_clients_close_…` | It removed the gateway's folder, and dropped "it is saved" | It runs with the folder too |
+| `a_gateway_that_is_out_of_files_…` | The new purchase moved to a fresh gateway | A busy one must refuse it or have saved it |
+| `a_true_receipt_is_borne_out_with_two_replicas_down_…` | Its successor has no signer that is down | `a_true_receipt_is_taken_though_two_of_its_signers_are_down` |
+| `bad_input_gets_a_typed_refusal_…` | Its three transactions no longer shared a batch | They do |
+| `a_request_that_is_never_finished_…` | A failure to connect counted as being hung up on | It connects first |
+
+These stay as they are.
+
+| Test | Finding |
+|---|---|
+| `any_number_of_users_leave_a_quarter_of_the_files_…` | **Weaker, with the product.** Of 64 places, greedy users leave 56 users served, and not 64. The old assertion allows no user a second request, which was the bug that `3f16e4a2` fixed |
+| `sim` loses a third disk only once the last has refilled | Weaker, with the product: a replica now serves before it has its tokens, and the manual counts it as lost until then |
+| `purges_its_log` has four deadlines, and `a_wiped_replica_takes_a_snapshot_…` up to five times the claims | Set-up. A claim takes a quarter of the log that it did. `the_log_stays_within_its_retention` is unchanged |
+| Points of mixed order now verify | The rule changed on purpose, for batches. Those of small order are still refused |
+| Eight tests of claims in pieces; two of audits that needed no fetch | Their mechanisms are gone |

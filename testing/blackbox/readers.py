@@ -102,7 +102,8 @@ class Readers:
     def read_usage(self) -> None:
         for gateway in self.market.live(self.market.of("gateway")):
             for user in sorted({user for _, user in self.clients.receipts}):
-                status, text = get((gateway.host, 8400), "/v1/usage.csv", PATIENCE_S, {"Authorization": "Bearer sk-" + user})
+                key = {"Authorization": "Bearer sk-" + user}
+                status, text = get((gateway.host, 8400), "/v1/usage.csv", PATIENCE_S, key)
                 rows = list(csv.DictReader(text.splitlines())) if status == 200 else None
                 self.note("usage", at=gateway.name, user=user, back=now(), rows=rows)
 
