@@ -345,7 +345,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
 | [X43, X44](crowd-after-outage.md) | After a long outage, a crowd keeps a watcher out, or the clock paused, too long | [Yes](../docs/guarantees.md#open-bugs) |
-| [X45, X46](real-traffic.md#open) | An idle server refuses long orders; a damaged log lets a retry pay twice | [Yes](../docs/guarantees.md#open-bugs) |
+| [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
+| [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |

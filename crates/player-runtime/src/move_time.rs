@@ -52,10 +52,13 @@ impl ReplayRates {
     }
 
     /// By how much a deadline for `speed` allows that move too little, with a margin for error.
+    ///
+    /// Every deadline assumes that one thread has the floor speed. So the margin ends there, and no move
+    /// falls short at that speed.
     pub fn shortfall(&self, manifest: &Manifest, lengths: Lengths, speed: Speed) -> Work {
         let needed_us = (self.time_for(manifest, lengths).0 as f64 * MARGIN) as u64;
-        let allowed = speed.time_for(manifest.worst_move(Side::Server, lengths));
-        Work(needed_us.saturating_sub(allowed.0))
+        let at_floor = manifest.worst_move(Side::Server, lengths);
+        Work(needed_us.min(at_floor.0).saturating_sub(speed.time_for(at_floor).0))
     }
 
     /// The rate of the work that it is slowest at.

@@ -83,7 +83,7 @@ pub use query::{
     RecentSales, Record, Reply, Scope, Turn,
 };
 pub use refusal::{BadPayload, Fund, Refusal};
-pub use sale::{BusyCause, CROWDING, Decline, Delivery};
+pub use sale::{BusyCause, CROWDING, Decline, Delivery, Lack};
 pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};

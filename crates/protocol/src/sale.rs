@@ -66,6 +66,20 @@ pub enum Decline {
         /// When to send it again.
         retry_after_ms: u32,
     },
+    /// The server could not take the order even with nothing else under way or pending.
+    #[error("the server {0}; shorten the prompt or the length limit")]
+    TooLarge(Lack),
+}
+
+/// What a server has too little of for an order, however long that waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Lack {
+    /// The collateral is more than all its stake, free or locked.
+    #[error("has too little stake to back so long an answer")]
+    Stake,
+    /// It could not replay the answer within the judge's horizon.
+    #[error("is too slow to defend so long an answer")]
+    Speed,
 }
 
 /// Why a server is busy.
@@ -112,7 +126,8 @@ impl Decline {
             | Self::NotOffered
             | Self::WrongTariff { .. }
             | Self::Expiring { .. }
-            | Self::Unfunded { .. } => None,
+            | Self::Unfunded { .. }
+            | Self::TooLarge(_) => None,
         }
     }
 }

@@ -9,6 +9,9 @@
 //!
 //! The judge knows nothing of a run until its claim, and so would let the speed be lowered under it. The
 //! claim would then need more collateral than was set aside, or pass the cap. So the speed only rises while any sale is open.
+//!
+//! With nothing open or pending, the next order decides the speed. So what the server has sold before never
+//! keeps an order out for good. One that would not fit even then is [refused outright](Capacity::could_ever_hold).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -92,18 +95,22 @@ struct State {
     /// That of all its claims.
     claimed_us: u64,
     claims: u64,
-    last_claim_at: Instant,
+    last_claim_at: Option<Instant>,
     /// When it made the claims of about the last window, oldest first and some seconds apart.
     claim_times: VecDeque<Instant>,
     reservations: u64,
     shortfalls: Shortfalls,
     full: Option<(Full, Instant)>,
+    /// Whether it has turned an order away since it last measured itself.
+    has_refused: bool,
 }
 
 /// The load of one sale under way.
 pub(crate) struct Reservation {
     capacity: Arc<Capacity>,
     number: u64,
+    /// What its order allows, which may be far more than is set aside.
+    longest: Lengths,
     load: Work,
     /// The declared speed when it was last extended. The speed is no lower at its claim.
     speed: Option<Speed>,
@@ -125,11 +132,12 @@ impl Capacity {
             open_sales: 0,
             claimed_us: 0,
             claims: 0,
-            last_claim_at: Instant::now(),
+            last_claim_at: None,
             claim_times: VecDeque::new(),
             reservations: 0,
             shortfalls: Shortfalls::new(manifest, slack),
             full: None,
+            has_refused: false,
         };
         let capacity = Self {
             party,
@@ -139,13 +147,14 @@ impl Capacity {
             turn: Arc::default(),
         };
         // A server that is full opens all the same, and sells once there is room.
-        let _ = capacity.adjust().await;
+        let _ = capacity.adjust(None).await;
         capacity
     }
 
     /// Takes a new measurement. One that `was_beside_sales` shared the processors with them, so it can
     /// show only that the machine is faster than was thought.
     pub fn handle_measurement(&self, measured: Speeds, was_beside_sales: bool) {
+        self.state.lock().has_refused = false;
         let mut speeds = self.speeds.lock();
         if !was_beside_sales || measured.most > speeds.most {
             *speeds = measured;
@@ -157,11 +166,32 @@ impl Capacity {
         self.state.lock().full.filter(|(_, at)| at.elapsed() < FULL_FOR).map(|(why, _)| why)
     }
 
-    /// Whether an answer of these `lengths` will be granted once other sales are over, or answers that are
-    /// about to be settled.
+    /// Whether a better measurement might have let it take an order.
+    pub fn has_refused(&self) -> bool {
+        self.state.lock().has_refused
+    }
+
+    /// Whether an answer of these `lengths` would be granted if nothing else were open or pending. The cap
+    /// sets the least speed for it, and its shortfall only grows from there. The judge is known to have
+    /// at least the speed `read`.
+    pub fn could_ever_hold(&self, lengths: Lengths, read: Speed) -> bool {
+        let speed = self.settings().least_speed(self.load_of(lengths));
+        let mut state = self.state.lock();
+        let Speeds { most, rates, .. } = *self.speeds.lock();
+        let could = speed <= most.max(state.declared).max(read)
+            && state.shortfalls.admits_when_empty(lengths, Basis { speed, rates });
+        state.has_refused |= !could;
+        could
+    }
+
+    /// Whether an answer of these `lengths`, which it [could hold](Self::could_ever_hold), will be granted
+    /// once other sales are over, or answers that are about to be settled.
     pub fn will_fit_soon(&self, lengths: Lengths) -> bool {
         let is_settling = self.is_settling();
         let state = self.state.lock();
+        if state.pending_us == 0 {
+            return self.admit(state.declared, Speed::FLOOR).is_ok();
+        }
         let staying_us = if is_settling { 0 } else { state.pending_us };
         let load = Work(staying_us.saturating_add(self.load_of(lengths).0));
         self.admit(state.declared, self.settings().least_speed(load)).is_ok()
@@ -181,19 +211,18 @@ impl Capacity {
         Duration::from_millis(self.settings().challenge_window_ms)
     }
 
-    /// Goes back to the opening speed once a busy spell's answers are all settled, if the higher one limits
-    /// the sale of short answers.
+    /// Goes back to the opening speed once a busy spell's answers are all settled. Otherwise the next claim
+    /// would hold it to the higher one, at which some kinds of work may fall short.
     pub fn lower_speed_if_idle(self: &Arc<Self>) {
-        let window = self.window();
         let state = self.state.lock();
-        let is_idle = state.open_sales == 0 && state.last_claim_at.elapsed() > window;
-        if is_idle
-            && state.declared > self.speeds.lock().opening
-            && state.shortfalls.is_selective()
+        let Speeds { opening, rates, .. } = *self.speeds.lock();
+        if state.may_be_empty(self.window())
+            && state.declared > opening
+            && rates.is_some()
             && let Ok(turn) = self.turn.clone().try_lock_owned()
         {
             let capacity = self.clone();
-            tokio::spawn(async move { drop((capacity.adjust().await, turn)) });
+            tokio::spawn(async move { drop((capacity.adjust(None).await, turn)) });
         }
     }
 
@@ -205,16 +234,17 @@ impl Capacity {
     /// Declares its own speed again, since another process with its key may have declared another.
     pub async fn take_back(&self) {
         let _turn = self.turn.lock().await;
-        let _ = self.adjust().await;
+        let _ = self.adjust(None).await;
     }
 
-    /// One that holds nothing yet.
-    pub fn reservation(self: &Arc<Self>) -> Reservation {
+    /// One that holds nothing yet, for an order that allows this `longest` answer.
+    pub fn reservation(self: &Arc<Self>, longest: Lengths) -> Reservation {
         let mut state = self.state.lock();
         state.reservations += 1;
         Reservation {
             capacity: self.clone(),
             number: state.reservations,
+            longest,
             load: Work(0),
             speed: None,
         }
@@ -225,7 +255,8 @@ impl Capacity {
     }
 
     /// Reads the account, and declares what the load calls for. Gives the speed that the load needs.
-    async fn adjust(&self) -> Result<Speed, Full> {
+    /// It declares no more than that if the `longest` answer of the order at hand would then fall short.
+    async fn adjust(&self, longest: Option<Lengths>) -> Result<Speed, Full> {
         let State { claimed_us, claims, .. } = *self.state.lock();
         let account = self.party.client().account(self.party.key()).await;
         let Some(account) = account else { return Ok(self.state.lock().needed(self.settings())) };
@@ -238,11 +269,16 @@ impl Capacity {
             state.shortfalls.handle_reading(answers, account.speed);
 
             let needed = state.needed(self.settings());
-            let chosen = if account.obligations.is_empty() && state.shortfalls.is_selective() {
-                needed.clamp(speeds.opening, speeds.most)
-            } else {
-                speeds.choose(&account, needed)
-            };
+            let usual = Basis { speed: speeds.opening, rates };
+            let opening = longest.map_or(usual.speed, |it| state.shortfalls.ample_speed(it, usual));
+            let chosen =
+                if account.obligations.is_empty() && state.open_sales == 0 && rates.is_some() {
+                    needed.clamp(opening, speeds.most)
+                } else if opening > account.speed && !state.shortfalls.fit(usual) {
+                    Speeds { opening: account.speed, ..speeds }.choose(&account, needed)
+                } else {
+                    Speeds { opening, ..speeds }.choose(&account, needed)
+                };
             let is_allowed = if chosen > account.speed {
                 state.shortfalls.fit(Basis { speed: chosen, rates })
             } else {
@@ -293,6 +329,11 @@ impl Capacity {
 }
 
 impl State {
+    /// Whether no sale is open, and the `window` of its last claim has closed.
+    fn may_be_empty(&self, window: Duration) -> bool {
+        self.open_sales == 0 && self.last_claim_at.is_none_or(|at| at.elapsed() > window)
+    }
+
     fn needed(&self, settings: &GameParams) -> Speed {
         settings.least_speed(Work(self.pending_us.saturating_add(self.reserved_us)))
     }
@@ -302,7 +343,12 @@ impl Reservation {
     /// Sets aside the load of an answer of these `lengths`, and gives the [speed](Self::speed). It waits for
     /// the judge only if the declared speed may not do.
     pub async fn extend(&mut self, lengths: Lengths) -> Result<Speed, Full> {
-        let capacity = self.capacity.clone();
+        let granted = self.negotiate(lengths).await;
+        granted.inspect_err(|_| self.capacity.state.lock().has_refused = true)
+    }
+
+    async fn negotiate(&mut self, lengths: Lengths) -> Result<Speed, Full> {
+        let (capacity, longest) = (self.capacity.clone(), Some(self.longest));
         self.set(Some(lengths));
         if let Ok(speed) = self.grant(lengths, None) {
             return Ok(speed);
@@ -313,7 +359,7 @@ impl Reservation {
         }
         capacity.why_full().map_or(Ok(()), Err)?;
         // A declaration that its order gave up on could land later, under other sales. So it is seen through.
-        let adjusted = tokio::spawn(async move { (capacity.adjust().await, turn) });
+        let adjusted = tokio::spawn(async move { (capacity.adjust(longest).await, turn) });
         let (needed, _turn) = adjusted.await.map_err(|_| Full::Lagging)?;
         self.grant(lengths, Some(needed?))
     }
@@ -322,7 +368,10 @@ impl Reservation {
     /// that is set aside.
     fn grant(&mut self, lengths: Lengths, needed: Option<Speed>) -> Result<Speed, Full> {
         let mut state = self.capacity.state.lock();
-        let is_stale = needed.is_none() && state.shortfalls.needs_reading();
+        // Once the sale is open, the speed can no longer come down to let it grow.
+        let should_lower = state.may_be_empty(self.capacity.window())
+            && state.shortfalls.falls_short(self.longest);
+        let is_stale = needed.is_none() && (should_lower || state.shortfalls.needs_reading());
         let needed = needed.unwrap_or_else(|| state.needed(self.capacity.settings()));
         self.capacity.admit(state.declared, needed)?;
         if is_stale || !state.shortfalls.admits(lengths) {
@@ -345,7 +394,7 @@ impl Reservation {
         state.claimed_us += load.0;
         state.claims += 1;
         let now = Instant::now();
-        state.last_claim_at = now;
+        state.last_claim_at = Some(now);
         state.claim_times.pop_front_if(|at| now - *at > self.capacity.window() + SOON);
         if state.claim_times.back().is_none_or(|&at| now - at > SOON / 10) {
             state.claim_times.push_back(now);

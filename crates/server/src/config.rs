@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
-use tollgate_protocol::{AnswerId, CertifiedReceipt, Manifest, PartyKey, Refusal, Speed};
+use tollgate_protocol::{AnswerId, CertifiedReceipt, Lengths, Manifest, PartyKey, Refusal, Speed};
+use tollgate_vm::MAX_STEERING;
 
 use crate::outbox::Outbox;
 use crate::runner::Runner;
@@ -59,11 +60,13 @@ pub enum OpenError {
 impl Limits {
     /// Limits under which one user can have dozens of the longest orders under way, at the floor speed.
     pub fn for_model(manifest: &Manifest) -> Self {
+        let context = u64::from(manifest.context);
+        let most_steering = (MAX_STEERING as u64).div_ceil(Lengths::STEERING_A_TOKEN.into());
         Self {
             sales: 32_768,
             queued: 256,
             memory_bytes: None,
-            unclaimed_tokens: 64 * u64::from(manifest.context),
+            unclaimed_tokens: (64 * context).max(context + most_steering),
             speeds: Speeds::exactly(Speed::FLOOR),
         }
     }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, Credits, Decline, Lengths, Order, PurchaseView, Signed, Speed,
+    AccountView, AnswerId, BusyCause, Credits, Decline, Lack, Lengths, Order, PurchaseView, Signed,
+    Speed,
 };
 use tollgate_rules::{Quote, audit_price};
 
@@ -92,6 +93,12 @@ impl<'a> Deal<'a> {
 
     pub async fn read_purchase(self, places: &Semaphore) -> Result<PurchaseView, Decline> {
         ask(places, self.shared.config.client.purchase(self.order.signer, self.id)).await
+    }
+
+    /// The server's own.
+    async fn read_account(self) -> Result<AccountView, Decline> {
+        let account = self.shared.config.client.account(self.order.body.server);
+        ask(&self.shared.customer_queries, account).await?.ok_or(NO_STAKE)
     }
 
     /// What a claim with so much `output` takes from the user's balance.
@@ -212,7 +219,7 @@ impl<'a> Room<'a> {
             memory: take_memory(memory, task.prompt_len)?,
             _steering_memory: take_memory(steering_memory, steering)
                 .or_else(|_| take_memory(memory, steering))?,
-            reservation: deal.provider().capacity.reservation(),
+            reservation: deal.provider().capacity.reservation(deal.lengths(task.max_tokens)),
             collateral: Credits::ZERO,
             locked: Credits::ZERO,
         };
@@ -226,10 +233,15 @@ impl<'a> Room<'a> {
             return Ok(());
         }
         let lengths = self.deal.lengths(output);
+        let capacity = &self.deal.provider().capacity;
+        if !capacity.could_ever_hold(lengths, Speed::FLOOR)
+            && !capacity.could_ever_hold(lengths, self.deal.read_account().await?.speed)
+        {
+            return Err(Decline::TooLarge(Lack::Speed));
+        }
         let positions = lengths.prompt + output - self.memory.num_permits() as u32;
         self.memory.merge(take_memory(&self.deal.shared.memory, positions)?);
 
-        let capacity = &self.deal.provider().capacity;
         let why_full = |_| if capacity.will_fit_soon(lengths) { CROWDED } else { AT_CAP };
         let speed = timeout(JUDGE_PATIENCE, self.reservation.extend(lengths)).await;
         let speed = speed.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
@@ -253,16 +265,16 @@ impl<'a> Room<'a> {
     }
 
     async fn hold_stake(&mut self, collateral: Credits) -> Result<(), Decline> {
-        let Deal { shared, order, .. } = self.deal;
         let more = collateral.max(self.collateral) - self.collateral;
         let stake = &self.deal.provider().stake;
         let estimate = *stake.lock();
         let mut coming_free = Credits::ZERO;
         if !estimate.covers(more) {
-            let account = shared.config.client.account(order.body.server);
-            let account = ask(&shared.customer_queries, account).await?;
-            let funds = account.map(|account| account.funds).unwrap_or_default();
+            let funds = self.deal.read_account().await?.funds;
             stake.lock().handle_reading(estimate.mark(), funds.stake);
+            if collateral > funds.stake + funds.locked {
+                return Err(Decline::TooLarge(Lack::Stake));
+            }
             if self.deal.provider().capacity.is_settling() {
                 coming_free = funds.locked;
             }

@@ -104,8 +104,9 @@ impl Server {
     /// Has `measure` say again what the providers may declare, whenever that has held one back. An
     /// earlier measurement may have been made while the machine was busy. It never returns.
     pub async fn remeasure_when_full(self, measure: impl Fn() -> Speeds + Clone + Send + 'static) {
+        let has_refused = || self.0.providers.values().any(|it| it.capacity.has_refused());
         loop {
-            while self.why_full().is_none() {
+            while self.why_full().is_none() && !has_refused() {
                 tokio::time::sleep(FULL_FOR / 2).await;
             }
             self.0.config.player_runtime.idle().await;

@@ -104,9 +104,22 @@ impl Shortfalls {
         self.of_sale(lengths, self.basis) <= self.slack.0.saturating_sub(pending_us)
     }
 
-    /// Whether the speed is so high that some orders could be turned away for their shortfall.
-    pub fn is_selective(&self) -> bool {
-        self.of_claim(Lengths::plain(1, 1), self.basis) > 0
+    /// Whether it could on this `basis`, if nothing were pending either.
+    pub fn admits_when_empty(&self, lengths: Lengths, basis: Basis) -> bool {
+        self.of_sale(lengths, basis) <= self.slack.0
+    }
+
+    /// The speed of `basis`, halved until a sale of these `lengths` has no shortfall.
+    pub fn ample_speed(&self, lengths: Lengths, mut basis: Basis) -> Speed {
+        while basis.speed > Speed::FLOOR && self.of_sale(lengths, basis) > 0 {
+            basis.speed = Speed::new(basis.speed.floors() / 2);
+        }
+        basis.speed
+    }
+
+    /// Whether a sale of these `lengths` takes any of the slack.
+    pub fn falls_short(&self, lengths: Lengths) -> bool {
+        self.of_sale(lengths, self.basis) > 0
     }
 
     fn own_us(&self, basis: Basis) -> u64 {

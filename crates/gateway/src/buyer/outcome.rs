@@ -21,7 +21,10 @@ pub fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service 
             | Failure::Declined(Decline::Unfunded { .. }),
         ) => Service::Excused,
         Err(Failure::Declined(
-            Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. },
+            Decline::Busy { .. }
+            | Decline::Capped { .. }
+            | Decline::Expiring { .. }
+            | Decline::TooLarge(_),
         )) if !has_streamed => Service::Declined,
         Err(_) => Service::Failed,
     }
@@ -41,6 +44,8 @@ pub fn rank(failure: &Failure) -> u8 {
         Failure::Declined(Decline::Capped { .. }) => 0,
         Failure::Declined(Decline::Busy { .. }) => 1,
         Failure::Declined(Decline::Unfunded { .. }) => 2,
+        // It ends the purchase, so it counts only if every server says so.
+        Failure::Declined(Decline::TooLarge(_)) => 5,
         Failure::Declined(_) => 3,
         _ => 4,
     }

@@ -132,6 +132,9 @@ impl ApiError {
             Decline::Busy { .. } => {
                 Self { retry_after, ..Self::unavailable("overloaded", decline) }
             }
+            Decline::TooLarge(_) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "order_too_large", decline)
+            }
             Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))
                 if *decline != Decline::no_auditor() =>
             {

@@ -3,7 +3,8 @@
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tollgate_protocol::{Credits, Economics, Lengths};
+use tollgate_protocol::{Credits, GameParams, Lengths, Speed};
+use tollgate_rules::Quote;
 use tollgate_server::{Provider, Server};
 
 use crate::api::{gateway, post};
@@ -44,13 +45,26 @@ async fn a_crowd_waits_for_a_server_that_is_full_with_its_other_orders() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_503_says_that_the_server_is_short_of_stake() {
-    let square = Square::open().await;
-    let stake = Economics::default().min_stake;
+    // No window is about to close, so the last order is not queued.
+    let square = Square::open_with(GameParams::default()).await;
+    let genesis = square.client.genesis();
+    let lengths = Lengths::plain(PROMPT.len() as u32, 1000);
+    let stake =
+        Quote::new(&genesis.settings, genesis.terms, &square.manifest, lengths, Speed::FLOOR)
+            .collateral(TARIFF.price(lengths));
     let provider = Provider { stake, ..square.provider("server").await };
     let server = Server::open(square.config(&provider), vec![provider.clone()]).await.unwrap();
     square.list("server", &provider.identity, server);
     let gateway = gateway(&square, &square.party(PLENTY).await).await;
-    let reply = post(gateway, None, json!({"max_tokens": 1000})).await;
+    let ask = |limit: u32| post(gateway.clone(), None, json!({"max_tokens": limit}));
+    // No wait would help this one.
+    let reply = ask(2000).await;
+    let error = &reply.parts[0]["error"];
+    assert!(reply.status == 422 && error["code"] == "order_too_large", "{reply:?}");
+    assert!(error["message"].as_str().unwrap().contains("too little stake"), "{reply:?}");
+
+    assert_eq!(ask(1000).await.status, 200);
+    let reply = ask(999).await;
     let message = reply.parts[0]["error"]["message"].as_str().unwrap();
     assert!(reply.status == 503 && message.contains("too little free stake"), "{reply:?}");
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tollgate_gateway::buyer::Listing;
-use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Lengths, Speed};
+use tollgate_protocol::{Credits, Decline, Delivery, Lack, Lengths, Speed};
 use tollgate_rules::Quote;
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 
@@ -74,7 +74,7 @@ async fn a_run_makes_no_token_that_the_stake_cannot_back_and_gives_back_what_it_
     };
     let (tokens, end) = buy(square.manifest.context - PROMPT.len() as u32).await;
     assert!((1000..=1500).contains(&tokens), "{tokens}");
-    assert!(matches!(end, Delivery::Declined(Decline::Busy { cause: BusyCause::Stake, .. })));
+    assert_eq!(end, Delivery::Declined(Decline::TooLarge(Lack::Stake)));
     assert!(matches!(buy(1500).await, (1500, Delivery::Receipt(_))));
 }
 
@@ -84,7 +84,7 @@ async fn a_stated_limit_that_the_stake_cannot_back_is_declined_before_any_token(
     let user = square.party(PLENTY).await;
     let (listing, mut runs) = staked_for(&square, 1500).await;
     let decline = runs.decline(order(&square, &user, &listing, 4000)).await;
-    assert!(matches!(decline, Decline::Busy { cause: BusyCause::Stake, .. }), "{decline:?}");
+    assert_eq!(decline, Decline::TooLarge(Lack::Stake));
 }
 
 #[tokio::test(flavor = "multi_thread")]

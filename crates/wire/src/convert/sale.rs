@@ -1,7 +1,7 @@
 //! What a server sends a buyer.
 
 use borsh::BorshDeserialize;
-use tollgate_protocol::{BusyCause, Decline, Delivery, encode};
+use tollgate_protocol::{BusyCause, Decline, Delivery, Lack, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{self, Nothing, decline, delivery};
@@ -14,6 +14,9 @@ const BUSY_CAUSES: [(BusyCause, proto::BusyCause); 5] = [
     (BusyCause::Speed, proto::BusyCause::Speed),
     (BusyCause::Judge, proto::BusyCause::Judge),
 ];
+
+/// A buyer that does not know `too_large` takes the server to be busy for so long.
+const TOO_LARGE_MS: u32 = 60_000;
 
 fn signed<T: BorshDeserialize>(bytes: &[u8]) -> Converted<T> {
     borsh::from_slice(bytes).map_err(|_| BadMessage("an excerpt or a receipt does not decode"))
@@ -54,11 +57,21 @@ impl Convert<proto::Decline> for Decline {
             }
             Self::Capped { retry_after_ms } => Kind::Capped(*retry_after_ms),
             Self::Busy { retry_after_ms, .. } => Kind::Busy(*retry_after_ms),
+            Self::TooLarge(_) => Kind::Busy(TOO_LARGE_MS),
         };
-        let is_cause =
-            |&(cause, _): &(_, _)| matches!(*self, Self::Busy { cause: own, .. } if own == cause);
+        let own = match *self {
+            Self::Busy { cause, .. } => cause,
+            Self::TooLarge(Lack::Stake) => BusyCause::Stake,
+            Self::TooLarge(Lack::Speed) => BusyCause::Speed,
+            _ => BusyCause::Other,
+        };
+        let is_cause = |&(cause, _): &(_, _)| own == cause;
         let busy_cause = BUSY_CAUSES.into_iter().find(is_cause).map_or(0, |(_, it)| it.into());
-        proto::Decline { kind: Some(kind), busy_cause }
+        proto::Decline {
+            kind: Some(kind),
+            busy_cause,
+            too_large: matches!(self, Self::TooLarge(_)),
+        }
     }
 
     fn from_proto(decline: proto::Decline) -> Converted<Self> {
@@ -74,7 +87,11 @@ impl Convert<proto::Decline> for Decline {
                 Self::Unfunded { needed: get(needed)?, available: get(available)? }
             }
             Kind::Capped(retry_after_ms) => Self::Capped { retry_after_ms },
-            Kind::Busy(retry_after_ms) => Self::Busy { cause, retry_after_ms },
+            Kind::Busy(retry_after_ms) => match cause {
+                BusyCause::Stake if decline.too_large => Self::TooLarge(Lack::Stake),
+                BusyCause::Speed if decline.too_large => Self::TooLarge(Lack::Speed),
+                _ => Self::Busy { cause, retry_after_ms },
+            },
         })
     }
 }
@@ -84,5 +101,14 @@ fn a_busy_servers_cause_crosses_the_wire() {
     for cause in BUSY_CAUSES.map(|(cause, _)| cause).into_iter().chain([BusyCause::Other]) {
         let decline = Decline::busy(cause, 7);
         assert_eq!(Decline::from_proto(decline.to_proto()).unwrap(), decline);
+    }
+}
+
+#[test]
+fn an_order_that_is_too_large_is_only_busy_to_a_buyer_that_does_not_know_the_field() {
+    for decline in [Lack::Stake, Lack::Speed].map(Decline::TooLarge) {
+        assert_eq!(Decline::from_proto(decline.to_proto()).unwrap(), decline);
+        let earlier = proto::Decline { too_large: false, ..decline.to_proto() };
+        assert!(matches!(Decline::from_proto(earlier), Ok(Decline::Busy { .. })));
     }
 }

@@ -1,0 +1,93 @@
+//! An idle server serves an order, or refuses it for good.
+
+use futures::StreamExt;
+use tollgate_gateway::buyer::Listing;
+use tollgate_player_runtime::{ReplayRates, Speeds, slack};
+use tollgate_protocol::{BusyCause, Decline, Delivery, GameParams, Lack, Lengths, Speed};
+use tollgate_server::Server;
+
+use crate::accepted::order;
+use crate::square::{PLENTY, PROMPT, Square};
+
+const LONG: u32 = 4000;
+const MOST: u64 = 64;
+
+fn lengths(output: u32) -> Lengths {
+    Lengths::plain(PROMPT.len() as u32, output)
+}
+
+/// A machine that is quick on a short plain answer, and has only the floor speed late in a long one.
+fn slow_on_long_answers() -> ReplayRates {
+    let fast = Speed::new(100_000);
+    ReplayRates { shortest: fast, prompt: fast, output: fast, steered: fast, late: Speed::FLOOR }
+}
+
+fn speeds(opening: u64) -> Speeds {
+    let rates = Some(slow_on_long_answers());
+    Speeds { opening: Speed::new(opening), rates, ..Speeds::exactly(Speed::new(MOST)) }
+}
+
+/// A server whose key has `declared` a speed in an earlier busy spell.
+async fn server(square: &Square, name: &str, declared: u64, speeds: Speeds) -> (Server, Listing) {
+    let provider = square.provider(name).await;
+    square.client.party(provider.identity.clone()).declare(Speed::new(declared)).await.unwrap();
+    let mut config = square.config(&provider);
+    config.limits.speeds = speeds;
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    (server.clone(), square.list(name, &provider.identity, server))
+}
+
+/// Orders again only if the judge was slow.
+async fn buy(square: &Square, listing: &Listing, limit: u32) -> Result<u32, Decline> {
+    loop {
+        let user = square.party(PLENTY).await;
+        match order(square, &user, listing, limit).collect::<Vec<_>>().await.pop().unwrap() {
+            Delivery::Receipt(receipt) => return Ok(receipt.body.output_len),
+            Delivery::Declined(Decline::Busy { cause: BusyCause::Judge, .. }) => {}
+            Delivery::Declined(decline) => return Err(decline),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn short_responses() -> GameParams {
+    GameParams { response_window_ms: 2000, max_tick_ms: 200, ..GameParams::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_server_lowers_its_speed_to_one_at_which_it_can_defend_a_long_order() {
+    let square = Square::open_with(short_responses()).await;
+    let slack = slack(&square.client.genesis().settings, &square.manifest);
+    let unlimited = square.manifest.context - PROMPT.len() as u32;
+    for (name, opening, limit) in
+        [("raised", 1, LONG), ("high", MOST, LONG), ("grows", MOST, unlimited)]
+    {
+        let shortfall =
+            |speed| slow_on_long_answers().shortfall(&square.manifest, lengths(limit), speed);
+        assert!(shortfall(Speed::new(MOST)) > slack, "{name}: it would fit as it is");
+        let (_, listing) = server(&square, name, MOST, speeds(opening)).await;
+        assert_eq!(buy(&square, &listing, limit).await, Ok(limit), "{name}");
+        let declared = square.client.account(listing.server).await.unwrap().speed;
+        assert!(shortfall(declared) <= slack, "{name}: sold at {declared}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_fits_at_no_speed_is_refused_for_good_and_the_server_measures_itself_again() {
+    let params = GameParams { horizon_ms: 400, response_window_ms: 1000, ..GameParams::default() };
+    let square = Square::open_with(params).await;
+    // The cap calls for more than the first has, and for a speed at which the second falls short.
+    for (name, speeds) in [("slow", Speeds::exactly(Speed::FLOOR)), ("uneven", speeds(1))] {
+        let (server, listing) = server(&square, name, 1, speeds).await;
+        assert_eq!(
+            buy(&square, &listing, LONG).await,
+            Err(Decline::TooLarge(Lack::Speed)),
+            "{name}"
+        );
+        assert_eq!(server.why_full(), None, "{name}: it keeps other orders out");
+        assert_eq!(square.client.account(listing.server).await.unwrap().speed, Speed::FLOOR);
+
+        tokio::spawn(server.remeasure_when_full(|| Speeds::exactly(Speed::new(MOST))));
+        while buy(&square, &listing, LONG).await.is_err() {}
+    }
+}
