@@ -21,8 +21,12 @@ A gateway's connection has such a *sponsor* after its first sale, and only the o
 Past it, orders wait for the read as before. An advance covers 512 tokens of output. The buyer asks for it, and does not if the balance is short or another server may have the order, so a refusal is still a status and not a broken stream.
 
 At first, connections with no sponsor shared one limit. That gave answers away: of 100 orders by keys with no account, 66 got tokens, 6,481 in all, and the limit refills at every server.
-Now a connection's first order waits for a read, and so does the first after two idle minutes. A funded user can still lend its own limit to such keys, which got 6,401 tokens so.
+Now a connection's first order waits for a read, and so does the first after two idle minutes. A funded user could still lend its own limit to such keys, which got 6,401 tokens so.
 Test: gateway `a_key_with_no_account_gets_no_run_on_a_connection_that_has_had_no_sale`.
+
+So a run on *another* user's advance now sends only a stream's first token, and none if its limit is one. The rest is made meanwhile, and goes out when the read or the claim confirms the order.
+The first token and the receipt come as soon as before. The price is a pause after the first token, of at most 20 ms and one read, which is about half a second between regions (reasoned).
+A sponsor can still waste its limit of a server's work, and gets one token of each such run. Test: `a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account`.
 
 The read starts after 20 ms. A run that has ended by then is checked by its claim.
 

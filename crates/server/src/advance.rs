@@ -6,6 +6,9 @@
 //! Keys cost nothing, so an advance is not held against the order's user. It is held against its *sponsor*:
 //! the last user who was good for an order on the same connection. An order waits for the read if its
 //! connection has no sponsor, or one that has used up its limit.
+//!
+//! A sponsor could so give answers to keys with no credits. So any user but the sponsor is sent only a
+//! stream's first token until the judge has confirmed its order.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -4,9 +4,9 @@ use std::future::pending;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Credits, Decline, PurchaseView, Refusal};
+use tollgate_protocol::{Credits, Decline, Delivery, PurchaseView, Refusal};
 
 use crate::advance::{Advance, Sponsor};
 use crate::holdings::{Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
@@ -26,6 +26,9 @@ pub(crate) struct Funding<'a> {
     credit: tokio::sync::Mutex<Option<Credit<'a>>>,
     /// Until the order is known to be good: who is to be told of that, and any advance.
     unconfirmed: Mutex<Option<(oneshot::Sender<()>, Option<Advance<'a>>)>>,
+    sent: &'a watch::Sender<Vec<Delivery>>,
+    /// What a run on another user's advance has made, until its own order is known to be good.
+    withheld: Mutex<Option<Vec<Delivery>>>,
 }
 
 impl<'a> Funding<'a> {
@@ -36,6 +39,7 @@ impl<'a> Funding<'a> {
         is_fresh: bool,
         sponsor: Option<Sponsor>,
         funded: oneshot::Sender<()>,
+        sent: &'a watch::Sender<Vec<Delivery>>,
     ) -> Result<Self, Decline> {
         let may_advance = is_fresh
             && !deal.order.body.audit
@@ -45,8 +49,14 @@ impl<'a> Funding<'a> {
         let advance =
             sponsor.filter(|_| may_advance).and_then(|it| deal.shared.advances.take(it, tokens));
         let must_wait = advance.is_none();
-        let funding =
-            Self { deal, credit: None.into(), unconfirmed: Some((funded, advance)).into() };
+        let is_lent = !must_wait && sponsor != Some(deal.order.signer);
+        let funding = Self {
+            deal,
+            credit: None.into(),
+            unconfirmed: Some((funded, advance)).into(),
+            sent,
+            withheld: is_lent.then(Vec::new).into(),
+        };
         if must_wait {
             funding.check().await?;
         }
@@ -75,6 +85,26 @@ impl<'a> Funding<'a> {
             timeout(JUDGE_PATIENCE, self.check_patiently()).await.unwrap_or(Ok(()))?;
         }
         result
+    }
+
+    /// Whether what is [sent](Self::send) now has to wait.
+    pub fn is_withholding(&self) -> bool {
+        self.withheld.lock().is_some()
+    }
+
+    /// Sends a part of the answer, once that cannot give it to a key with no credits.
+    pub fn send(&self, delivery: Delivery) {
+        match &mut *self.withheld.lock() {
+            Some(withheld) => withheld.push(delivery),
+            None => self.sent.send_modify(|sent| sent.push(delivery)),
+        }
+    }
+
+    /// Sends all that has waited, and withholds nothing more.
+    pub fn release(&self) {
+        if let Some(withheld) = self.withheld.lock().take() {
+            self.sent.send_modify(|sent| sent.extend(withheld));
+        }
     }
 
     /// How many tokens of output the run may make.
@@ -112,6 +142,7 @@ impl<'a> Funding<'a> {
     }
 
     fn confirm(&self) {
+        self.release();
         if let Some((funded, advance)) = self.unconfirmed.lock().take() {
             let _ = funded.send(());
             advance.into_iter().for_each(Advance::repay);

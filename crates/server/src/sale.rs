@@ -84,7 +84,8 @@ impl Sale {
 
     async fn serve(&self, funded: oneshot::Sender<()>) -> Result<CertifiedReceipt, Decline> {
         self.check_time()?;
-        let funding = Funding::open(self.deal(), self.is_fresh, self.sponsor, funded).await?;
+        let funding =
+            Funding::open(self.deal(), self.is_fresh, self.sponsor, funded, &self.sender).await?;
         let run = async {
             // Defence comes first: a forfeit costs a hundred times what a sale earns.
             timeout(DEFENCE_PATIENCE, self.shared.config.player_runtime.idle())
@@ -163,6 +164,7 @@ impl Sale {
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(CertifiedReceipt { body: receipt, .. }) => {
                 funding.handle_unpaid(tokens).await;
+                funding.release();
                 running.room.claim(receipt.output_len, false);
             }
             // Not the user's doing.
@@ -215,16 +217,25 @@ impl Sale {
                 funding.handle_unpaid((self.order.body.task.prompt_len + streamed).into()).await;
                 return Err(Refusal::Expired.into());
             }
-            for tokens in tokens.chunks(CHUNK_TOKENS as usize) {
-                let excerpt =
-                    SignedTokens { id: self.id, start: streamed, tokens: tokens.to_vec() };
-                let signed =
-                    self.provider().identity.sign(self.shared.config.client.cluster(), excerpt);
-                self.sender.send_modify(|deliveries| deliveries.push(Delivery::Excerpt(signed)));
+            let mut rest = &tokens[..];
+            let may_go_on = finished.is_none() && fulfilled.body.task.max_tokens > 1;
+            if streamed == 0
+                && self.is_streamed
+                && funding.is_withholding()
+                && let [first, others @ ..] = rest
+                && (may_go_on || !others.is_empty())
+            {
+                let excerpt = self.excerpt(0, &[*first]);
+                self.sender.send_modify(|deliveries| deliveries.push(excerpt));
+                streamed = 1;
+                rest = others;
+            }
+            for tokens in rest.chunks(CHUNK_TOKENS as usize) {
+                funding.send(self.excerpt(streamed, tokens));
                 streamed += tokens.len() as u32;
             }
             for lists in logprobs.chunks(LOGPROBS_A_DELIVERY) {
-                self.sender.send_modify(|all| all.push(Delivery::Logprobs(lists.to_vec())));
+                funding.send(Delivery::Logprobs(lists.to_vec()));
             }
             if let Some(finished) = finished {
                 running.stall = None;
@@ -241,6 +252,13 @@ impl Sale {
                 return Err(decline);
             }
         }
+    }
+
+    fn excerpt(&self, start: u32, tokens: &[Token]) -> Delivery {
+        let excerpt = SignedTokens { id: self.id, start, tokens: tokens.to_vec() };
+        Delivery::Excerpt(
+            self.provider().identity.sign(self.shared.config.client.cluster(), excerpt),
+        )
     }
 
     /// Keeps what is set aside ahead of the tokens `made`. It fails once the run has stood still for too long.

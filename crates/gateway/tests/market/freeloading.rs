@@ -187,7 +187,11 @@ impl Victim {
         let placed = self.square.order(user, &self.listing, adapt);
         let sponsor = Some(PartyKey([1; 32]));
         self.server
-            .take(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec(), sponsor)
+            .take(
+                PlacedOrder { is_fresh: true, is_streamed: true, ..placed },
+                PROMPT.to_vec(),
+                sponsor,
+            )
             .deliveries
     }
 }
@@ -241,4 +245,21 @@ async fn a_key_with_no_account_gets_no_run_on_a_connection_that_has_had_no_sale(
     let placed = victim.square.order(&new_identity(), &victim.listing, |_| {});
     let sale = victim.server.take(PlacedOrder { is_fresh: true, ..placed }, PROMPT.to_vec(), None);
     assert!(matches!(victim.runs.decline(sale.deliveries).await, Decline::Unfunded { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    for limit in [1, 2, 12, 100].repeat(5) {
+        let sale = victim.fresh_order(&new_identity(), |it| it.task.max_tokens = limit);
+        let job = victim.runs.next().await;
+        victim.runs.release(job);
+        match &sale.collect::<Vec<_>>().await[..] {
+            [Delivery::Declined(_)] => {}
+            [Delivery::Excerpt(first), Delivery::Declined(_)] if limit > 1 => {
+                assert_eq!(first.body.tokens.len(), 1);
+            }
+            sent => panic!("at a limit of {limit}: {sent:?}"),
+        }
+    }
 }
