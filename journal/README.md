@@ -53,6 +53,7 @@ and [rejoining](rejoining.md).
 | [salt](salt.md) | No public hash confirms a guess: the salt, masked outputs, and passes that reveal nothing |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
+| [prices-and-revenue](prices-and-revenue.md) | A price changes with no failed order, and revenue needs no state |
 | [speed-of-long-batches](speed-of-long-batches.md) | A cap that lets a server sell all the time, and is safe for short answers |
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |

@@ -108,6 +108,12 @@ impl Account {
         credits("min_stake_credits", "The least with which to claim or challenge", |it| {
             it.min_stake
         });
+        let help = "All that it has ever been paid, less all that it has paid or lost";
+        probes.gauge(
+            "net_revenue_credits",
+            help,
+            self.level(|it| it.view.funds.net_revenue() as f64),
+        );
         let pending = |it: &Reading| it.view.obligations.iter().map(|on| on.answers as f64).sum();
         probes.gauge("pending_answers", "Its answers that are not settled", self.level(pending));
         let bonded = self.level(|reading| u8::from(reading.view.is_bonded).into());

@@ -315,6 +315,15 @@ pub struct Funds {
     pub total_unstaked: Credits,
 }
 
+impl Funds {
+    /// All that the party has been paid, less all that it has paid or lost. Credits come to it in no other
+    /// way but by being issued.
+    pub fn net_revenue(&self) -> i128 {
+        let held = [self.balance, self.escrowed, self.stake, self.locked];
+        held.iter().map(|it| i128::from(it.0)).sum::<i128>() - i128::from(self.total_issued.0)
+    }
+}
+
 /// A party's history. It steers gateways, and bars nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {

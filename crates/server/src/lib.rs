@@ -28,6 +28,7 @@ mod server;
 mod shared;
 mod shortfalls;
 pub mod standby;
+mod tariffs;
 
 pub use batcher::Batcher;
 pub use capacity::Full;

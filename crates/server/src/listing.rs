@@ -11,11 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, Offer, PartyKey, Processes, Refusal, Transaction};
+use tollgate_protocol::{AccountView, Offer, PartyKey, Processes, Refusal, Tariff, Transaction};
 
 use crate::capacity::Capacity;
+use crate::tariffs::Tariffs;
 
 /// How soon an offer that the judge has refused is posted again.
 const RETRY: Duration = Duration::from_secs(10);
@@ -38,6 +41,7 @@ pub struct Confinement {
 pub(crate) struct Listing {
     pub party: Party,
     pub offer: Offer,
+    pub tariffs: Arc<Mutex<Tariffs>>,
     /// With none, it leaves the standby alone.
     pub confinement: Option<Confinement>,
     /// When it last found another process's offer in place of its own.
@@ -50,8 +54,8 @@ pub(crate) struct Listing {
 
 impl Listing {
     /// Posts the offer about halfway through each lifetime. Log time is never ahead of real time, so
-    /// sleeping cannot make that late.
-    pub async fn keep(mut self, is_fresh: bool) {
+    /// sleeping cannot make that late. It also posts each tariff that is `wanted`.
+    pub async fn keep(mut self, is_fresh: bool, mut wanted: watch::Receiver<Tariff>) {
         let mut posted = if is_fresh { Ok(()) } else { self.post().await };
         let key = self.party.key();
         // From a third to two thirds, so that servers that opened together do not renew together.
@@ -67,9 +71,27 @@ impl Listing {
                     RETRY
                 }
             };
-            _ = timeout(pause, self.until_displaced()).await;
-            posted = self.post().await;
+            posted = tokio::select! {
+                biased;
+                Ok(()) = wanted.changed() => {
+                    let tariff = *wanted.borrow_and_update();
+                    self.reprice(tariff).await
+                }
+                _ = timeout(pause, self.until_displaced()) => self.post().await,
+            };
         }
+    }
+
+    /// Posts the offer at this `tariff`, or else at the one that it has.
+    async fn reprice(&mut self, tariff: Tariff) -> Result<(), Refusal> {
+        let listed = std::mem::replace(&mut self.offer.tariff, tariff);
+        self.tariffs.lock().propose(tariff);
+        let posted = self.post().await;
+        self.tariffs.lock().handle_reply(posted.is_ok());
+        let Err(refusal) = posted else { return Ok(()) };
+        tracing::error!(%refusal, "the new prices are refused, so the old ones stay");
+        self.offer.tariff = listed;
+        self.post().await
     }
 
     /// Posts the offer, unless it has been withdrawn or is of another model now.

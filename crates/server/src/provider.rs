@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
@@ -16,6 +17,7 @@ use crate::config::{Config, OpenError};
 use crate::estimate::Estimate;
 use crate::listing::{Confinement, Listing};
 use crate::queue::Queue;
+use crate::tariffs::Tariffs;
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -33,7 +35,9 @@ pub struct Provider {
 /// A provider that is open for business.
 pub(crate) struct OpenProvider {
     pub identity: Identity,
-    pub tariff: Tariff,
+    pub tariffs: Arc<Mutex<Tariffs>>,
+    /// The tariff that its listing is to post.
+    pub wanted: watch::Sender<Tariff>,
     pub party: Party,
     pub stake: Mutex<Estimate>,
     /// The most that it stakes by itself.
@@ -128,7 +132,9 @@ impl Provider {
                 .await;
         let (capacity, is_withdrawn) = (Arc::new(capacity), Arc::<AtomicBool>::default());
         let is_new = view.offer.as_ref() != Some(&offer);
+        let tariffs = Arc::new(Mutex::new(Tariffs::new(self.tariff)));
         let mut listing = Listing {
+            tariffs: tariffs.clone(),
             party: party.clone(),
             offer,
             confinement,
@@ -143,11 +149,13 @@ impl Provider {
         if is_new {
             refused(listing.post().await)?;
         }
-        let renewals = tokio::spawn(listing.keep(is_new));
+        let wanted = watch::Sender::new(self.tariff);
+        let renewals = tokio::spawn(listing.keep(is_new, wanted.subscribe()));
         let stake = Estimate::holding(funds.stake + top_up);
         Ok(OpenProvider {
             identity: self.identity,
-            tariff: self.tariff,
+            tariffs,
+            wanted,
             party,
             stake: stake.into(),
             target_stake: self.stake,

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tollgate_player_runtime::Speeds;
-use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token};
+use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Tariff, Token};
 use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
@@ -124,6 +124,11 @@ impl Server {
     /// Whether a provider's offer has been withdrawn, or is now of another model. It posts none over that.
     pub fn is_withdrawn(&self) -> bool {
         self.0.providers.values().any(|it| it.is_withdrawn.load(Relaxed))
+    }
+
+    /// Has every provider list this `tariff`. Sales under way keep theirs.
+    pub fn reprice(&self, tariff: Tariff) {
+        self.0.providers.values().for_each(|it| _ = it.wanted.send_replace(tariff));
     }
 
     /// Posts its offers no more, since they would displace a successor's.

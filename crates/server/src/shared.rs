@@ -79,10 +79,7 @@ impl Shared {
         let provider = self.providers.get(&order.server).filter(|_| order.model == manifest.root());
         // The judge would refuse the claim of a key that has retired or changed model.
         let provider = provider.filter(|it| !it.is_withdrawn.load(Relaxed));
-        let tariff = provider.ok_or(Decline::NotOffered)?.tariff;
-        if order.tariff != tariff {
-            return Err(Decline::WrongTariff { tariff });
-        }
+        provider.ok_or(Decline::NotOffered)?.tariffs.lock().check(order.tariff)?;
         manifest.admits(&order.task)?;
         if !order.task.has_input(prompt) {
             return Err(Refusal::malformed("the prompt is not the one that the order names").into());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use futures::future::try_join;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_model_import::ModelName;
@@ -31,6 +31,7 @@ use tollgate_wire::read_key;
 
 use self::endpoint::Endpoint;
 pub use self::hooks::{Conduct, Hooks};
+use self::prices::PriceFile;
 pub use self::prices::Prices;
 use self::sales::{Meters, Sales, withdraw_offer};
 use crate::batcher::Batcher;
@@ -78,6 +79,9 @@ pub struct Args {
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would show it as the command's description")]
     pub prices: Prices,
+    /// A TOML file whose prompt_price and output_price go before the flags. SIGHUP reads it again
+    #[arg(long, value_name = "FILE")]
+    price_file: Option<PathBuf>,
     #[command(flatten)]
     hardware: Hardware,
     /// Memory for the runs on sale [default: a quarter of the machine's, or what games leave of a GPU's]
@@ -103,6 +107,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let (identity, endpoint) = (read_key(&args.key)?, args.endpoint()?);
     let directory = directory.as_party(&identity);
     tollgate_service::run_probed(args.http, async |probes, stop| {
+        let price_file =
+            args.price_file.clone().map(|it| PriceFile::new(it, args.prices)).transpose()?;
         hooks.clone().start(probes);
         let client = hooks.connect(&directory);
         link::restart_at_a_restore(&client, stop.clone());
@@ -147,6 +153,11 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let overview = client.overview().await;
         tokio::spawn(blame(party.clone(), overview.now, falls, soundness.clone()));
         let tariff = args.prices.tariff(overview.terms, &manifest);
+        // A bad file is reported by the sales, since it must not stop the defence.
+        let (ask, asked) = watch::channel(price_file.is_none().then_some(Ok(tariff)));
+        if let Some(file) = price_file {
+            tokio::spawn(file.follow(client.clone(), manifest.clone(), ask));
+        }
         let provider =
             Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
         let sales = (!args.retire).then(|| Sales {
@@ -158,6 +169,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,
             client,
             provider,
+            asked,
             engine,
             manifest,
             runner,

@@ -1,10 +1,17 @@
-//! The flags that set a server's tariff.
+//! The flags and the file that set a server's tariff.
 
+use std::path::PathBuf;
+
+use anyhow::Context;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
+use tollgate_client::Client;
 use tollgate_protocol::{Credits, Economics, Manifest, Tariff};
 use tollgate_rules::default_tariff;
 
 /// What a server asks.
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Prices {
     /// The price of a token of the prompt [default: twice the operator's price of replaying it]
     #[arg(long, value_name = "CREDITS")]
@@ -14,6 +21,7 @@ pub struct Prices {
     output_price: Option<u64>,
     /// Multiplies the defaults.
     #[arg(skip = 1u64)]
+    #[serde(skip)]
     pub markup: u64,
 }
 
@@ -29,3 +37,57 @@ impl Prices {
         }
     }
 }
+
+/// A file whose prices go before those of the flags.
+pub struct PriceFile {
+    path: PathBuf,
+    flags: Prices,
+    hangups: Signal,
+}
+
+impl PriceFile {
+    /// From now on SIGHUP does not end the process.
+    pub fn new(path: PathBuf, flags: Prices) -> std::io::Result<Self> {
+        Ok(Self { path, flags, hangups: signal(SignalKind::hangup())? })
+    }
+
+    /// Reads the file now, and again at each SIGHUP. There is no tariff until it has once been read.
+    pub async fn follow(
+        mut self,
+        client: Client,
+        manifest: Manifest,
+        tariff: watch::Sender<Asked>,
+    ) {
+        loop {
+            let terms = client.overview().await.terms;
+            let read = self
+                .read()
+                .with_context(|| format!("cannot read --price-file {}", self.path.display()));
+            match read.map(|prices| prices.tariff(terms, &manifest)) {
+                Ok(new) => {
+                    tracing::info!(prompt = %new.prompt_token, output = %new.output_token, "read the prices");
+                    tariff.send_replace(Some(Ok(new)));
+                }
+                Err(error) if matches!(*tariff.borrow(), Some(Ok(_))) => {
+                    tracing::error!("the old prices stay: {error:#}");
+                }
+                Err(error) => _ = tariff.send_replace(Some(Err(format!("{error:#}")))),
+            }
+            if self.hangups.recv().await.is_none() {
+                return;
+            }
+        }
+    }
+
+    fn read(&self) -> anyhow::Result<Prices> {
+        let read: Prices = toml::from_str(&std::fs::read_to_string(&self.path)?)?;
+        Ok(Prices {
+            prompt_price: read.prompt_price.or(self.flags.prompt_price),
+            output_price: read.output_price.or(self.flags.output_price),
+            ..self.flags
+        })
+    }
+}
+
+/// The tariff that the seller wants, or why it is not known. None before the first reading.
+pub type Asked = Option<Result<Tariff, String>>;

@@ -30,6 +30,7 @@ use tollgate_wire::market;
 
 use super::endpoint::Reception;
 use super::hooks::Hooks;
+use super::prices::Asked;
 use crate::config::{Config, FilingReport, Limits};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
@@ -44,6 +45,8 @@ const CORES_A_THREAD: usize = 4;
 pub struct Sales {
     pub client: Client,
     pub provider: Provider,
+    /// It goes before the provider's tariff.
+    pub asked: watch::Receiver<Asked>,
     pub engine: Engine,
     pub manifest: Manifest,
     pub runner: Arc<dyn Runner>,
@@ -68,6 +71,7 @@ pub struct Meters {
     server: watch::Sender<Result<Server, String>>,
     receipt_seconds: Histogram,
     refused_claims: Counter,
+    sold_credits: Counter,
 }
 
 impl Sales {
@@ -187,8 +191,12 @@ impl Sales {
         let (close, closed) = oneshot::channel::<()>();
         let tls = market::acceptor(std::slice::from_ref(&self.provider.identity))?;
         let mut serving = pin!(market::serve(orders, tls, reception.clone(), closed.map(drop)));
+        let mut asked = self.asked.clone();
+        let tariff = asked.wait_for(Option::is_some).await?.clone().context("no prices")?;
+        let provider =
+            Provider { tariff: tariff.map_err(anyhow::Error::msg)?, ..self.provider.clone() };
         let server = tokio::select! {
-            server = self.open(&reception, speeds) => server?,
+            server = self.open(&reception, provider, speeds) => server?,
             () = &mut serving => bail!("the port for orders has closed"),
         };
         reception.open(server.clone());
@@ -200,6 +208,7 @@ impl Sales {
         let closing = async {
             tokio::select! {
                 () = stop => {}
+                () = follow_prices(&server, asked) => {}
                 () = self.soundness.condemned() => {}
                 () = server.clone().remeasure_when_full(move || measurer.remeasure(speeds)) => {}
             }
@@ -212,7 +221,12 @@ impl Sales {
     }
 
     /// Posts no offer until an order is known to get through.
-    async fn open(&self, reception: &Reception, speeds: Speeds) -> anyhow::Result<Server> {
+    async fn open(
+        &self,
+        reception: &Reception,
+        provider: Provider,
+        speeds: Speeds,
+    ) -> anyhow::Result<Server> {
         let outbox = FileOutbox::open(self.outbox.clone())
             .with_context(|| format!("cannot write in {}; check --data", self.outbox.display()))?;
         let config = Config {
@@ -230,11 +244,21 @@ impl Sales {
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };
         if self.checks_endpoint {
-            let offer = self.provider.offer(&config);
+            let offer = provider.offer(&config);
             reception.check(self.client.cluster(), self.provider.identity.key(), &offer).await?;
         }
-        Ok(Server::open_confined(config, self.provider.clone(), self.confinement).await?)
+        Ok(Server::open_confined(config, provider, self.confinement).await?)
     }
+}
+
+/// It never returns.
+async fn follow_prices(server: &Server, mut asked: watch::Receiver<Asked>) {
+    while asked.changed().await.is_ok() {
+        if let Some(Ok(tariff)) = *asked.borrow_and_update() {
+            server.reprice(tariff);
+        }
+    }
+    pending().await
 }
 
 pub async fn withdraw_offer(party: &Party) {
@@ -250,7 +274,10 @@ impl Meters {
             server: watch::Sender::new(Err("starting".to_owned())),
             receipt_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
             refused_claims: Counter::default(),
+            sold_credits: Counter::default(),
         };
+        let help = "The prices of the answers that this process has claimed, final or not";
+        probes.register("sold_credits", help, meters.sold_credits.clone());
         let help = "From a claim being ready to its receipt";
         probes.register("receipt_seconds", help, meters.receipt_seconds.clone());
         let help = "Runs that the judge would not have paid for";
@@ -280,10 +307,14 @@ impl Meters {
     fn on_filing(&self, hooks: Arc<dyn Hooks>) -> Box<dyn Fn(FilingReport<'_>) + Send + Sync> {
         let seconds = self.receipt_seconds.clone();
         let refused = self.refused_claims.clone();
+        let sold = self.sold_credits.clone();
         Box::new(move |filing @ FilingReport { id, ready_at, result }| {
             hooks.handle_filing(filing);
             match result {
-                Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),
+                Ok(receipt) => {
+                    seconds.observe(ready_at.elapsed().as_secs_f64());
+                    sold.inc_by(receipt.body.price.0);
+                }
                 Err(refusal) => {
                     tracing::warn!(%id, %refusal, "a claim was refused");
                     refused.inc();

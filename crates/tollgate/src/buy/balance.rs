@@ -29,6 +29,17 @@ struct Report {
     escrowed: Credits,
     stake: Credits,
     locked: Credits,
+    /// Only for a key that has sold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sales: Option<Sales>,
+}
+
+#[derive(Serialize)]
+struct Sales {
+    paid: u64,
+    pending: u64,
+    overturned: u64,
+    net_revenue: i128,
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
@@ -42,9 +53,16 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn show(client: &Client, party: PartyKey, output: Output) -> anyhow::Result<()> {
-    let funds = patiently(client, client.account(party)).await?.map(|account| account.funds);
+    let account = patiently(client, client.account(party)).await?;
+    let sales = account.as_ref().filter(|it| it.record.claimed > 0).map(|it| Sales {
+        paid: it.record.paid,
+        pending: it.obligations.iter().map(|on| on.answers).sum(),
+        overturned: it.record.overturned,
+        net_revenue: it.funds.net_revenue(),
+    });
+    let funds = account.map(|account| account.funds);
     let Funds { balance, escrowed, stake, locked, .. } = funds.unwrap_or_default();
-    output.print(&Report { party, balance, escrowed, stake, locked })
+    output.print(&Report { party, balance, escrowed, stake, locked, sales })
 }
 
 impl fmt::Display for Report {
@@ -57,6 +75,11 @@ impl fmt::Display for Report {
         ];
         write!(f, "\n{:>15} credits to spend", self.balance.0)?;
         let mut lines = lines.iter().filter(|(credits, _)| *credits > Credits::ZERO);
-        lines.try_for_each(|(credits, what)| write!(f, "\n{:>15} {what}", credits.0))
+        lines.try_for_each(|(credits, what)| write!(f, "\n{:>15} {what}", credits.0))?;
+        let Some(Sales { paid, pending, overturned, net_revenue }) = self.sales else {
+            return Ok(());
+        };
+        write!(f, "\n{net_revenue:>15} net revenue, from {paid} final answers")?;
+        write!(f, " ({pending} more are pending, and {overturned} overturned)")
     }
 }

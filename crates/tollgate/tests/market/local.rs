@@ -113,6 +113,10 @@ impl<'a> Local<'a> {
         self.restarted.wait_ready(Duration::from_secs(300)).unwrap();
     }
 
+    pub fn restarted_pid(&self, name: &str) -> u32 {
+        self.restarted.nodes().find(|node| node.name == name).unwrap().pid
+    }
+
     pub fn run(&self, arguments: &str) -> Output {
         tollgate(self.dir, arguments).output().unwrap()
     }

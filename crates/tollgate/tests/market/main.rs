@@ -29,6 +29,7 @@ mod pip;
 mod privacy;
 mod protocol;
 mod refunds;
+mod repricing;
 #[path = "../../../gateway/tests/market/resent.rs"]
 mod resent;
 mod restores;
